@@ -63,6 +63,7 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
    */
   private static final int ROOMY_SERIES_BYTES_AT_AGENT = 10_000;
 
+  private static final int ROOMY_ROW_SERIES_BYTES = 120_000;
   private static final long FLEET_BYTES_PER_CORE = 3L << 29;
 
   private static final long TOUCHING_US_PER_MEGABYTE = 2_500;
@@ -129,13 +130,15 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
    * The collector marks all that is live whenever the rest has filled, so spare memory saves time.
    */
   public int fleetHeapMegabytes(int agents) {
-    long affordable = FLEET_BYTES_PER_CORE * cores / Math.max(1L, (long) sources * series);
-    return heapMegabytes(
-        agents, Math.max(SERIES_BYTES_AT_AGENT, Math.min(ROOMY_SERIES_BYTES_AT_AGENT, affordable)));
+    long leastBytes = (long) series * SERIES_BYTES_AT_AGENT;
+    long roomyBytes =
+        (long) series * ROOMY_SERIES_BYTES_AT_AGENT + (long) rowSeries * ROOMY_ROW_SERIES_BYTES;
+    long affordableBytes = FLEET_BYTES_PER_CORE * cores / Math.max(1, sources);
+    return heapMegabytes(agents, Math.max(leastBytes, Math.min(roomyBytes, affordableBytes)));
   }
 
   int relayHeapMegabytes(int sourcesHeld) {
-    return heapMegabytes(sourcesHeld, SERIES_BYTES_AT_RELAY);
+    return heapMegabytes(sourcesHeld, (long) series * SERIES_BYTES_AT_RELAY);
   }
 
   /**
@@ -178,7 +181,7 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
    * Returns how long a process of the fleet takes to touch the part of its heap that series need.
    */
   private long touchingUs() {
-    return series == 0
+    return series + rowSeries == 0
         ? 0
         : TOUCHING_US_PER_MEGABYTE * fleetHeapMegabytes(sources / fleetProcesses());
   }
@@ -197,8 +200,8 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
     return (int) (sources * (1 + series * SERIES_US / REPORT_US));
   }
 
-  private int heapMegabytes(int sourcesHeld, long bytesPerSeries) {
-    long kilobytesEach = 20 + 10L * readings() + series * bytesPerSeries / 1_024;
+  private int heapMegabytes(int sourcesHeld, long seriesBytesEach) {
+    long kilobytesEach = 20 + 10L * readings() + seriesBytesEach / 1_024;
     return (int) (256 + sourcesHeld * kilobytesEach / 1_024);
   }
 
