@@ -44,9 +44,31 @@ One join without a quorum took `reported` from its whole zone (1402). A goodbye 
 - That a zone's last list could stay in force for two leases after every change of relay. The relays of a zone whose servers are all silent take turns at every beat, so a stopped claimant was missing for ever. Only the first of such turns counts now.
 - That a run keeps its key. After `revoke-zone`, a running agent takes a new one with a token for its id, and was then never heard again. A key that the record admits may now take the run over.
 - That a run's state could tell servers apart. A claimant of another zone's id that restarted had one run refused and one not yet judged, and counted twice (seed 321).
+- That a relay can tell when a record counts. One that has just restarted may be given the next beat's roster, and told a new run that it was ready a beat early (`--series --seed 47`, with churn). An agent now believes that only in the reply to a beat's report, or else from the next beat.
 - That an agent could ask its relays for a key in turn. With one relay down, the other heard of it only every 2 s or more. It asks them all at once.
 
+## Results
+
+These are of real processes on four cores, with one run each. The fleet had three zones, and its new servers joined with tokens.
+
+| | before | now |
+| --- | --- | --- |
+| a tolerant sum of gauges is usable, at five joins and leaves a second among 450 servers | 94% | 100% |
+| servers that start at once in one zone | 100 were left out for up to 34 s | 200 were missing, and counted 4 s after the last had started |
+| a server with an expired token | left out, and the status healthy | missing, with a warning |
+| ten goodbyes in an outage of a minute | missing until an operator acted | honoured |
+
+At that rate a rate over 10 s that tolerates 5% was only 9% usable, since each new server is missing until its window has filled.
+
 ## What it costs
+
+`leeway replay` of `bench generate --planet --sources 6000 --seconds 120` had no offence in any of these. The last two rows include the other changes made since 5f83fb2f, so only the difference between them is this design's alone.
+
+| | bounded | age, median and p99 | coordinators' messages |
+| --- | --- | --- | --- |
+| 5f83fb2f | 99.95% | 153 and 235 ms | 1.72% |
+| now, with pins | 99.92% | 154 and 235 ms | 1.78% |
+| now, without pins | 99.91% | 168 and 317 ms | 1.83% |
 
 New labels after a crash count two leases later. Without pins a local query is as old as one of the whole fleet, and a relay that keeps its link and sends no digests holds every query until evidence is due:
 in `HostileRelayTest` a bystander then had 28 of its 40 answers, and with pins it has all. The holder of an authentic join token can widen its zone's queries without enrolling, even once the token has expired.

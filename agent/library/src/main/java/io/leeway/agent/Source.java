@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -80,7 +81,8 @@ public final class Source implements StateMachine {
   private long askedForUs = NEVER;
   private long reportedForUs = NEVER;
   private long reportedAtUs;
-  private long reportsSent;
+  private long reportedBeatAtUs = Long.MIN_VALUE;
+ private long reportsSent;
   private long nextHelloAtUs;
   private long helloRetryUs = ClockTimes.SHORTEST_HELLO_RETRY_US;
   private long timeCheckAtUs;
@@ -92,6 +94,7 @@ public final class Source implements StateMachine {
   private volatile boolean leaving;
   private volatile boolean retired;
   private volatile boolean enrolled;
+ private volatile boolean ready;
   private volatile boolean answered;
   private volatile List<InetSocketAddress> relays;
   private volatile BeatPhase beatPhase = BeatPhase.UNKNOWN;
@@ -159,6 +162,7 @@ public final class Source implements StateMachine {
       expressions.takeOver(predecessor.expressions);
       earlierIncarnation = predecessor.incarnation;
       enrolled = predecessor.isReady() && config.labels().equals(predecessor.config.labels());
+ ready = enrolled;
     }
   }
 
@@ -191,7 +195,7 @@ public final class Source implements StateMachine {
    * may ask.
    */
   public boolean isReady() {
-    return enrolled && !leaving;
+    return ready && !leaving;
   }
 
   /** Whether it is enrolled, and its latest requests for the time were answered. Any thread. */
@@ -329,6 +333,8 @@ public final class Source implements StateMachine {
     timetable = order.timetable();
     twinned = order.twinned();
     enrolled = order.enrolled();
+    // Between beats a relay may already hold the next roster, which no answer goes by yet.
+    ready = enrolled && (ready || order.echo().askedAtUs() == reportedBeatAtUs);
     wasEnrolled |= enrolled;
     retired = wasEnrolled && !enrolled && order.echo().askedAtUs() >= leftAtUs;
     answered = true;
@@ -364,13 +370,17 @@ public final class Source implements StateMachine {
       nextBeatUs = timetable.beatAfter(lastBeatUs);
       beatPhase =
           new BeatPhase(timetable, now.monotonicBefore(lastBeatUs), now.monotonicAfter(lastBeatUs));
-      recentreFilters(now);
-      boolean wantsTime = wantsTime(now);
+      ready = enrolled;
+ recentreFilters(now);
+ boolean wantsTime = wantsTime(now);
       report(now, lastBeatUs, wantsTime);
+      if (earliestUs - lastBeatUs < AnswerTimes.LOCAL_DUE_US) {
+        reportedBeatAtUs = reportedAtUs;
+      }
       if (wantsTime && ++unansweredBeats > (twinned ? 1 : UNANSWERED_BEATS_LIMIT)) {
         answered = false;
         sendHello(relays);
-      } else if (!isReady()) {
+      } else if (leaving || !enrolled) {
         // A standby that takes over must know of this run, or of its goodbye.
         sendHello(relays.stream().filter(other -> !other.equals(relay)).toList());
       }

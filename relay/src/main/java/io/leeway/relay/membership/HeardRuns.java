@@ -132,6 +132,10 @@ public final class HeardRuns {
    * Takes the authentic request of an agent that has no key, and the state that this leaves it in.
    */
   public void onKeyRequest(Member member, RunState state, long nowUs) {
+    onKeyRequest(member, state, isServing(), nowUs);
+  }
+
+  private void onKeyRequest(Member member, RunState state, boolean isServed, long nowUs) {
     RunsOfId ofId = admit(member.id(), nowUs);
     if (ofId == null) {
       return;
@@ -146,7 +150,11 @@ public final class HeardRuns {
       run = add(ofId, new Run(RunId.UNKNOWN, member, nowUs));
     }
     run.onHeard(nowUs, timetable);
-    run.obstacle = state;
+    // Only the active relay judges whether an id is in use.
+    if (isServed || !run.isServed) {
+      run.isServed = isServed;
+      run.obstacle = state;
+    }
   }
 
   /**
@@ -161,7 +169,7 @@ public final class HeardRuns {
     for (OverheardRuns.Overheard told : overheard.runs()) {
       long heardAtUs = Math.min(now.monotonicUs(), now.monotonicBefore(told.heardUs()));
       if (told.number() == RunId.UNKNOWN) {
-        onKeyRequest(told.member(), told.state(), heardAtUs);
+        onKeyRequest(told.member(), told.state(), false, heardAtUs);
         continue;
       }
       RunsOfId ofId = admit(told.member().id(), now.monotonicUs());
@@ -273,7 +281,7 @@ public final class HeardRuns {
   public boolean awaitsAny(long sinceUs, long nowUs) {
     return unsettled.stream()
         .flatMap(ofId -> ofId.runs().stream())
-        .filter(run -> run.isServed && !run.leaving && !run.isDescribed())
+        .filter(run -> run.hasKey() && run.isServed && !run.leaving && !run.isDescribed())
         .anyMatch(run -> run.heardAtUs < sinceUs && run.isAlive(nowUs, timetable));
   }
 

@@ -115,7 +115,7 @@ final class Run {
    */
   boolean outlasts(long otherHeardAtUs, long nowUs, Timetable timetable) {
     long patienceUs = RunTimes.successionUs(timetable);
-    return firstHeardAtUs >= otherHeardAtUs
+    return firstHeardAtUs > otherHeardAtUs
         ? nowUs - otherHeardAtUs >= patienceUs
         : heardAtUs - Math.max(otherHeardAtUs, steadySinceUs) >= patienceUs;
   }

@@ -199,7 +199,7 @@ final class RunsOfId {
         .noneMatch(
             other ->
                 !other.leaving
-                    && other.heardAtUs <= run.firstHeardAtUs
+                    && other.heardAtUs < run.firstHeardAtUs
                     && other.number != run.replaces);
   }
 

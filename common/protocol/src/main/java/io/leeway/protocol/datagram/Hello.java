@@ -77,7 +77,8 @@ public record Hello(
     out.labels(labels).texts(gauges);
     limits.write(out);
     out.unsigned(version).flag(hasInputs);
-    if (predecessor != 0) {
+    // The longest descriptions leave no room for it, and such a run waits like any other successor.
+ if (predecessor != 0 && out.size() + Long.BYTES <= MAX_BYTES) {
       out.fixed64(predecessor);
     }
   }

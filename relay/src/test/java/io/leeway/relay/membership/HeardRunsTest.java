@@ -1,0 +1,159 @@
+package io.leeway.relay.membership;
+
+import java.util.ArrayList;
+import io.leeway.link.Assignment;
+import io.leeway.protocol.datagram.Hello;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.link.OverheardRuns;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.link.RunClaims;
+import io.leeway.model.membership.RunId;
+import io.leeway.link.RunRecords;
+import io.leeway.model.membership.RunState;
+import org.junit.jupiter.api.Test;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.time.Timetable;
+import java.util.TreeMap;
+import io.leeway.model.membership.UndescribedRun;
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.protocol.wire.Versions;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.leeway.model.roster.Member;
+import io.leeway.protocol.datagram.Limits;
+
+/** An active relay whose roster describes nobody hears the agents of one id. */
+class HeardRunsTest {
+  private static final long SECOND_US = 1_000_000;
+
+  private final HeardRuns runs = new HeardRuns((id, fingerprint) -> false, 0);
+  private final List<RunClaim> claims = new ArrayList<>();
+  private final RunReporter reporter = new RunReporter(runs, frame -> claims.addAll(((RunClaims) frame).claims()));
+  private long nowUs = 100 * SECOND_US;
+
+  HeardRunsTest() {
+    runs.onAssignment(new Assignment(1, true, Timetable.DEFAULT, 0, List.of(), List.of()), true, 0, 0);
+  }
+
+  @Test
+  void aServerIsListedFromItsFirstRequestForAKey() {
+    runs.onKeyRequest(inPool("p", 0), RunState.AWAITING_KEY, nowUs);
+    pass(1);
+    assertThat(states()).containsExactly(RunState.AWAITING_KEY);
+    long instantAtUs = nowUs++;
+
+    greet(1, inPool("p", 7), false, 0);
+
+    assertThat(runs.listAt(instantAtUs, List.of(), nowUs).named()).extracting(UndescribedRun::state).containsExactly(RunState.JOINING);
+  }
+
+  @Test
+  void aRefusedTokenStaysSoWhateverTheStandbyMadeOfItUntilItsAgentStops() {
+    runs.onKeyRequest(inPool("p", 0), RunState.TOKEN_REFUSED, nowUs);
+    runs.onOverheard(
+        new OverheardRuns(List.of(new OverheardRuns.Overheard(inPool("p", 0), RunId.UNKNOWN, RunState.AWAITING_KEY, nowUs, nowUs, false))),
+        now());
+
+    pass(3);
+    assertThat(states()).containsExactly(RunState.TOKEN_REFUSED);
+    pass(2);
+    assertThat(states()).isEmpty();
+  }
+
+  @Test
+  void aSuccessorNamesTheRecordedRunOnlyAfterTwoLeasesOfItsSilence() {
+    enrolFirstRun();
+
+    greet(2, inPool("q", 7), false, 0);
+
+    pass(3);
+    assertThat(replacedBySecondRun()).containsOnly(2L);
+    pass(2);
+    assertThat(replacedBySecondRun()).endsWith(1L);
+  }
+
+  @Test
+  void aRunThatItsOwnProcessHasStoppedIsReplacedAtOnce() {
+    enrolFirstRun();
+
+    greet(2, inPool("q", 7), false, 1);
+
+    pass(1);
+    assertThat(replacedBySecondRun()).containsOnly(1L);
+  }
+
+  @Test
+  void anotherKeyCannotSayGoodbyeForARunAndIsListedUnderItsOwnLabels() {
+    enrolFirstRun();
+
+    greet(1, inPool("p", 8), true, 0);
+    greet(2, inPool("q", 8), false, 0);
+    pass(1);
+
+    assertThat(claims).noneMatch(RunClaim::leaving);
+    assertThat(list().named()).extracting(UndescribedRun::member).contains(inPool("q", 8));
+  }
+
+  @Test
+  void aRetiredRunClaimsAgainOnlyIfItIsHeardAfterwards() {
+    enrolFirstRun();
+
+    runs.onRecords(new RunRecords(true, List.of(), List.of(), List.of()), now(), nowUs);
+    pass(2);
+    assertThat(claims).isEmpty();
+    assertThat(states()).isEmpty();
+    greet(1, inPool("p", 7), false, 0);
+    pass(1);
+
+    assertThat(claims).extracting(RunClaim::number).containsOnly(1L);
+  }
+
+  @Test
+  void moreTwinsThanAreToldApartAreStillCounted() {
+    IntStream.rangeClosed(1, 64).forEach(number -> greet(number, inPool("p" + number, 7), false, 0));
+    assertThat(list().unnamed()).isZero();
+
+    greet(65, inPool("last", 7), false, 0);
+
+    assertThat(list().unnamed()).isOne();
+  }
+
+  private void enrolFirstRun() {
+    greet(1, inPool("p", 7), false, 0);
+    runs.onRecords(new RunRecords(false, List.of(new RunId("s", 1)), List.of(), List.of()), now(), nowUs);
+  }
+
+  private void greet(long number, Member member, boolean leaving, long predecessor) {
+    Hello hello = new Hello("s", number, nowUs, leaving, member.labels(), List.of(), Limits.NONE, Versions.CURRENT, false, predecessor);
+    runs.onHello(hello, member, nowUs++);
+  }
+
+  private void pass(int seconds) {
+    for (long untilUs = nowUs + seconds * SECOND_US; nowUs < untilUs; nowUs += SECOND_US / 10) {
+      reporter.poll(now());
+    }
+  }
+
+  private List<Long> replacedBySecondRun() {
+    return claims.stream().filter(claim -> claim.number() == 2).map(RunClaim::replaces).toList();
+  }
+
+  private UndescribedRuns list() {
+    return runs.listAt(nowUs, List.of(), nowUs);
+  }
+
+  private List<RunState> states() {
+    return list().named().stream().map(UndescribedRun::state).toList();
+  }
+
+  private TimeFix now() {
+    return new TimeFix(nowUs, new TimeInterval(nowUs, nowUs));
+  }
+
+  private static Member inPool(String pool, long salt) {
+    return new Member("s", new TreeMap<>(Map.of("pool", pool)), Limits.NONE, MemberMetrics.of(List.of()), salt);
+  }
+}
