@@ -1,6 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -16,6 +15,7 @@ import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.ClockTimes;
@@ -82,7 +82,7 @@ public final class Source implements StateMachine {
   private long reportedForUs = NEVER;
   private long reportedAtUs;
   private long reportedBeatAtUs = Long.MIN_VALUE;
- private long reportsSent;
+  private long reportsSent;
   private long nextHelloAtUs;
   private long helloRetryUs = ClockTimes.SHORTEST_HELLO_RETRY_US;
   private long timeCheckAtUs;
@@ -94,7 +94,7 @@ public final class Source implements StateMachine {
   private volatile boolean leaving;
   private volatile boolean retired;
   private volatile boolean enrolled;
- private volatile boolean ready;
+  private volatile boolean ready;
   private volatile boolean answered;
   private volatile List<InetSocketAddress> relays;
   private volatile BeatPhase beatPhase = BeatPhase.UNKNOWN;
@@ -162,7 +162,7 @@ public final class Source implements StateMachine {
       expressions.takeOver(predecessor.expressions);
       earlierIncarnation = predecessor.incarnation;
       enrolled = predecessor.isReady() && config.labels().equals(predecessor.config.labels());
- ready = enrolled;
+      ready = enrolled;
     }
   }
 
@@ -371,8 +371,8 @@ public final class Source implements StateMachine {
       beatPhase =
           new BeatPhase(timetable, now.monotonicBefore(lastBeatUs), now.monotonicAfter(lastBeatUs));
       ready = enrolled;
- recentreFilters(now);
- boolean wantsTime = wantsTime(now);
+      recentreFilters(now);
+      boolean wantsTime = wantsTime(now);
       report(now, lastBeatUs, wantsTime);
       if (earliestUs - lastBeatUs < AnswerTimes.LOCAL_DUE_US) {
         reportedBeatAtUs = reportedAtUs;

@@ -201,7 +201,9 @@ class AccessTest {
     await(() -> cluster.admin.answer("lon"), lon -> lon.timestampUs() >= all.timestampUs());
     assertThat(cluster.admin.answer("lon").members()).isZero();
     assertThat(await(() -> cluster.admin.status().sources(), sources -> sources > 0)).isOne();
- await(() -> String.join(" ", cluster.admin.status().warnings()), warnings -> warnings.contains("liar is missing"));
+    await(
+        () -> String.join(" ", cluster.admin.status().warnings()),
+        warnings -> warnings.contains("liar is missing"));
   }
 
   private static String issue(String name, Access access) throws Exception {

@@ -1,29 +1,30 @@
 package io.leeway.relay.membership;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leeway.link.Assignment;
-import io.leeway.protocol.datagram.Hello;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.leeway.model.roster.MemberMetrics;
 import io.leeway.link.OverheardRuns;
-import io.leeway.model.membership.RunClaim;
 import io.leeway.link.RunClaims;
-import io.leeway.model.membership.RunId;
 import io.leeway.link.RunRecords;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
-import org.junit.jupiter.api.Test;
+import io.leeway.model.membership.UndescribedRun;
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
-import java.util.TreeMap;
-import io.leeway.model.membership.UndescribedRun;
-import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.wire.Versions;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.leeway.model.roster.Member;
-import io.leeway.protocol.datagram.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** An active relay whose roster describes nobody hears the agents of one id. */
 class HeardRunsTest {
@@ -31,11 +32,13 @@ class HeardRunsTest {
 
   private final HeardRuns runs = new HeardRuns((id, fingerprint) -> false, 0);
   private final List<RunClaim> claims = new ArrayList<>();
-  private final RunReporter reporter = new RunReporter(runs, frame -> claims.addAll(((RunClaims) frame).claims()));
+  private final RunReporter reporter =
+      new RunReporter(runs, frame -> claims.addAll(((RunClaims) frame).claims()));
   private long nowUs = 100 * SECOND_US;
 
   HeardRunsTest() {
-    runs.onAssignment(new Assignment(1, true, Timetable.DEFAULT, 0, List.of(), List.of()), true, 0, 0);
+    runs.onAssignment(
+        new Assignment(1, true, Timetable.DEFAULT, 0, List.of(), List.of()), true, 0, 0);
   }
 
   @Test
@@ -47,14 +50,19 @@ class HeardRunsTest {
 
     greet(1, inPool("p", 7), false, 0);
 
-    assertThat(runs.listAt(instantAtUs, List.of(), nowUs).named()).extracting(UndescribedRun::state).containsExactly(RunState.JOINING);
+    assertThat(runs.listAt(instantAtUs, List.of(), nowUs).named())
+        .extracting(UndescribedRun::state)
+        .containsExactly(RunState.JOINING);
   }
 
   @Test
   void aRefusedTokenStaysSoWhateverTheStandbyMadeOfItUntilItsAgentStops() {
     runs.onKeyRequest(inPool("p", 0), RunState.TOKEN_REFUSED, nowUs);
     runs.onOverheard(
-        new OverheardRuns(List.of(new OverheardRuns.Overheard(inPool("p", 0), RunId.UNKNOWN, RunState.AWAITING_KEY, nowUs, nowUs, false))),
+        new OverheardRuns(
+            List.of(
+                new OverheardRuns.Overheard(
+                    inPool("p", 0), RunId.UNKNOWN, RunState.AWAITING_KEY, nowUs, nowUs, false))),
         now());
 
     pass(3);
@@ -113,7 +121,8 @@ class HeardRunsTest {
 
   @Test
   void moreTwinsThanAreToldApartAreStillCounted() {
-    IntStream.rangeClosed(1, 64).forEach(number -> greet(number, inPool("p" + number, 7), false, 0));
+    IntStream.rangeClosed(1, 64)
+        .forEach(number -> greet(number, inPool("p" + number, 7), false, 0));
     assertThat(list().unnamed()).isZero();
 
     greet(65, inPool("last", 7), false, 0);
@@ -123,11 +132,23 @@ class HeardRunsTest {
 
   private void enrolFirstRun() {
     greet(1, inPool("p", 7), false, 0);
-    runs.onRecords(new RunRecords(false, List.of(new RunId("s", 1)), List.of(), List.of()), now(), nowUs);
+    runs.onRecords(
+        new RunRecords(false, List.of(new RunId("s", 1)), List.of(), List.of()), now(), nowUs);
   }
 
   private void greet(long number, Member member, boolean leaving, long predecessor) {
-    Hello hello = new Hello("s", number, nowUs, leaving, member.labels(), List.of(), Limits.NONE, Versions.CURRENT, false, predecessor);
+    Hello hello =
+        new Hello(
+            "s",
+            number,
+            nowUs,
+            leaving,
+            member.labels(),
+            List.of(),
+            Limits.NONE,
+            Versions.CURRENT,
+            false,
+            predecessor);
     runs.onHello(hello, member, nowUs++);
   }
 
@@ -154,6 +175,7 @@ class HeardRunsTest {
   }
 
   private static Member inPool(String pool, long salt) {
-    return new Member("s", new TreeMap<>(Map.of("pool", pool)), Limits.NONE, MemberMetrics.of(List.of()), salt);
+    return new Member(
+        "s", new TreeMap<>(Map.of("pool", pool)), Limits.NONE, MemberMetrics.of(List.of()), salt);
   }
 }

@@ -78,7 +78,7 @@ public record Hello(
     limits.write(out);
     out.unsigned(version).flag(hasInputs);
     // The longest descriptions leave no room for it, and such a run waits like any other successor.
- if (predecessor != 0 && out.size() + Long.BYTES <= MAX_BYTES) {
+    if (predecessor != 0 && out.size() + Long.BYTES <= MAX_BYTES) {
       out.fixed64(predecessor);
     }
   }
