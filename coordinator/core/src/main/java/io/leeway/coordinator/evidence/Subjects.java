@@ -1,6 +1,7 @@
 package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Variant;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says what a relay is asked about one term's members in its zone. What each member evaluates
- * follows from its own record. The others decide only how briefly that can be written.
+ * follows from its own record. The subject must follow from the members alone, since it is planned
+ * again only when they change.
  */
 final class Subjects {
   /** A fleet has few sets of label names, but its servers could make up any number. */
@@ -62,6 +64,10 @@ final class Subjects {
     return question;
   }
 
+  Question questionIn(Zone zone) {
+    return requireNonNullElse(commonQuestion(zone), question);
+  }
+
   Subject of(Zone zone, Positions sources) {
     Question common = commonQuestion(zone);
     if (common != null) {
@@ -71,8 +77,7 @@ final class Subjects {
     if (known == null
         || known.zoneVersion != zone.version()
         || !known.subject.sources().equals(sources)) {
-      known =
-          new OfVersion(zone.version(), new Subject(question, sources, variantsOf(zone, sources)));
+      known = new OfVersion(zone.version(), withVariants(sources, variantsOf(zone, sources)));
       mixed.put(zone.number(), known);
     }
     return known.subject;
@@ -92,10 +97,23 @@ final class Subjects {
         return null;
       }
     }
-    if (lacked.isEmpty()) {
-      return question;
-    }
-    EncodedExpression expression = askedWithout(lacked).expression();
+    return lacked.isEmpty() ? question : questionFor(askedWithout(lacked));
+  }
+
+  /** A variant of series that has all the members becomes the question, as a common one does. */
+  private Subject withVariants(Positions sources, List<Variant> variants) {
+    Question ofAll =
+        term.gaugeLabels() == null
+                && variants.size() == 1
+                && variants.get(0).sources().equals(sources)
+            ? questionFor(variants.get(0).asked())
+            : null;
+    return ofAll == null ? new Subject(question, sources, variants) : new Subject(ofAll, sources);
+  }
+
+  private @Nullable Question questionFor(Variant.Asked asked) {
+    EncodedExpression expression = asked.expression();
+
     return expression == null
         ? null
         : new Question(expression, question.combination(), question.histogramQuantile());
