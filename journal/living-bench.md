@@ -52,7 +52,28 @@ These are single runs on five cores, whose worst lag must be under 0.5 s.
 G1 is cheaper, but its pauses were 50 to 350 ms, and each makes thousands of reports late at once. So the fleet keeps ZGC and gets a larger heap, and the bench reports each role's collecting apart.
 Relays and coordinators have their packaged options, which `JvmOptionsTest` compares with the script and the services.
 
+**It is not cured while the whole cluster compiles.** With four coordinators, 13 JVMs saturate five cores for most of a minute. The first row's run then still fell 9 s behind in its warm-up, and 0.4 s after it.
+With a heap of 2.3 GB in place of 0.9, its collector took 0.05 cores in place of 0.78. With that and `--warmup 100` it was 2.7 s behind in the first 25 s, and at most 0.11 s after.
+So the limit of 0.5 s applies from 40 s before the measured part. That is the whole run for any warm-up of up to 40 s, and the lag of the whole run is still reported.
+
 ## The warm-up
 
 Roles on many machines must agree on the start beforehand, so the bench cannot wait to see compiling end. An unrecorded rehearsal would have left answers unchecked. So `--warmup` lengthens the workload itself, all of it is judged,
 and the cores spent compiling are reported, which shows whether 160 s was enough.
+
+## What it first showed
+
+These are single replays of the new membership, and none had an offence. The judge's first version found 20 false ones, of two kinds: a mean that allows for a relabelled server before it names it, and an answer without the catalog, which goes by an old roster.
+
+| `--living` with | usable | worst 10 s | worst kind |
+| --- | --- | --- | --- |
+| `--sources 60000 --seconds 30` | 99.90% | 99.86% | `max`, 99.73% |
+| `--faults --weather --churn --sources 6000 --seconds 145` | 98.8% | 88% | |
+| `--faults --planet --sources 6000 --seconds 100` | 93.3% | 58% | |
+| `--series --faults --sources 2400 --queries 600 --seconds 100` | 97.2% | 94% | percentages, 89% |
+
+Two things cost series most. A relabelled server can have the window of one term of a ratio and not yet that of the other, and the answer then has no `reported` for up to 30 s.
+And readings of 20 ms make a classic histogram's quantile about 20% wide, which spoilt 4 to 11% of those answers.
+
+As real processes on five cores, `--series --living --sources 2000 --queries 300 --seconds 100 --warmup 160` was 97.8% usable, with no offence. Coordinators allocated 118 MB a second, relays 115 and the fleet 210.
+The two lone relays took 0.060 cores for 226 servers. Even after 160 s, compiling was 22% of the coordinators' time, since so small a fleet warms their code slowly.

@@ -93,7 +93,7 @@ final class SeriesQuery {
         RollCall roll = rolls.of(query, answer, part, group.members);
         if (roll.passes((offence, why) -> complain(offence, answer, part, why))) {
           checkInterval(answer, part, roll);
-          noteValueOfAlert(group, roll);
+          noteValueOfAlert(group, Attendance.of(part), roll);
         }
       }
     }
@@ -187,11 +187,18 @@ final class SeriesQuery {
     }
   }
 
-  /** With a tolerance, each beat is judged over the members that reported. */
-  private void noteValueOfAlert(Group group, RollCall roll) {
+  /**
+   * With a tolerance, a beat is judged over the members that reported, unless too many are missing.
+   */
+  private void noteValueOfAlert(Group group, Attendance said, RollCall roll) {
     if (question instanceof SeriesQuestion.Alert) {
+      boolean isJudged =
+          !isTolerant
+              || query.puts.get(0).operation().tolerance().allows(said.missing(), said.members());
       Range range =
-          valueOver(isTolerant ? roll.counted() : roll.members()) instanceof TrueValue.Scalar value
+          isJudged
+                  && valueOver(isTolerant ? roll.counted() : roll.members())
+                      instanceof TrueValue.Scalar value
               ? value.range()
               : ANYTHING;
       group.judgedBy = group.judgedBy == null ? range : group.judgedBy.hull(range);
