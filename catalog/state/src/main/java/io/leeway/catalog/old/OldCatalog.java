@@ -82,7 +82,7 @@ public final class OldCatalog {
   }
 
   /** Returns whether the catalog recorded its outliers, and which alerts had fired. */
-public boolean hasRecords() {
+  public boolean hasRecords() {
     return version >= 6;
   }
 

@@ -164,16 +164,22 @@ public final class Converter {
     }
     unnamedUs.ifPresent(
         firedUs -> pages.add(Page.none(Page.OVERFLOW).opened(firedUs, Excused.NOBODY, 0)));
-    if (!old.hasRecords()) { pages.addAll(presumedPagesOf(query.query())); }
-if (!pages.isEmpty()) {
+    if (!old.hasRecords()) {
+      pages.addAll(presumedPagesOf(query.query()));
+    }
+    if (!pages.isEmpty()) {
       apply(new PageChange.Restore(query, pages));
     }
   }
 
   /** Returns the rows of a query whose old data does not say whether it has fired. */
-public static List<Page> presumedPagesOf(Query query) { return query.alert() == null || query.tolerance().isNone() ? List.of() : List.of(Page.presumed()); }
+  public static List<Page> presumedPagesOf(Query query) {
+    return query.alert() == null || query.tolerance().isNone()
+        ? List.of()
+        : List.of(Page.presumed());
+  }
 
-/** Returns the query of today that means what a stored text of an earlier version did. */
+  /** Returns the query of today that means what a stored text of an earlier version did. */
   public static Query queryOf(String text) {
     return OldQuery.parse(text).keepingZeros();
   }

@@ -39,7 +39,7 @@ public record Page(
 
   private static final long NO_INSTANT = -1;
 
-/** The stages of a row, in their usual order. */
+  /** The stages of a row, in their usual order. */
   public enum Phase {
     /** The condition holds, but has not yet for the whole of the alert's {@code for}. */
     WAITING,
@@ -85,7 +85,7 @@ public record Page(
   }
 
   /** Returns whether the alert may have fired, and has not been shown to have recovered. */
-public boolean isActive() {
+  public boolean isActive() {
     return phase == Phase.OPEN || phase == Phase.CLOSING;
   }
 

@@ -205,7 +205,9 @@ public final class Pages {
     }
   }
 
-  private void end(StandingQuery query, Page row, long instantUs, long stampUs) { if (row.isSent()) { ends.add(
+  private void end(StandingQuery query, Page row, long instantUs, long stampUs) {
+    if (row.isSent()) {
+      ends.add(
           query,
           row.moved(Page.Phase.GONE, instantUs).stored(++lastVersion, Excused.NOBODY, row.number()),
           stampUs);

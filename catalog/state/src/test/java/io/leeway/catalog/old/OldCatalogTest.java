@@ -1,15 +1,17 @@
 package io.leeway.catalog.old;
 
-import io.leeway.catalog.state.Converter;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Converter;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.stream.IntStream;
-import java.util.function.Consumer;
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** Covers the rules of old releases that no stored log reaches. */
 class OldCatalogTest {
   private static final int PUT = 1;
@@ -64,26 +66,44 @@ class OldCatalogTest {
     declare("m");
     enrol("a", 1, 1, "m");
 
-    commit(ENROL, out -> writeSource("a0@a~relabelled", Map.of("rack", "new"), "other", out.text("a").unsigned(1)).signed(0));
+    commit(
+        ENROL,
+        out ->
+            writeSource(
+                    "a0@a~relabelled", Map.of("rack", "new"), "other", out.text("a").unsigned(1))
+                .signed(0));
 
-    assertThat(Converter.membersOf(requireNonNull(catalog.fleet().enrolled().get("a")))).singleElement().satisfies(member -> {
-      assertThat(member.id()).isEqualTo("a0");
-      assertThat(member.labels()).isEqualTo(Map.of("rack", "new"));
-      assertThat(member.metrics().names()).containsExactly("m", "other");
-    });
+    assertThat(Converter.membersOf(requireNonNull(catalog.fleet().enrolled().get("a"))))
+        .singleElement()
+        .satisfies(
+            member -> {
+              assertThat(member.id()).isEqualTo("a0");
+              assertThat(member.labels()).isEqualTo(Map.of("rack", "new"));
+              assertThat(member.metrics().names()).containsExactly("m", "other");
+            });
   }
 
   @Test
   void aSnapshotFromBeforeTheInventorysLabelsWereKeptHasTheRostersLabels() {
     version = 5;
-    WireWriter out = new WireWriter().octet(version).unsigned(1).unsigned(2_000_000).unsigned(0).float64(1);
-    out.signed(0).unsigned(1).unsigned(0).unsigned(1).unsigned(0).text("(not enrolled)").unsigned(1).unsigned(1);
+    WireWriter out =
+        new WireWriter().octet(version).unsigned(1).unsigned(2_000_000).unsigned(0).float64(1);
+    out.signed(0)
+        .unsigned(1)
+        .unsigned(0)
+        .unsigned(1)
+        .unsigned(0)
+        .text("(not enrolled)")
+        .unsigned(1)
+        .unsigned(1);
     writeSource("s", Map.of("site", "a"), "m", out);
     // Ten parts are empty, from the zone's maintenance to the automatic retirements.
     IntStream.range(0, 10).forEach(part -> out.unsigned(0));
     out.texts(List.of("s")).unsigned(0).unsigned(version);
 
-    assertThat(OldCatalog.fromSnapshot(out.toBytes()).fleet().inventory()).singleElement().satisfies(source -> assertThat(source.labels()).isEqualTo(Map.of("site", "a")));
+    assertThat(OldCatalog.fromSnapshot(out.toBytes()).fleet().inventory())
+        .singleElement()
+        .satisfies(source -> assertThat(source.labels()).isEqualTo(Map.of("site", "a")));
   }
 
   private void announce(int newest) {
@@ -96,31 +116,45 @@ class OldCatalogTest {
   }
 
   private void put(String id, String query) {
-    commit(PUT, out -> {
-      out.text(id).text(query).text("");
-      if (version >= 5) {
-        out.unsigned(0).unsigned(0);
-      }
-    });
+    commit(
+        PUT,
+        out -> {
+          out.text(id).text(query).text("");
+          if (version >= 5) {
+            out.unsigned(0).unsigned(0);
+          }
+        });
   }
 
   private void retireAsOwner(String source, long tenure) {
-    commit(AS_OWNER, out -> out.unsigned(1).unsigned(0).unsigned(tenure).octet(RETIRE).texts(List.of(source)).signed(0));
+    commit(
+        AS_OWNER,
+        out ->
+            out.unsigned(1)
+                .unsigned(0)
+                .unsigned(tenure)
+                .octet(RETIRE)
+                .texts(List.of(source))
+                .signed(0));
   }
 
   private void enrol(String zone, int servers, int instances, String gauge) {
-    commit(ENROL, out -> {
-      out.text(zone).unsigned(servers);
-      for (int n = 0; n < servers; n++) {
-        writeSource(zone + n, Map.of("site", zone, "instance", "i" + n % instances), gauge, out);
-      }
-      if (version >= 6) {
-        out.signed(0);
-      }
-    });
+    commit(
+        ENROL,
+        out -> {
+          out.text(zone).unsigned(servers);
+          for (int n = 0; n < servers; n++) {
+            writeSource(
+                zone + n, Map.of("site", zone, "instance", "i" + n % instances), gauge, out);
+          }
+          if (version >= 6) {
+            out.signed(0);
+          }
+        });
   }
 
-  private WireWriter writeSource(String id, Map<String, String> labels, String gauge, WireWriter out) {
+  private WireWriter writeSource(
+      String id, Map<String, String> labels, String gauge, WireWriter out) {
     out.text(id).labels(new TreeMap<>(labels));
     if (version >= 5) {
       out.unsigned(0).flag(false).texts(List.of(gauge)).unsigned(0);

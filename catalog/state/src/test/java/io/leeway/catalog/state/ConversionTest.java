@@ -155,17 +155,18 @@ class ConversionTest {
   }
 
   @Test
-void nobodyIsPagedForAnAlertThatMayHaveFiredUntilItDoes() {
-  Page row = Converter.presumedPagesOf(Query.parse("max(m) > 9 tolerate 1 missing")).get(0);
+  void nobodyIsPagedForAnAlertThatMayHaveFiredUntilItDoes() {
+    Page row = Converter.presumedPagesOf(Query.parse("max(m) > 9 tolerate 1 missing")).get(0);
 
-  assertThat(row.isActive()).isTrue();
-  assertThat(row.isSent()).isFalse();
-  assertThat(row.moved(Page.Phase.CLOSING, NOW_US).isSent()).isFalse();
-  assertThat(row.opened(NOW_US, Excused.NOBODY, 1).isSent()).isTrue();
-  assertThat(Converter.presumedPagesOf(Query.parse("max(m) > 9"))).isEmpty();
-}
+    assertThat(row.isActive()).isTrue();
+    assertThat(row.isSent()).isFalse();
+    assertThat(row.moved(Page.Phase.CLOSING, NOW_US).isSent()).isFalse();
+    assertThat(row.opened(NOW_US, Excused.NOBODY, 1).isSent()).isTrue();
+    assertThat(Converter.presumedPagesOf(Query.parse("max(m) > 9"))).isEmpty();
+  }
 
-@Test void aCatalogOfALaterVersionIsRefused() {
+  @Test
+  void aCatalogOfALaterVersionIsRefused() {
     byte[] entry =
         new WireWriter()
             .fixed64(0)

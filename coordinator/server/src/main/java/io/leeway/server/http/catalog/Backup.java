@@ -198,9 +198,10 @@ final class Backup {
   List<OldBackup.Episodes> episodes = List.of();
 
   /** Whether it may be of a release that recorded neither its outliers nor its pages. */
-boolean mayLackRecords;
+  boolean mayLackRecords;
 
-@JsonCreator Backup(
+  @JsonCreator
+  Backup(
       @JsonProperty("format") int format,
       @JsonProperty("revision") long revision,
       @JsonProperty("settings") SettingsJson settings,

@@ -1,12 +1,12 @@
 package io.leeway.server.http.catalog;
 
-import io.leeway.catalog.state.StandingQuery;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.leeway.catalog.state.Converter;
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.OutlierMarks;
 import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.roster.Member;
 import java.util.List;
 import java.util.Map;
@@ -56,8 +56,18 @@ final class OldBackup {
   /** Gives a backup that has just been read the contents that it would have today. */
   static void convert(Backup backup) {
     backup.mayLackRecords = backup.outliers.isEmpty() && backup.episodes.isEmpty();
-backup.queries = backup.queries.stream().filter(saved -> !saved.owner().equals(StandingQuery.RANKING_OWNER)).map(OldBackup::queryOf).toList();
-backup.pages = backup.mayLackRecords ? backup.queries.stream().map(OldBackup::presumedPagesOf).filter(saved -> !saved.groups().isEmpty()).toList() : backup.episodes.stream().map(Episodes::pages).toList();
+    backup.queries =
+        backup.queries.stream()
+            .filter(saved -> !saved.owner().equals(StandingQuery.RANKING_OWNER))
+            .map(OldBackup::queryOf)
+            .toList();
+    backup.pages =
+        backup.mayLackRecords
+            ? backup.queries.stream()
+                .map(OldBackup::presumedPagesOf)
+                .filter(saved -> !saved.groups().isEmpty())
+                .toList()
+            : backup.episodes.stream().map(Episodes::pages).toList();
     backup.episodes = List.of();
     backup.zones =
         backup.zones.stream()
@@ -73,7 +83,10 @@ backup.pages = backup.mayLackRecords ? backup.queries.stream().map(OldBackup::pr
             .toList();
   }
 
-  private static SavedPages presumedPagesOf(Backup.SavedQuery saved) { return SavedPages.of(saved.id(), saved.owner(), Converter.presumedPagesOf(saved.standing().query())); }
+  private static SavedPages presumedPagesOf(Backup.SavedQuery saved) {
+    return SavedPages.of(
+        saved.id(), saved.owner(), Converter.presumedPagesOf(saved.standing().query()));
+  }
 
   private static List<Backup.SavedSource> sourcesOf(List<Backup.SavedSource> sources) {
     return sources.stream()
