@@ -10,7 +10,7 @@ Two things still had to hold. A fleet's agents cannot all be upgraded at once, a
 
 ## Frames and datagrams
 
-Coordinators and relays speak version 7 alone. The price is a gap in the answers: 10 s from stopping the old processes to a bounded answer, with two coordinators and two relays on three cores.
+Coordinators and relays speak version 7 alone. The price is a gap in the answers: 8 to 10 s from stopping the old processes to a bounded answer, with two coordinators and two relays on three cores.
 
 | option for agents | why not, or why |
 | --- | --- |
@@ -57,7 +57,7 @@ For bug 1341 a retired server's whole entry stays in the inventory. Its labels t
 
 ## How it was checked
 
-`StoredDataTest` opens the folders and backups of fa388a0, bbc28c73 and 5f83fb2f. Their tails have writes that were refused.
+`StoredDataTest` opens the folders and backups of fa388a0, bbc28c73, 5f83fb2f and version 7. Their tails have writes that were refused.
 
 `ConversionTest` compares the replay with 5f83fb2f's own snapshots of random logs. It found what reading the old code had missed: a put of series that was taken for one of gauges and refused,
 a refused enrolment that made later writes seem stale, and a rule of the inventory that differs between versions 5 and 6. After those fixes, 600 logs of 250 commands agreed at all 6,000 snapshots.
