@@ -182,7 +182,7 @@ public final class Pages {
       boolean starts = next.isActive() && !old.isActive();
       int number = starts ? ends.takeNumber(query, next.labels(), stampUs) : old.number();
       Page named = next.naming(old.isActive() ? old.servers() : List.of());
-      add(query.id(), owner, named.stored(++lastVersion, next.excused(), number));
+      add(query.id(), owner, named.stored(++lastVersion, next.excused().equals(old.excused()) ? old.excused() : listFor(next), number));
     }
   }
 
@@ -201,7 +201,7 @@ public final class Pages {
     SortedMap<Labels, Page> rows = of(query.id());
     if (saved.isActive() && !rows.containsKey(saved.labels()) && !rows.containsKey(row.labels())) {
       int number = Math.max(row.number(), ends.takeNumber(query, row.labels(), stampUs));
-      add(query.id(), query.owner(), row.stored(++lastVersion, row.excused(), number));
+      add(query.id(), query.owner(), row.stored(++lastVersion, listFor(row), number));
     }
   }
 
@@ -214,12 +214,15 @@ public final class Pages {
     }
   }
 
-  /** Equal lists are kept once. A row whose list finds no room excuses nobody. */
+  /** Returns a new row's list, or one that excuses nobody if there is no room for it. */
+private Excused listFor(Page row) {
+long room = MAX_BYTES_OF_LISTS + (row.group().equals(Page.OVERFLOW) ? MORE_FOR_LISTS_OF_OVERFLOWS : 0);
+return lists.containsKey(row.excused()) || bytesOfLists + row.excused().bytes() <= room ? row.excused() : Excused.NOBODY;
+}
+
+/** Equal lists are kept once.  */
   private void add(String query, String owner, Page row) {
-    long room =
-        MAX_BYTES_OF_LISTS + (row.group().equals(Page.OVERFLOW) ? MORE_FOR_LISTS_OF_OVERFLOWS : 0);
-    boolean fits = lists.containsKey(row.excused()) || bytesOfLists + row.excused().bytes() <= room;
-    Excused list = fits ? row.excused() : Excused.NOBODY;
+    Excused list = row.excused();
     SharedList shared = lists.getOrDefault(list, new SharedList(list, 0));
     lists.put(list, new SharedList(shared.list, shared.rows + 1));
     bytesOfLists += shared.rows == 0 ? list.bytes() : 0;

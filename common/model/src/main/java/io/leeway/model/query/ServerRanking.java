@@ -42,7 +42,14 @@ public final class ServerRanking {
           : Optional.empty();
     }
 
-    Aggregate direction() {
+    Aggregate withinAServer() {
+return switch (reduce.aggregate()) {
+case SUM, COUNT -> reduce.aggregate();
+default -> direction() == Aggregate.TOPK ? Aggregate.MAX : Aggregate.MIN;
+};
+}
+
+Aggregate direction() {
       return switch (reduce.aggregate()) {
         case MAX, COUNT -> Aggregate.TOPK;
         case MIN -> Aggregate.BOTTOMK;
@@ -75,8 +82,7 @@ public final class ServerRanking {
                             "%s(%d, %s)%s %s"
                                 .formatted(
                                     cause.direction(),
-                                    SERVERS,
-                                    culprits,
+                                    SERVERS, ofEachServer(cause.withinAServer(), culprits, alert),
                                     groupingOf(alert),
                                     BOUND)))
         .flatMap(ServerRanking::parse);
@@ -93,16 +99,7 @@ public final class ServerRanking {
     if (isOfEachSeries(alert)) {
       return parse("count((%s)%s) within 0".formatted(alert.expression().syntax(), test));
     }
-    String ofEachServer =
-        alert.expression().isOfGauges()
-            ? "%s"
-            : "count by ("
-                + Stream.concat(
-                        Stream.of(Schema.INSTANCE),
-                        alert.expression().by().stream().map(Texts::name))
-                    .collect(joining(", "))
-                    .replace("%", "%%")
-                + ") (%s)";
+    
     return causeOf(alert)
         .flatMap(
             cause ->
@@ -113,7 +110,7 @@ public final class ServerRanking {
             culprits ->
                 parse(
                     "count(%s)%s within 0"
-                        .formatted(ofEachServer.formatted(culprits), groupingOf(alert))));
+                        .formatted(ofEachServer(Aggregate.COUNT, culprits, alert), groupingOf(alert))));
   }
 
   /**
@@ -220,7 +217,13 @@ public final class ServerRanking {
         .anyMatch(factor -> factor instanceof Syntax.Literal number && number.value().signum() < 0);
   }
 
-  private static String groupingOf(Query alert) {
+  /** Makes one value of a server's series, since one server could otherwise fill a list. */
+private static String ofEachServer(Aggregate aggregate, String series, Query alert) {
+String by = Stream.concat(Stream.of(Schema.INSTANCE), alert.expression().by().stream().map(Texts::name)).collect(joining(", "));
+return alert.expression().isOfGauges() ? series : "%s by (%s) (%s)".formatted(aggregate, by, series);
+}
+
+private static String groupingOf(Query alert) {
     String by = String.join(", ", alert.expression().by().stream().map(Texts::name).toList());
     return by.isEmpty() ? "" : " by (" + by + ")";
   }

@@ -16,9 +16,10 @@ class ServerRankingTest {
           """
           max(m{pool="a"}) > 5 for 10s | topk(10, m{pool="a"}) within 5%
           sum(m) by (site) < 5 | bottomk(10, m) by (site) within 5%
-          max(sum by (site) (m)) > 5 | topk(10, m) within 5%
-          sum(rate(bad[1m])) / sum(rate(all[1m])) > 0.1 | topk(10, rate(bad[1m])) within 5%
-          count(free / size < 0.1) > 0 | topk(10, free / size < 0.1) within 5%
+          max(sum by (site) (m)) > 5 | topk(10, sum by (instance) (m)) within 5%
+          sum(rate(bad[1m])) / sum(rate(all[1m])) > 0.1 | topk(10, sum by (instance) (rate(bad[1m]))) within 5%
+          count(free / size < 0.1) > 0 | topk(10, count by (instance) (free / size < 0.1)) within 5%
+          count(m > 1) < 3 | topk(10, m unless m > 1) within 5%
           5 > sum(m) | bottomk(10, m) within 5%
           1 - sum(good) / sum(all) > 0.1 | bottomk(10, good) within 5%
           sum(m) < 5 and sum(n) > 1 | bottomk(10, m) within 5%

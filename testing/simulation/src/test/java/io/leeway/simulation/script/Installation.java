@@ -1,5 +1,6 @@
 package io.leeway.simulation.script;
 
+import io.leeway.catalog.state.Catalog;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -163,7 +164,13 @@ final class Installation {
   }
 
   /** All at once, so that none remembers anything. */
-  void restartCoordinators() {
+  /** Returns the ids of the alerts that have an active page. */
+List<String> paged() {
+Catalog catalog = world.coordinators().get(0).coordinatorApi().catalog();
+return catalog.queries().keySet().stream().filter(id -> catalog.pages().of(id).values().stream().anyMatch(row -> row.isActive())).toList();
+}
+
+void restartCoordinators() {
     world.coordinators().forEach(Host::kill);
     world.coordinators().forEach(Host::start);
   }
