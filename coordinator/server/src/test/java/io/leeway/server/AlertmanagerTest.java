@@ -1,7 +1,6 @@
 package io.leeway.server;
 
 import static io.leeway.server.Cluster.await;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,7 +13,6 @@ import io.leeway.relay.host.RelayHost;
 import io.leeway.server.alerting.AlertingOptions;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -150,29 +148,41 @@ class AlertmanagerTest {
     assertThat(client.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
   }
 
-  /** The page is as one from before an upgrade, or from a coordinator that crashed at once. */
+  /** Some server is always rebooting, and others are replaced far faster than 1% a minute. */
   @Test
-  void aPageWithoutAnEpisodeKeepsItsAlertUnknownUntilItsServerIsHeard() throws Exception {
-    CoordinatorHost host = cluster.coordinator("c1");
-    RelayHost relay = cluster.relay("ams", host);
-    LeewayClient client = cluster.client(host);
-    Map<String, LabelledGauge> disks = new HashMap<>();
-    for (String id : List.of("cool", "dead", "hot")) {
-      Agent agent = cluster.agent(id, relay.address(), 100);
-      disks.put(id, agent.instruments().gauge("disk_pct", "query", "root"));
-    }
-    disks.forEach((id, disk) -> disk.set(id.equals("cool") ? 50 : Double.NaN));
-    client.putQuery(HOT, "disk_pct > 90 tolerate 2 missing", Map.of(), Map.of());
-    await(() -> client.answer(HOT), now -> now.missing() == 2 && now.alert() == Alert.CLEAR);
+  void inALivingFleetARatiosPageEndsWithItsTroubleAndOutlastsItsServerAndEveryRestart()
+      throws Exception {
+    CoordinatorHost first = cluster.coordinator("c1");
+    RelayHost relay = cluster.relay("ams", first);
+    LeewayClient client = cluster.client(first);
+    client.putMetric(Cluster.LOAD);
+    LivingFleet fleet = new LivingFleet(cluster, relay.address(), client);
+    client.putQuery(
+        HOT,
+        "sum(avg_over_time(failed[6s])) / sum(avg_over_time(served[6s])) > 0.02 tolerate 50% missing");
+    fleet.liveUntil(
+        () -> client.answer(HOT).alert() == Alert.CLEAR && client.answer(HOT).missing() > 1);
+    fleet.failuresOfCulprit().set(100);
+    fleet.liveUntil(() -> annotations(HOT, "servers").toString().contains("culprit"));
+    fleet.live(5);
 
-    alertmanager.post(
-        Map.of("alertname", HOT, "query", HOT, "instance", "hot", "exported_query", "root"));
+    fleet.failuresOfCulprit().set(0);
+    fleet.liveUntil(() -> alertmanager.told(HOT).size() > 1);
+    assertThat(alertmanager.told(HOT)).containsExactly("firing", "resolved");
 
-    await(() -> client.answer(HOT), now -> now.missing() == 2 && now.alert() == Alert.UNKNOWN);
-    assertThat(alertmanager.active(HOT)).hasSize(1);
-    requireNonNull(disks.get("hot")).set(50);
-    await(() -> client.answer(HOT).alert(), Alert.CLEAR::equals);
-    await(() -> alertmanager.active(HOT), List::isEmpty);
+    fleet.failuresOfCulprit().set(100);
+    fleet.liveUntil(() -> alertmanager.told(HOT).size() > 2);
+    fleet.killCulprit();
+    fleet.live(5);
+    LeewayClient ofSecond = cluster.client(cluster.coordinator("c2"));
+    await(ofSecond::status, status -> status.problem() == null);
+    first.close();
+    alertmanager.restart();
+
+    await(() -> ofSecond.answer(HOT), now -> now.actOn() != null);
+    await(() -> annotations(HOT, "waiting_for").toString(), names -> names.contains("culprit"));
+    assertThat(ofSecond.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
+    assertThat(alertmanager.told(HOT)).containsOnlyOnce("resolved");
   }
 
   /** Makes a tolerant alert fire, and then silences the server at fault, which it returns. */

@@ -33,6 +33,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** A term, with its members and its declared metrics in whichever roster is asked about. */
@@ -109,6 +110,11 @@ public class ResolvedTerm {
     return subjects.of(zone, sources);
   }
 
+  /** Returns the question of its subjects in each zone. */
+  final Function<Zone, Question> questions() {
+    return subjects::questionIn;
+  }
+
   /** Whether it can be evaluated: a gauge must be declared, and series need not be. */
   public final boolean existsIn(Roster in) {
     return !term.isOfGauge() || !declaredIn(in).isEmpty();
@@ -139,7 +145,8 @@ public class ResolvedTerm {
   final boolean isOfUnknownGauge(Roster in) {
     return term.isOfGauge()
         && ((membership.resolve(in).members() > 0 && !in.anyoneHas(term.metric()))
-            || term.selector().matchers().stream().anyMatch(test -> in.lacksLabel(test.label())));
+            || term.selector().matchers().stream()
+                .anyMatch(test -> in.lacksLabel(test.label()) && !test.accepts("")));
   }
 
   /**
