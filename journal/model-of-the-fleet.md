@@ -29,6 +29,8 @@ The design with stand-ins failed 35 of the first 100 seeds with churn. That over
 | A server was counted twice. | A list that stayed in force called its id taken, after its run had been given that id. |
 | A group was bounded without a server that had moved into it. | Where groups borrow series from servers that lack the label, the movers were left out. |
 | A query stayed `warming_up` for good. | [A subject depends on its whole zone's labels](roster-changes.md#wrong-guesses). |
+| An agent said that it was ready a beat early. | A relay that had just started took the next beat's roster for the present one. |
+| A notice came from a gauge that its query did not read. | The server lacked a tested label and so gave its series, but its gauge's spikes were still followed. |
 
 `PlantedBugsTest` has three bugs that only the model catches, since the catalog and the answers agree with each other in all of them.
 

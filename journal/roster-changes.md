@@ -35,6 +35,8 @@ on a busy shared machine. Each row is one run, of 9 beats for the first row and 
 The last row also has the gain of [compiling a query once](compiled-once.md), in the catalog's column. Its worst beat took 154 ms, and we did not find out why.
 One join and one leave fell from 279 ms to 1.3 ms. A beat's plans fell from 289 kB to 11 kB. A walk over all the terms in a steady beat takes 30 to 40 ms, as before.
 
+With real processes, 450 steady servers and five joins and leaves a second for 40 s, a tolerant sum of gauges was 100% usable, where it had been 94%. That is one run, and it includes the new rules of membership.
+
 ## Other options
 
 | option | why not |
