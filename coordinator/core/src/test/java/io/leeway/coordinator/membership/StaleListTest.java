@@ -1,25 +1,30 @@
 package io.leeway.coordinator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
-import io.leeway.model.membership.UndescribedRun;
-import io.leeway.model.roster.Roster;
-import io.leeway.model.query.Query;
-import io.leeway.model.membership.UndescribedRuns;
-import org.junit.jupiter.api.Test;
+
 import io.leeway.model.membership.RunState;
+import io.leeway.model.membership.UndescribedRun;
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
 class StaleListTest {
- @Test void aRunThatHasSinceBeenGivenItsIdIsNotMissedBesideItsOwnRecord() {
-  Member server = new Member("s", new TreeMap<>(Map.of("site", "a")));
-  UndescribedRun refused = new UndescribedRun(server, RunState.ID_TAKEN, new BitSet(), new BitSet());
-  Roster roster = Roster.EMPTY.withZone(1, 0, "a", List.of(server));
+  @Test
+  void aRunThatHasSinceBeenGivenItsIdIsNotMissedBesideItsOwnRecord() {
+    Member server = new Member("s", new TreeMap<>(Map.of("site", "a")));
+    UndescribedRun refused =
+        new UndescribedRun(server, RunState.ID_TAKEN, new BitSet(), new BitSet());
+    Roster roster = Roster.EMPTY.withZone(1, 0, "a", List.of(server));
 
-  UndescribedMembers members = UndescribedMembers.of(Map.of(0, UndescribedRuns.of(List.of(refused))), roster, id -> false);
+    UndescribedMembers members =
+        UndescribedMembers.of(Map.of(0, UndescribedRuns.of(List.of(refused))), roster, id -> false);
 
-  assertThat(members.areMissedBy(Query.parse("sum(load) within 1").expression())).isFalse();
- }
+    assertThat(members.areMissedBy(Query.parse("sum(load) within 1").expression())).isFalse();
+  }
 }

@@ -1,8 +1,8 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.coordinator.answer.Notice;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.coordinator.answer.Notice;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.SourceHost;
@@ -38,20 +38,25 @@ class HiddenGaugeTest {
     assertIsOfSeries();
   }
 
-  @Test void aSpikeOfAGaugeThatAQueryDoesNotReadIsNoNoticeOfIt() {
- ScenarioCluster scene = new ScenarioCluster();
- scene.startRun("labelled", "a", 1);
- scene.startWithInput("unlabelled", "a");
- scene.put("run", "max(load{run='r1'}) within 1");
- scene.run(12 * ScenarioCluster.BEAT_US);
+  @Test
+  void aSpikeOfAGaugeThatAQueryDoesNotReadIsNoNoticeOfIt() {
+    ScenarioCluster scene = new ScenarioCluster();
+    scene.startRun("labelled", "a", 1);
+    scene.startWithInput("unlabelled", "a");
+    scene.put("run", "max(load{run='r1'}) within 1");
+    scene.run(12 * ScenarioCluster.BEAT_US);
 
- scene.set("unlabelled", 900);
- scene.run(ScenarioCluster.BEAT_US);
+    scene.set("unlabelled", 900);
+    scene.run(ScenarioCluster.BEAT_US);
 
- assertThat(scene.notices().stream().filter(notice -> notice.source().equals("unlabelled")).map(Notice::query)).containsOnly("a");
-}
+    assertThat(
+            scene.notices().stream()
+                .filter(notice -> notice.source().equals("unlabelled"))
+                .map(Notice::query))
+        .containsOnly("a");
+  }
 
-private void addServerWithTheLabel() {
+  private void addServerWithTheLabel() {
     fleet.addServer("b", "fra", config -> config.label("code", "x").gauges("inflight")).set(0, 1);
   }
 

@@ -206,15 +206,17 @@ final class ScenarioCluster {
   }
 
   /** Starts an agent that has a steady gauge, and an input of series beside it. */
-SourceHost startWithInput(String id, String site) {
- SourceHost host = start(id, site, SourceConfig.builder(id), 100);
- host.kill(); host.addInput(); host.start();
- Scrape empty = new Scrape.Builder(name -> true).build();
- world.timeline().every(SECOND_US, () -> host.publish(empty));
- return host;
-}
+  SourceHost startWithInput(String id, String site) {
+    SourceHost host = start(id, site, SourceConfig.builder(id), 100);
+    host.kill();
+    host.addInput();
+    host.start();
+    Scrape empty = new Scrape.Builder(name -> true).build();
+    world.timeline().every(SECOND_US, () -> host.publish(empty));
+    return host;
+  }
 
-/** Starts an agent that has no gauge. Any earlier one of its id must be dead. */
+  /** Starts an agent that has no gauge. Any earlier one of its id must be dead. */
   SourceHost startWithoutGauge(String id, String site) {
     SourceConfig.Builder config = SourceConfig.builder(id).label("site", site);
     world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
