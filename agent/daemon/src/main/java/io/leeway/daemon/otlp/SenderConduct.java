@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a resource's requests are those of one process that sends whole collections in order.
- * After any sign that they are not, all are refused for {@code max_silence}, in which time a second
- * process or another part would show again.
+ * After any sign of a second process or of a part, all are refused for {@code max_silence}, in which
+ * time that would show again. A collection that is only late is refused alone.
  */
 final class SenderConduct {
   private static final int REPEATS_NOTICED = 32;
@@ -19,7 +19,8 @@ final class SenderConduct {
   private final long maxSilenceUs;
   private final Deque<Long> fingerprints = new ArrayDeque<>();
   private Arrival last;
-  private long lastTimeUs = Long.MIN_VALUE;
+  private long newestTimeUs = Long.MIN_VALUE;
+  private long newestHeardAtUs;
   private long longestGapUs;
   private int[] lastSeries = {};
   private long doubtedUntilUs = Long.MIN_VALUE;
@@ -52,15 +53,25 @@ final class SenderConduct {
 
   /** Returns why a collection is refused, or null if it is not. */
   @Nullable Refusal judge(MetricCollection collection) {
-    Refusal ofContents = judgeContents(collection);
+    boolean isPart = isPart(collection);
     Refusal ofConnection = config.uniqueResources() ? null : judgeConnection(collection.arrival());
     longestGapUs = Math.max(longestGapUs, collection.arrival().atUs() - last.atUs());
     last = collection.arrival();
-    if (ofContents != null || ofConnection != null) {
-      refusal = ofConnection == null ? ofContents : ofConnection;
+    if (isPart || ofConnection != null) {
+      refusal = ofConnection == null ? Refusal.IN_PARTS : ofConnection;
       refusedUntilUs = last.atUs() + maxSilenceUs;
     }
-    return last.atUs() <= refusedUntilUs ? refusal : null;
+    // Once the newest collection has stopped standing, the sender's clock must have gone back.
+    boolean isLate =
+        collection.timeUs() < newestTimeUs && last.atUs() - newestHeardAtUs <= maxSilenceUs;
+    if (!isLate) {
+      newestTimeUs = collection.timeUs();
+      newestHeardAtUs = last.atUs();
+    }
+    if (last.atUs() <= refusedUntilUs) {
+      return refusal;
+    }
+    return isLate ? Refusal.OUT_OF_ORDER : null;
   }
 
   /** Whether the process may have ended, since it is silent or has closed its connection. */
@@ -100,19 +111,14 @@ final class SenderConduct {
   }
 
   /** Two requests are parts if they have the same time, or no series in common. */
-  private @Nullable Refusal judgeContents(MetricCollection collection) {
+  private boolean isPart(MetricCollection collection) {
     int[] before = lastSeries;
     int[] series = collection.seriesHashes();
-    int order = Long.compare(collection.timeUs(), lastTimeUs);
-    lastTimeUs = collection.timeUs();
     lastSeries = series;
     boolean areApart =
         before.length > 0
             && series.length > 0
             && Arrays.stream(series).allMatch(hash -> Arrays.binarySearch(before, hash) < 0);
-    if ((order == 0 && collection.isDated()) || areApart) {
-      return Refusal.IN_PARTS;
-    }
-    return order < 0 ? Refusal.OUT_OF_ORDER : null;
+    return areApart || (collection.timeUs() == newestTimeUs && collection.isDated());
   }
 }

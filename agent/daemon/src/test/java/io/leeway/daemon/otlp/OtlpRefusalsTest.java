@@ -148,6 +148,20 @@ class OtlpRefusalsTest extends OtlpFixture {
     assertRefused(SeriesLimits.SERIES_PER_METRIC + 1, "depth is refused");
   }
 
+  @Test
+  void lateCollectionsNeverStandAndCostOnlyAWindow() throws IOException {
+    begin(10, "a", counter(CUMULATIVE, 100, 10_000), gauge(100, "x", 7));
+    for (int timeS = 50; timeS < 54; timeS++) {
+      pushAfter(1, "a", counter(CUMULATIVE, timeS, 100 * timeS), gauge(timeS, "x", 900));
+      assertThat(probe.read(DEPTH)).matches(UNKNOWN);
+      assertRefused(2, "num_consumers");
+    }
+    for (int timeS = 105; timeS <= 115; timeS++) {
+      pushAfter(1, "a", counter(CUMULATIVE, timeS, 100 * timeS), gauge(timeS, "x", 7));
+    }
+    assertThat(probe.read(RATE)).isEqualTo("100.0");
+  }
+
   private void pushABatchOfTwoProcesses() throws IOException {
     var batch =
         parse("a", gauge(100, "x", 1)).toBuilder()
