@@ -6,6 +6,7 @@ import io.leeway.catalog.state.Converter;
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.OutlierMarks;
 import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.roster.Member;
 import java.util.List;
 import java.util.Map;
@@ -54,13 +55,24 @@ final class OldBackup {
 
   /** Gives a backup that has just been read the contents that it would have today. */
   static void convert(Backup backup) {
-    backup.pages = backup.episodes.stream().map(Episodes::pages).toList();
+    backup.mayLackRecords = backup.outliers.isEmpty() && backup.episodes.isEmpty();
+    backup.queries =
+        backup.queries.stream()
+            .filter(saved -> !saved.owner().equals(StandingQuery.RANKING_OWNER))
+            .map(OldBackup::queryOf)
+            .toList();
+    backup.pages =
+        backup.mayLackRecords
+            ? backup.queries.stream()
+                .map(OldBackup::presumedPagesOf)
+                .filter(saved -> !saved.groups().isEmpty())
+                .toList()
+            : backup.episodes.stream().map(Episodes::pages).toList();
     backup.episodes = List.of();
     backup.zones =
         backup.zones.stream()
             .map(zone -> new Backup.SavedZone(zone.name(), sourcesOf(zone.sources())))
             .toList();
-    backup.queries = backup.queries.stream().map(OldBackup::queryOf).toList();
     backup.maintenance =
         backup.maintenance.stream()
             .map(window -> window.withSources(Converter.idsOf(window.sources())))
@@ -71,9 +83,9 @@ final class OldBackup {
             .toList();
   }
 
-  /** Returns whether a backup may be of a release that did not record its outliers. */
-  static boolean mayLackOutliers(Backup backup) {
-    return backup.format == FORMAT && backup.outliers.isEmpty();
+  private static SavedPages presumedPagesOf(Backup.SavedQuery saved) {
+    return SavedPages.of(
+        saved.id(), saved.owner(), Converter.presumedPagesOf(saved.standing().query()));
   }
 
   private static List<Backup.SavedSource> sourcesOf(List<Backup.SavedSource> sources) {
