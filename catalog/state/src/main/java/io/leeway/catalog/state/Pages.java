@@ -182,7 +182,13 @@ public final class Pages {
       boolean starts = next.isActive() && !old.isActive();
       int number = starts ? ends.takeNumber(query, next.labels(), stampUs) : old.number();
       Page named = next.naming(old.isActive() ? old.servers() : List.of());
-      add(query.id(), owner, named.stored(++lastVersion, next.excused().equals(old.excused()) ? old.excused() : listFor(next), number));
+      add(
+          query.id(),
+          owner,
+          named.stored(
+              ++lastVersion,
+              next.excused().equals(old.excused()) ? old.excused() : listFor(next),
+              number));
     }
   }
 
@@ -215,12 +221,15 @@ public final class Pages {
   }
 
   /** Returns a new row's list, or one that excuses nobody if there is no room for it. */
-private Excused listFor(Page row) {
-long room = MAX_BYTES_OF_LISTS + (row.group().equals(Page.OVERFLOW) ? MORE_FOR_LISTS_OF_OVERFLOWS : 0);
-return lists.containsKey(row.excused()) || bytesOfLists + row.excused().bytes() <= room ? row.excused() : Excused.NOBODY;
-}
+  private Excused listFor(Page row) {
+    long room =
+        MAX_BYTES_OF_LISTS + (row.group().equals(Page.OVERFLOW) ? MORE_FOR_LISTS_OF_OVERFLOWS : 0);
+    return lists.containsKey(row.excused()) || bytesOfLists + row.excused().bytes() <= room
+        ? row.excused()
+        : Excused.NOBODY;
+  }
 
-/** Equal lists are kept once.  */
+  /** Equal lists are kept once. */
   private void add(String query, String owner, Page row) {
     Excused list = row.excused();
     SharedList shared = lists.getOrDefault(list, new SharedList(list, 0));

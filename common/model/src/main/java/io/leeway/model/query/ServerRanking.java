@@ -43,13 +43,13 @@ public final class ServerRanking {
     }
 
     Aggregate withinAServer() {
-return switch (reduce.aggregate()) {
-case SUM, COUNT -> reduce.aggregate();
-default -> direction() == Aggregate.TOPK ? Aggregate.MAX : Aggregate.MIN;
-};
-}
+      return switch (reduce.aggregate()) {
+        case SUM, COUNT -> reduce.aggregate();
+        default -> direction() == Aggregate.TOPK ? Aggregate.MAX : Aggregate.MIN;
+      };
+    }
 
-Aggregate direction() {
+    Aggregate direction() {
       return switch (reduce.aggregate()) {
         case MAX, COUNT -> Aggregate.TOPK;
         case MIN -> Aggregate.BOTTOMK;
@@ -82,7 +82,8 @@ Aggregate direction() {
                             "%s(%d, %s)%s %s"
                                 .formatted(
                                     cause.direction(),
-                                    SERVERS, ofEachServer(cause.withinAServer(), culprits, alert),
+                                    SERVERS,
+                                    ofEachServer(cause.withinAServer(), culprits, alert),
                                     groupingOf(alert),
                                     BOUND)))
         .flatMap(ServerRanking::parse);
@@ -99,7 +100,7 @@ Aggregate direction() {
     if (isOfEachSeries(alert)) {
       return parse("count((%s)%s) within 0".formatted(alert.expression().syntax(), test));
     }
-    
+
     return causeOf(alert)
         .flatMap(
             cause ->
@@ -110,7 +111,8 @@ Aggregate direction() {
             culprits ->
                 parse(
                     "count(%s)%s within 0"
-                        .formatted(ofEachServer(Aggregate.COUNT, culprits, alert), groupingOf(alert))));
+                        .formatted(
+                            ofEachServer(Aggregate.COUNT, culprits, alert), groupingOf(alert))));
   }
 
   /**
@@ -218,12 +220,16 @@ Aggregate direction() {
   }
 
   /** Makes one value of a server's series, since one server could otherwise fill a list. */
-private static String ofEachServer(Aggregate aggregate, String series, Query alert) {
-String by = Stream.concat(Stream.of(Schema.INSTANCE), alert.expression().by().stream().map(Texts::name)).collect(joining(", "));
-return alert.expression().isOfGauges() ? series : "%s by (%s) (%s)".formatted(aggregate, by, series);
-}
+  private static String ofEachServer(Aggregate aggregate, String series, Query alert) {
+    String by =
+        Stream.concat(Stream.of(Schema.INSTANCE), alert.expression().by().stream().map(Texts::name))
+            .collect(joining(", "));
+    return alert.expression().isOfGauges()
+        ? series
+        : "%s by (%s) (%s)".formatted(aggregate, by, series);
+  }
 
-private static String groupingOf(Query alert) {
+  private static String groupingOf(Query alert) {
     String by = String.join(", ", alert.expression().by().stream().map(Texts::name).toList());
     return by.isEmpty() ? "" : " by (" + by + ")";
   }

@@ -1,10 +1,10 @@
 package io.leeway.simulation.script;
 
-import io.leeway.catalog.state.Catalog;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.SourceConfig;
+import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.StandingQuery;
@@ -165,12 +165,14 @@ final class Installation {
 
   /** All at once, so that none remembers anything. */
   /** Returns the ids of the alerts that have an active page. */
-List<String> paged() {
-Catalog catalog = world.coordinators().get(0).coordinatorApi().catalog();
-return catalog.queries().keySet().stream().filter(id -> catalog.pages().of(id).values().stream().anyMatch(row -> row.isActive())).toList();
-}
+  List<String> paged() {
+    Catalog catalog = world.coordinators().get(0).coordinatorApi().catalog();
+    return catalog.queries().keySet().stream()
+        .filter(id -> catalog.pages().of(id).values().stream().anyMatch(row -> row.isActive()))
+        .toList();
+  }
 
-void restartCoordinators() {
+  void restartCoordinators() {
     world.coordinators().forEach(Host::kill);
     world.coordinators().forEach(Host::start);
   }

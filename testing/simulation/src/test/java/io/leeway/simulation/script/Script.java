@@ -1,6 +1,5 @@
 package io.leeway.simulation.script;
 
-import java.util.stream.Stream;
 import static java.lang.Double.parseDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,8 +49,9 @@ final class Script {
       case "cut" -> arguments.forEach(cluster::cut);
       case "mend" -> arguments.forEach(cluster::mend);
       case "retire" -> cluster.retire(arguments);
-      case "pages" -> assertThat(cluster.paged()).isEqualTo(rest.equals("none") ? List.of() : arguments);
-case "restart" -> cluster.restartCoordinators();
+      case "pages" ->
+          assertThat(cluster.paged()).isEqualTo(rest.equals("none") ? List.of() : arguments);
+      case "restart" -> cluster.restartCoordinators();
       case "beat" -> cluster.runBeats(arguments.isEmpty() ? 1 : Integer.parseInt(words[1]));
       case "expect" -> expect(rest);
       case "notices" ->
