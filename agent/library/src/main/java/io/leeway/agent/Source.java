@@ -247,6 +247,8 @@ public final class Source implements StateMachine {
     if (datagram instanceof ReportRequest request) {
       onReportRequest(from, request);
     } else if (datagram instanceof Order order && order.incarnation() == incarnation) {
+      // Any other relay is replying to a greeting, and may not know that it has been replaced.
+      reportedBeatAtUs = from.equals(relay) ? reportedBeatAtUs : Long.MIN_VALUE;
       relay = from;
       obey(order);
     } else if (datagram instanceof ExpressionOrder order && order.incarnation() == incarnation) {
