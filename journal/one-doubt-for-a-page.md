@@ -28,6 +28,9 @@ Only rates below an operator between series, or below a histogram, remember them
 
 Reporting the remainders themselves would be narrower still, but each quantile would need an expression of its own. Reporting each bucket's own count would serve all quantiles, but one unknown bucket would spoil all the edges above it.
 
+We had guessed that exponential histograms were safe, since their buckets are not cumulative. A replay showed otherwise: relays added them up and then subtracted. They now use each count once.
+That raised the usable share of quantiles from 96.1% to 99.97%, in one replay each of `bench generate --living --series --sources 1500 --queries 400 --seconds 100`. Other changes were merged between the two, and no other kind of query moved by 0.1 points.
+
 **A witness for ties.** Two sums over servers are intervals even when they are equal. Where a comparison's sides would then be equal, the query gets a third term: the difference, taken page by page. If that is exactly zero, it decides the comparison.
 Adding it to every ratio would cost half as much again for nothing, since `> 0.05` is never a lasting tie. Two ends that merely look alike prove nothing, so that shortcut was not taken.
 
