@@ -77,8 +77,7 @@ final class TrueAlerts implements Invariant {
         isBorneOut(truth, alert, timestampUs, requireNonNull(state), bearsOut)
             || (firing
                 && overReported
-                && hasHeldAroundGaps(
-                    alert, claim.revision().standing().sinceUs(), timestampUs, bearsOut, beats)),
+                && hasHeldAroundGaps(truth, alert, claim.revision().standing().sinceUs(), timestampUs, bearsOut, atUs -> beats.getOrDefault(atUs, false))),
         "it is wrongly " + state,
         claim);
   }
@@ -101,12 +100,8 @@ final class TrueAlerts implements Invariant {
         || (answer.result().actOn() == Basis.REPORTED && fails.test(answer.reported()));
   }
 
-  private boolean hasHeldAroundGaps(
-      Alert alert,
-      long sinceUs,
-      long timestampUs,
-      LongPredicate holds,
-      NavigableMap<Long, Boolean> beats) {
+  /** Returns whether it held at a window's worth of beats, between which it was never seen to fail. */
+static boolean hasHeldAroundGaps(Truth truth, Alert alert, long sinceUs, long timestampUs, LongPredicate holds, LongPredicate wasSeen) {
 
     for (Timetable timetable : truth.catalogHistory().timetablesSince(timestampUs)) {
       long needed = window(alert, timestampUs, timetable).count();
@@ -114,7 +109,7 @@ final class TrueAlerts implements Invariant {
       for (; needed > 0 && atUs >= sinceUs; atUs = timetable.beatAtOrBefore(atUs - 1)) {
         if (holds.test(atUs)) {
           needed--;
-        } else if (atUs == timestampUs || beats.getOrDefault(atUs, false)) {
+        } else if (atUs == timestampUs || wasSeen.test(atUs)) {
           break;
         }
       }

@@ -32,9 +32,10 @@ final class TrueFormulas implements Invariant {
   private static final double WIDEST = 1e30;
 
   private final Truth truth;
+private final StrictAlerts alerts;
 
   TrueFormulas(Truth truth) {
-    this.truth = truth;
+    this.truth = truth; this.alerts = new StrictAlerts(truth);
   }
 
   @Override
@@ -63,23 +64,21 @@ final class TrueFormulas implements Invariant {
     Alert alert = claim.query().alert();
     AlertState state = claim.answer().result().alert();
     require((alert == null) == (state == null), "only an alert has a state, and each has", claim);
-    if (alert == null || state == AlertState.UNKNOWN) {
+    String key = claim.answer().query() + claim.labels();
+alerts.note(key, claim.answer());
+if (alert == null || state == AlertState.UNKNOWN) {
       return;
     }
-    require(
-        requireNonNull(claim.answer().result().alertDecision()).basis() == Basis.ALL,
-        "it tolerates nobody, yet is not decided over all",
-        claim);
+    
     boolean firing = state == AlertState.FIRING;
     Predicate<Double> agrees =
         value ->
             TrueValue.passes(new BigDecimal(value), requireNonNull(alert.threshold())) == firing;
     require(
-        TrueAlerts.isBorneOut(
-            truth,
+        alerts.isBorneOut(key,
             alert,
             claim.answer().timestampUs(),
-            requireNonNull(state),
+            requireNonNull(claim.answer().result().alertDecision()),
             instantUs ->
                 spans(formula, claim, claim.rostersAt(truth, instantUs), instantUs, any -> true)
                     .anyMatch(span -> agrees.test(span.lo()) && agrees.test(span.hi()))),

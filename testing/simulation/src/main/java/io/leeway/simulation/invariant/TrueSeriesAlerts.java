@@ -26,9 +26,10 @@ import java.util.stream.Collectors;
  */
 final class TrueSeriesAlerts {
   private final Truth truth;
+private final StrictAlerts alerts;
 
   TrueSeriesAlerts(Truth truth) {
-    this.truth = truth;
+    this.truth = truth; this.alerts = new StrictAlerts(truth);
   }
 
   void check(Answer answer, Query query) {
@@ -37,7 +38,8 @@ final class TrueSeriesAlerts {
     if (question == null || alert == null) {
       return;
     }
-    Check check = new Check(answer, query, alert, atUs -> offendersAt(atUs, query, question));
+    alerts.note(answer.query(), answer);
+Check check = new Check(answer, query, alert, atUs -> offendersAt(atUs, query, question));
     answer.groups().forEach(group -> check.ofGroup(group.labels(), group.result()));
     if (answer.result().alert() == AlertState.CLEAR) {
       check.ofAllGroups();
@@ -92,17 +94,15 @@ final class TrueSeriesAlerts {
       AlertState state = result.alert();
       require(state != null, "it has no state for " + labels);
       if (state == AlertState.FIRING || state == AlertState.CLEAR) {
-        require(
-            requireNonNull(result.alertDecision()).basis() == Basis.ALL,
-            "it tolerates nobody, yet is not decided over all");
-        require(isBorneOut(labels, state), "it is wrongly " + state + " for " + labels);
+        
+        require(isBorneOut(labels, result), "it is wrongly " + state + " for " + labels);
       }
     }
 
     void ofAllGroups() {
       require(
           at(answer.timestampUs()).stream()
-              .anyMatch(all -> all.stream().allMatch(group -> isBorneOut(group, AlertState.CLEAR))),
+              .anyMatch(all -> all.stream().allMatch(group -> isBorneOut(group, answer.result()))),
           "it is wrongly clear, where the condition holds of " + at(answer.timestampUs()));
     }
 
@@ -113,13 +113,8 @@ final class TrueSeriesAlerts {
       }
     }
 
-    private boolean isBorneOut(Map<String, String> labels, AlertState state) {
-      boolean firing = state == AlertState.FIRING;
-      return TrueAlerts.isBorneOut(
-          truth,
-          alert,
-          answer.timestampUs(),
-          state,
+    private boolean isBorneOut(Map<String, String> labels, Result result) { boolean firing = result.alert() == AlertState.FIRING;
+      return alerts.isBorneOut(answer.query(), alert, answer.timestampUs(), requireNonNull(result.alertDecision()),
           instantUs -> at(instantUs).stream().anyMatch(all -> all.contains(labels) == firing));
     }
 
