@@ -91,11 +91,16 @@ class Hogs(Drill):
     def _report_labels(self):
         ids = self._put(self.api, [{"query": text} for text in _ORDINARY_QUERIES])
         before = self._sources()
+
+        def hogs_report():
+            time.sleep(12)
+            self._carry_on()
+            self._delete(ids)
+
         with self.cluster.hogs(self.dice.choice(workload.ZONES), _NOISES) as hogs:
             wait_until(lambda: self._sources() == before + len(_NOISES), "the hogs to enrol")
-            time.sleep(12)
-            self.harmless(self._carry_on)
-            self._delete(ids)
+            time.sleep(2 * BEAT_S)  # Their enrolment takes effect.
+            self.harmless(hogs_report)
         self.retire_guests(hogs)
         return hogs
 
