@@ -105,7 +105,7 @@ final class Overlaps {
     return merged;
   }
 
-  private static TermResult merge(
+  private TermResult merge(
       Combination combination, Share own, List<Share> loans, TermResult.Counts counts) {
     List<Share> all = Stream.concat(Stream.of(own), loans.stream()).toList();
     KeyedSummary overReported = combine(combination, all.stream().map(Share::overReported));
@@ -116,7 +116,7 @@ final class Overlaps {
     int reporting =
         all.stream()
             .filter(
-                share -> !isUnheard && (share == own || !share.overAll.equals(KeyedSummary.EMPTY)))
+                share -> !isUnheard && (share == own || countsAsMembers(share)))
             .mapToInt(share -> share.of.summary().reporting())
             .sum();
     boolean isSharp = all.stream().allMatch(share -> share.of.summary().isSharp());
@@ -130,6 +130,11 @@ final class Overlaps {
         combine(combination, all.stream().map(Share::overAll)),
         overReported,
         counts);
+  }
+
+  /** Servers that have reported none of a gauge are not its members, as those of series are. */
+  private boolean countsAsMembers(Share loan) {
+    return !(expression.isOfGauges() ? loan.overReported : loan.overAll).equals(KeyedSummary.EMPTY);
   }
 
   private List<Share> sharesOf(List<Group> holders, int index, Group owner, List<String> keys) {
