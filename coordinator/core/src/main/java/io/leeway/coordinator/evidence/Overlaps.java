@@ -115,8 +115,7 @@ final class Overlaps {
     boolean isUnheard = own.of.summary().reporting() == 0 && overReported.listed().isEmpty();
     int reporting =
         all.stream()
-            .filter(
-                share -> !isUnheard && (share == own || countsAsMembers(share)))
+            .filter(share -> !isUnheard && (share == own || countsAsMembers(share)))
             .mapToInt(share -> share.of.summary().reporting())
             .sum();
     boolean isSharp = all.stream().allMatch(share -> share.of.summary().isSharp());
