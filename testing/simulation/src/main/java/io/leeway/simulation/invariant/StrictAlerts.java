@@ -1,38 +1,47 @@
 package io.leeway.simulation.invariant;
 
-import io.leeway.coordinator.answer.Status;
-import io.leeway.model.query.Alert;
-import java.util.Set;
-import io.leeway.coordinator.answer.Basis;
-import java.util.function.LongPredicate;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.query.Alert;
+import io.leeway.simulation.truth.Truth;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import io.leeway.coordinator.answer.Answer;
-import io.leeway.simulation.truth.Truth;
+import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
- * Judges one coordinator's alerts that tolerate nobody. Each is decided over all the members, unless
- * it fires after a wait that left out beats for which the coordinator had no bounded answer.
+ * Judges one coordinator's alerts that tolerate nobody. Each is decided over all the members,
+ * unless it fires after a wait that left out beats for which the coordinator had no bounded answer.
  */
 final class StrictAlerts {
-private static final long LONGEST_TRIAL_US = 600_000_000;
+  private static final long LONGEST_TRIAL_US = 600_000_000;
 
-private final Truth truth;
-private final Map<String, Set<Long>> boundedUs = new HashMap<>();
+  private final Truth truth;
+  private final Map<String, Set<Long>> boundedUs = new HashMap<>();
 
-StrictAlerts(Truth truth) { this.truth = truth; }
+  StrictAlerts(Truth truth) {
+    this.truth = truth;
+  }
 
-void note(String key, Answer answer) {
-if (answer.status() == Status.BOUNDED) { boundedUs.computeIfAbsent(key, first -> new HashSet<>()).add(answer.timestampUs()); }
-}
+  void note(String key, Answer answer) {
+    if (answer.status() == Status.BOUNDED) {
+      boundedUs.computeIfAbsent(key, first -> new HashSet<>()).add(answer.timestampUs());
+    }
+  }
 
-boolean isBorneOut(String key, Alert alert, long timestampUs, AlertDecision decision, LongPredicate bearsOut) {
-if (decision.basis() == Basis.ALL) { return TrueAlerts.isBorneOut(truth, alert, timestampUs, decision.state(), bearsOut); }
-Set<Long> seen = boundedUs.getOrDefault(key, Set.of());
-return decision.state() == AlertState.FIRING && alert.forUs() > 0
- && TrueAlerts.hasHeldAroundGaps(truth, alert, timestampUs - LONGEST_TRIAL_US, timestampUs, bearsOut, seen::contains);
-}
+  boolean isBorneOut(
+      String key, Alert alert, long timestampUs, AlertDecision decision, LongPredicate bearsOut) {
+    if (decision.basis() == Basis.ALL) {
+      return TrueAlerts.isBorneOut(truth, alert, timestampUs, decision.state(), bearsOut);
+    }
+    Set<Long> seen = boundedUs.getOrDefault(key, Set.of());
+    return decision.state() == AlertState.FIRING
+        && alert.forUs() > 0
+        && TrueAlerts.hasHeldAroundGaps(
+            truth, alert, timestampUs - LONGEST_TRIAL_US, timestampUs, bearsOut, seen::contains);
+  }
 }

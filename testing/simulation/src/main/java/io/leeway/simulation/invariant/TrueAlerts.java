@@ -77,7 +77,13 @@ final class TrueAlerts implements Invariant {
         isBorneOut(truth, alert, timestampUs, requireNonNull(state), bearsOut)
             || (firing
                 && overReported
-                && hasHeldAroundGaps(truth, alert, claim.revision().standing().sinceUs(), timestampUs, bearsOut, atUs -> beats.getOrDefault(atUs, false))),
+                && hasHeldAroundGaps(
+                    truth,
+                    alert,
+                    claim.revision().standing().sinceUs(),
+                    timestampUs,
+                    bearsOut,
+                    atUs -> beats.getOrDefault(atUs, false))),
         "it is wrongly " + state,
         claim);
   }
@@ -100,8 +106,16 @@ final class TrueAlerts implements Invariant {
         || (answer.result().actOn() == Basis.REPORTED && fails.test(answer.reported()));
   }
 
-  /** Returns whether it held at a window's worth of beats, between which it was never seen to fail. */
-static boolean hasHeldAroundGaps(Truth truth, Alert alert, long sinceUs, long timestampUs, LongPredicate holds, LongPredicate wasSeen) {
+  /**
+   * Returns whether it held at a window's worth of beats, between which it was never seen to fail.
+   */
+  static boolean hasHeldAroundGaps(
+      Truth truth,
+      Alert alert,
+      long sinceUs,
+      long timestampUs,
+      LongPredicate holds,
+      LongPredicate wasSeen) {
 
     for (Timetable timetable : truth.catalogHistory().timetablesSince(timestampUs)) {
       long needed = window(alert, timestampUs, timetable).count();

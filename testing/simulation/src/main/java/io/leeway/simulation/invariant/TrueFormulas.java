@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Basis;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Expression;
@@ -32,10 +31,11 @@ final class TrueFormulas implements Invariant {
   private static final double WIDEST = 1e30;
 
   private final Truth truth;
-private final StrictAlerts alerts;
+  private final StrictAlerts alerts;
 
   TrueFormulas(Truth truth) {
-    this.truth = truth; this.alerts = new StrictAlerts(truth);
+    this.truth = truth;
+    this.alerts = new StrictAlerts(truth);
   }
 
   @Override
@@ -65,17 +65,18 @@ private final StrictAlerts alerts;
     AlertState state = claim.answer().result().alert();
     require((alert == null) == (state == null), "only an alert has a state, and each has", claim);
     String key = claim.answer().query() + claim.labels();
-alerts.note(key, claim.answer());
-if (alert == null || state == AlertState.UNKNOWN) {
+    alerts.note(key, claim.answer());
+    if (alert == null || state == AlertState.UNKNOWN) {
       return;
     }
-    
+
     boolean firing = state == AlertState.FIRING;
     Predicate<Double> agrees =
         value ->
             TrueValue.passes(new BigDecimal(value), requireNonNull(alert.threshold())) == firing;
     require(
-        alerts.isBorneOut(key,
+        alerts.isBorneOut(
+            key,
             alert,
             claim.answer().timestampUs(),
             requireNonNull(claim.answer().result().alertDecision()),

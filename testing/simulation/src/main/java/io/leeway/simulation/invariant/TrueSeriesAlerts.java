@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
@@ -26,10 +25,11 @@ import java.util.stream.Collectors;
  */
 final class TrueSeriesAlerts {
   private final Truth truth;
-private final StrictAlerts alerts;
+  private final StrictAlerts alerts;
 
   TrueSeriesAlerts(Truth truth) {
-    this.truth = truth; this.alerts = new StrictAlerts(truth);
+    this.truth = truth;
+    this.alerts = new StrictAlerts(truth);
   }
 
   void check(Answer answer, Query query) {
@@ -39,7 +39,7 @@ private final StrictAlerts alerts;
       return;
     }
     alerts.note(answer.query(), answer);
-Check check = new Check(answer, query, alert, atUs -> offendersAt(atUs, query, question));
+    Check check = new Check(answer, query, alert, atUs -> offendersAt(atUs, query, question));
     answer.groups().forEach(group -> check.ofGroup(group.labels(), group.result()));
     if (answer.result().alert() == AlertState.CLEAR) {
       check.ofAllGroups();
@@ -94,7 +94,7 @@ Check check = new Check(answer, query, alert, atUs -> offendersAt(atUs, query, q
       AlertState state = result.alert();
       require(state != null, "it has no state for " + labels);
       if (state == AlertState.FIRING || state == AlertState.CLEAR) {
-        
+
         require(isBorneOut(labels, result), "it is wrongly " + state + " for " + labels);
       }
     }
@@ -113,8 +113,13 @@ Check check = new Check(answer, query, alert, atUs -> offendersAt(atUs, query, q
       }
     }
 
-    private boolean isBorneOut(Map<String, String> labels, Result result) { boolean firing = result.alert() == AlertState.FIRING;
-      return alerts.isBorneOut(answer.query(), alert, answer.timestampUs(), requireNonNull(result.alertDecision()),
+    private boolean isBorneOut(Map<String, String> labels, Result result) {
+      boolean firing = result.alert() == AlertState.FIRING;
+      return alerts.isBorneOut(
+          answer.query(),
+          alert,
+          answer.timestampUs(),
+          requireNonNull(result.alertDecision()),
           instantUs -> at(instantUs).stream().anyMatch(all -> all.contains(labels) == firing));
     }
 
