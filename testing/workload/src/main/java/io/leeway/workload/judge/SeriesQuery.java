@@ -31,7 +31,9 @@ final class SeriesQuery {
   private final Offences offences;
   private final Map<Map<String, String>, Group> groups = new HashMap<>();
 
-  /** The members that share the labels of {@code by}, and the truth about their alert. */
+  private boolean hasBeenAnswered;
+
+/** The members that share the labels of {@code by}, and the truth about their alert. */
   private static final class Group {
     final Cohort members;
     final AlertTruth alert = new AlertTruth();
@@ -63,7 +65,8 @@ final class SeriesQuery {
 
   /** The truth must stand at the instant, and the answers be all that are stamped with it. */
   void check(long instantUs, List<ReceivedAnswer> answers) {
-    answers.forEach(this::checkValues);
+    hasBeenAnswered |= !answers.isEmpty();
+answers.forEach(this::checkValues);
     if (question instanceof SeriesQuestion.Alert alert) {
       for (Group group : groups.values()) {
         group.alert.note(instantUs, valueOfAlert(group), alert.threshold());
@@ -73,9 +76,9 @@ final class SeriesQuery {
     }
   }
 
-  /** Where the members or those that count can vary, only an answer says which they were. */
-  private @Nullable TrueValue valueOfAlert(Group group) {
-    if (!isTolerant && group.members.changing.isEmpty()) {
+  /** Only an answer says who counted at a beat, and a beat that lacks evidence pauses the wait. */
+private @Nullable TrueValue valueOfAlert(Group group) {
+if (!hasBeenAnswered && !isTolerant && group.members.changing.isEmpty()) {
       return valueOver(Choice.exactly(group.members.steady));
     }
     return group.judgedBy == null ? null : new TrueValue.Scalar(group.judgedBy);
@@ -193,8 +196,7 @@ final class SeriesQuery {
   private void noteValueOfAlert(Group group, Attendance said, RollCall roll) {
     if (question instanceof SeriesQuestion.Alert) {
       boolean isJudged =
-          !isTolerant
-              || query.puts.get(0).operation().tolerance().allows(said.missing(), said.members());
+          query.puts.get(0).operation().tolerance().allows(said.missing(), said.members());
       Range range =
           isJudged
                   && valueOver(isTolerant ? roll.counted() : roll.members())

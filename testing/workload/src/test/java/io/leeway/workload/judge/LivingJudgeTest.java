@@ -236,6 +236,12 @@ class LivingJudgeTest {
   }
 
   @Test
+  void aBeatAtWhichTooManyAreMissingPausesAnAlertsWait() throws IOException {
+    passes(firingAfterABeatThatMisses("steady", "newcomer", "crasher", "mover", "other"));
+    commits(Offence.ALERT, firingAfterABeatThatMisses("crasher"));
+  }
+
+  @Test
   void aRecordMustAccountForEveryChange() {
     HandMadeLivingRun run = ofPool("a", Input.GAUGES);
     run.agents.removeIf(row -> row.run() == 1);
@@ -248,6 +254,13 @@ class LivingJudgeTest {
     return new HandMadeLivingRun(
             new SeriesQuestion.CustomerAlert(Selector.EVERYONE, customer, 2, 1, 0))
         .answer(25.2, widened(null, null, headcount, state));
+  }
+
+  /** The condition fails at the first beat, and the answer about the second lacks evidence. */
+  private static HandMadeLivingRun firingAfterABeatThatMisses(String... missing) {
+    return new HandMadeLivingRun(new SeriesQuestion.CustomerAlert(Selector.EVERYONE, Customers.UNKNOWN, 2, 1, 1))
+        .answer(23.4, widened(null, null, new Headcount(5, missing.length, List.of(missing), null, false), "unknown"))
+        .answer(25.2, widened(null, null, new Headcount(5, 2, List.of("crasher", "other"), null, false), "firing"));
   }
 
   private static AnswerDetails widened(
