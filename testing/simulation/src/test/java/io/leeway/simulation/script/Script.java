@@ -49,6 +49,8 @@ final class Script {
       case "cut" -> arguments.forEach(cluster::cut);
       case "mend" -> arguments.forEach(cluster::mend);
       case "retire" -> cluster.retire(arguments);
+      case "pages" ->
+          assertThat(cluster.paged()).isEqualTo(rest.equals("none") ? List.of() : arguments);
       case "restart" -> cluster.restartCoordinators();
       case "beat" -> cluster.runBeats(arguments.isEmpty() ? 1 : Integer.parseInt(words[1]));
       case "expect" -> expect(rest);
