@@ -33,7 +33,7 @@ final class SeriesQuery {
 
   private boolean hasBeenAnswered;
 
-/** The members that share the labels of {@code by}, and the truth about their alert. */
+  /** The members that share the labels of {@code by}, and the truth about their alert. */
   private static final class Group {
     final Cohort members;
     final AlertTruth alert = new AlertTruth();
@@ -66,7 +66,7 @@ final class SeriesQuery {
   /** The truth must stand at the instant, and the answers be all that are stamped with it. */
   void check(long instantUs, List<ReceivedAnswer> answers) {
     hasBeenAnswered |= !answers.isEmpty();
-answers.forEach(this::checkValues);
+    answers.forEach(this::checkValues);
     if (question instanceof SeriesQuestion.Alert alert) {
       for (Group group : groups.values()) {
         group.alert.note(instantUs, valueOfAlert(group), alert.threshold());
@@ -77,8 +77,8 @@ answers.forEach(this::checkValues);
   }
 
   /** Only an answer says who counted at a beat, and a beat that lacks evidence pauses the wait. */
-private @Nullable TrueValue valueOfAlert(Group group) {
-if (!hasBeenAnswered && !isTolerant && group.members.changing.isEmpty()) {
+  private @Nullable TrueValue valueOfAlert(Group group) {
+    if (!hasBeenAnswered && !isTolerant && group.members.changing.isEmpty()) {
       return valueOver(Choice.exactly(group.members.steady));
     }
     return group.judgedBy == null ? null : new TrueValue.Scalar(group.judgedBy);

@@ -258,9 +258,22 @@ class LivingJudgeTest {
 
   /** The condition fails at the first beat, and the answer about the second lacks evidence. */
   private static HandMadeLivingRun firingAfterABeatThatMisses(String... missing) {
-    return new HandMadeLivingRun(new SeriesQuestion.CustomerAlert(Selector.EVERYONE, Customers.UNKNOWN, 2, 1, 1))
-        .answer(23.4, widened(null, null, new Headcount(5, missing.length, List.of(missing), null, false), "unknown"))
-        .answer(25.2, widened(null, null, new Headcount(5, 2, List.of("crasher", "other"), null, false), "firing"));
+    return new HandMadeLivingRun(
+            new SeriesQuestion.CustomerAlert(Selector.EVERYONE, Customers.UNKNOWN, 2, 1, 1))
+        .answer(
+            23.4,
+            widened(
+                null,
+                null,
+                new Headcount(5, missing.length, List.of(missing), null, false),
+                "unknown"))
+        .answer(
+            25.2,
+            widened(
+                null,
+                null,
+                new Headcount(5, 2, List.of("crasher", "other"), null, false),
+                "firing"));
   }
 
   private static AnswerDetails widened(
