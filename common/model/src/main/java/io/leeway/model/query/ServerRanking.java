@@ -42,6 +42,13 @@ public final class ServerRanking {
           : Optional.empty();
     }
 
+    Aggregate withinAServer() {
+      return switch (reduce.aggregate()) {
+        case SUM, COUNT -> reduce.aggregate();
+        default -> direction() == Aggregate.TOPK ? Aggregate.MAX : Aggregate.MIN;
+      };
+    }
+
     Aggregate direction() {
       return switch (reduce.aggregate()) {
         case MAX, COUNT -> Aggregate.TOPK;
@@ -76,7 +83,7 @@ public final class ServerRanking {
                                 .formatted(
                                     cause.direction(),
                                     SERVERS,
-                                    culprits,
+                                    ofEachServer(cause.withinAServer(), culprits, alert),
                                     groupingOf(alert),
                                     BOUND)))
         .flatMap(ServerRanking::parse);
@@ -93,16 +100,7 @@ public final class ServerRanking {
     if (isOfEachSeries(alert)) {
       return parse("count((%s)%s) within 0".formatted(alert.expression().syntax(), test));
     }
-    String ofEachServer =
-        alert.expression().isOfGauges()
-            ? "%s"
-            : "count by ("
-                + Stream.concat(
-                        Stream.of(Schema.INSTANCE),
-                        alert.expression().by().stream().map(Texts::name))
-                    .collect(joining(", "))
-                    .replace("%", "%%")
-                + ") (%s)";
+
     return causeOf(alert)
         .flatMap(
             cause ->
@@ -113,7 +111,8 @@ public final class ServerRanking {
             culprits ->
                 parse(
                     "count(%s)%s within 0"
-                        .formatted(ofEachServer.formatted(culprits), groupingOf(alert))));
+                        .formatted(
+                            ofEachServer(Aggregate.COUNT, culprits, alert), groupingOf(alert))));
   }
 
   /**
@@ -218,6 +217,16 @@ public final class ServerRanking {
   private static boolean hasNegativeFactor(Syntax.Infix product) {
     return product.operands().stream()
         .anyMatch(factor -> factor instanceof Syntax.Literal number && number.value().signum() < 0);
+  }
+
+  /** Makes one value of a server's series, since one server could otherwise fill a list. */
+  private static String ofEachServer(Aggregate aggregate, String series, Query alert) {
+    String by =
+        Stream.concat(Stream.of(Schema.INSTANCE), alert.expression().by().stream().map(Texts::name))
+            .collect(joining(", "));
+    return alert.expression().isOfGauges()
+        ? series
+        : "%s by (%s) (%s)".formatted(aggregate, by, series);
   }
 
   private static String groupingOf(Query alert) {
