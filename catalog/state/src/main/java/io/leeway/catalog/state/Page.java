@@ -52,10 +52,10 @@ public record Page(
   }
 
   /**
-   * For how long a condition has been seen to hold, and how long evidence was lacking meanwhile.
+   * For how long a condition has been seen to hold, and how long evidence was lacking meanwhile. Both are counted in beats, and say nothing of beats of another length.
    */
-  public record Waited(long heldUs, long pausedUs) {
-    public static final Waited NOTHING = new Waited(0, 0);
+  public record Waited(long heldUs, long pausedUs, long beatUs) {
+    public static final Waited NOTHING = new Waited(0, 0, 0);
   }
 
   /** Returns the row of a group of which the catalog has none. */
@@ -145,7 +145,7 @@ public record Page(
     out.list(group.entrySet(), (label, o) -> o.text(label.getKey()).text(label.getValue()));
     out.unsigned(version).choice(phase).signed(sinceUs).signed(atUs);
     out.shared(excused, Excused::write).unsigned(members);
-    out.unsigned(waited.heldUs).unsigned(waited.pausedUs).texts(servers).unsigned(number);
+    out.unsigned(waited.heldUs).unsigned(waited.pausedUs).unsigned(waited.beatUs).texts(servers).unsigned(number);
   }
 
   static Page read(WireReader in) {
@@ -160,7 +160,7 @@ public record Page(
         in.signed(),
         in.shared(Excused.class, Excused::read),
         in.index(),
-        new Waited(in.unsigned(), in.unsigned()),
+        new Waited(in.unsigned(), in.unsigned(), in.unsigned()),
         in.texts(),
         in.index());
   }

@@ -155,7 +155,7 @@ public final class RandomCommands {
               pick(
                   open,
                   open,
-                  old.waiting(1, instantUs(), new Page.Waited(2, 1)),
+                  old.waiting(1, instantUs(), new Page.Waited(2, 1, 1)),
                   old.moved(pick(Page.Phase.values()), instantUs()))));
     }
     List<Long> ends =

@@ -89,7 +89,7 @@ final class PageRules {
     boolean isWaiting = row.phase() == Page.Phase.WAITING;
     boolean goesOn = isWaiting && found.restartedUs() <= row.sinceUs() && row.atUs() <= instantUs;
     if (found.holds() == Truth.TRUE && waited.heldUs() > 0) {
-      if (!goesOn) {
+      if (!goesOn || waited.beatUs() != row.waited().beatUs()) {
         return row.waiting(instantUs, instantUs, waited);
       }
       long stepUs = Math.min(forUs / RECORDS_PER_WAIT, CatalogTimes.WAIT_RECORD_US);

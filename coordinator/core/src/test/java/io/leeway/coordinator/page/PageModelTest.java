@@ -101,7 +101,7 @@ class PageModelTest {
 
   private static Sighting waiting(long instantUs, Truth holds, long heldUs, long restartedUs) {
     Finding finding =
-        new Finding(holds, new Page.Waited(heldUs, 0), restartedUs, Labels.NONE, null);
+        new Finding(holds, new Page.Waited(heldUs, 0, 1), restartedUs, Labels.NONE, null);
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.UNKNOWN, null, finding),
