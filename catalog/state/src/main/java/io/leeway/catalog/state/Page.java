@@ -52,7 +52,8 @@ public record Page(
   }
 
   /**
-   * For how long a condition has been seen to hold, and how long evidence was lacking meanwhile. Both are counted in beats, and say nothing of beats of another length.
+   * For how long a condition has been seen to hold, and how long evidence was lacking meanwhile.
+   * Both are counted in beats, and say nothing of beats of another length.
    */
   public record Waited(long heldUs, long pausedUs, long beatUs) {
     public static final Waited NOTHING = new Waited(0, 0, 0);
@@ -145,7 +146,11 @@ public record Page(
     out.list(group.entrySet(), (label, o) -> o.text(label.getKey()).text(label.getValue()));
     out.unsigned(version).choice(phase).signed(sinceUs).signed(atUs);
     out.shared(excused, Excused::write).unsigned(members);
-    out.unsigned(waited.heldUs).unsigned(waited.pausedUs).unsigned(waited.beatUs).texts(servers).unsigned(number);
+    out.unsigned(waited.heldUs)
+        .unsigned(waited.pausedUs)
+        .unsigned(waited.beatUs)
+        .texts(servers)
+        .unsigned(number);
   }
 
   static Page read(WireReader in) {

@@ -88,7 +88,9 @@ final class AlertHistory {
 
   Page.Waited waited() {
     return new Page.Waited(
-        latest.held() * timetable.beatUs(), latest.paused() * timetable.beatUs(), timetable.beatUs());
+        latest.held() * timetable.beatUs(),
+        latest.paused() * timetable.beatUs(),
+        timetable.beatUs());
   }
 
   long restartedUs() {
@@ -155,11 +157,12 @@ final class AlertHistory {
         || beat < firstRecent - REVISABLE_BEATS) {
       // With another lease, or a clock that was set back, the beats seen so far are in no window.
       boolean isNew = firstRecent == NEVER;
-timetable = current;
+      timetable = current;
       firstRecent = first;
       settled = Run.NONE;
       Arrays.fill(recent, null);
-      if (isNew && row != null) { resume(row, beat, beatsBack);
+      if (isNew && row != null) {
+        resume(row, beat, beatsBack);
       }
     }
     long keptUntil = firstRecent + REVISABLE_BEATS;
@@ -181,8 +184,10 @@ timetable = current;
       return;
     }
     long beatUs = timetable.beatUs();
-    if (recorded.waited().beatUs() != beatUs) { return; }
-long next = Math.floorDiv(recorded.atUs(), beatUs) + 1;
+    if (recorded.waited().beatUs() != beatUs) {
+      return;
+    }
+    long next = Math.floorDiv(recorded.atUs(), beatUs) + 1;
     firstRecent = Math.min(next, beat);
     long held = recorded.waited().heldUs() / beatUs - (next - firstRecent);
     settled = new Run(Math.max(0, held), recorded.waited().pausedUs() / beatUs, NEVER, 0);
