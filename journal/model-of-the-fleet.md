@@ -31,6 +31,7 @@ The design with stand-ins failed 35 of the first 100 seeds with churn. That over
 | A query stayed `warming_up` for good. | [A subject depends on its whole zone's labels](roster-changes.md#wrong-guesses). |
 | An agent said that it was ready a beat early. | A relay that had just started took the next beat's roster for the present one. |
 | A notice came from a gauge that its query did not read. | The server lacked a tested label and so gave its series, but its gauge's spikes were still followed. |
+| A joining server was left out after a stall of the catalog. | Its relay stopped listing it under a proposed roster, which was then postponed. A list now replaces the last one only at a beat whose roster is settled. |
 
 `PlantedBugsTest` has three bugs that only the model catches, since the catalog and the answers agree with each other in all of them.
 
@@ -38,4 +39,4 @@ The design with stand-ins failed 35 of the first 100 seeds with churn. That over
 
 - The simulation has no join tokens or keys, so no run waits for a key or is refused one.
 - A goodbye in a report of several fragments is not seen to be heard, so it is not required to be honoured.
-- Where a dead run may have been succeeded, an answer may go by either.
+- Where a dead run may have been succeeded, an answer may go by either. So it may where a new run has not been heard since its twin started.

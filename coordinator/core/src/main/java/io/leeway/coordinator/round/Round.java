@@ -1,5 +1,7 @@
 package io.leeway.coordinator.round;
 
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.catalog.state.RosterHistory;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
@@ -160,16 +162,24 @@ final class Round {
     }
     partial.zones().stream()
         .filter(covered -> merger.counts(sender) || !merger.covers(covered.zone()))
-        .forEach(this::learnList);
+        .forEach(covered -> learnList(covered, isSettledOn(partial.rosterVersion())));
     evaluator.onPartial();
     partial.entries().forEach(entry -> evaluator.onSummary(entry.term()));
   }
 
-  private void learnList(Partial.Covered covered) {
+  private boolean isSettledOn(long rosterVersion) {
+ RosterHistory rosters = context.catalog().rosters();
+ Roster settled = isBeat() && rosters.isSettledAt(instantUs) ? rosters.at(instantUs) : null;
+ return settled != null && settled.version() == rosterVersion;
+}
+
+/** A list leaves out the runs that its relay's roster describes, and that roster may be postponed. */
+private void learnList(Partial.Covered covered, boolean isRosterCertain) {
+ UndescribedRuns list = isRosterCertain ? covered.undescribed() : covered.undescribed().asAddition();
     if (darkZones.get(covered.zone())) {
-      context.zoneLists().learnLate(covered.zone(), instantUs, covered.undescribed(), timetable());
+      context.zoneLists().learnLate(covered.zone(), instantUs, list, timetable());
     } else {
-      context.zoneLists().learn(covered.zone(), instantUs, covered.undescribed(), timetable());
+      context.zoneLists().learn(covered.zone(), instantUs, list, timetable());
     }
   }
 

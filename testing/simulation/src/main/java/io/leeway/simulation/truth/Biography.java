@@ -30,7 +30,10 @@ public final class Biography {
   /** Each time at which the agent turned ready. */
   final TreeSet<Long> readyUs = new TreeSet<>();
 
-  long goodbyeHeardUs = NEVER;
+  /** Each time at which a relay had any datagram of this run. */
+final TreeSet<Long> heardUs = new TreeSet<>();
+
+long goodbyeHeardUs = NEVER;
 
   private final Map<String, Double> highest = new HashMap<>();
   private boolean isReady;

@@ -113,7 +113,7 @@ public final class FleetModel implements Wiretap {
   @Override
   public void onReceived(Host from, Host to, MessageCodec.Message message) {
     long nowUs = timeline.nowUs();
-    if (to instanceof RelayHost relay && from instanceof SourceHost) {
+    if (to instanceof RelayHost relay && from instanceof SourceHost source) { runsOf(source.config().id()).stream().filter(one -> one.run == source.run()).forEach(one -> one.heardUs.add(nowUs));
       Biography greeter =
           message instanceof Hello hello ? byIncarnation.get(hello.incarnation()) : null;
       if (greeter != null) {
@@ -147,7 +147,7 @@ public final class FleetModel implements Wiretap {
     return byId.values().stream()
         .flatMap(List::stream)
         .filter(run -> wasReady(run, instantUs) || wasHeard(run, instantUs, beatUs, evidentZones))
-        .map(this::withSuccessors)
+        .map(run -> withSuccessors(run, instantUs))
         .filter(runs -> runs.stream().noneMatch(one -> one.run.isLeaving()))
         .toList();
   }
@@ -237,18 +237,24 @@ public final class FleetModel implements Wiretap {
   }
 
   /** Another run can take the place of one that is dead or out of reach, or is just like itself. */
-  private List<Biography> withSuccessors(Biography one) {
+  private List<Biography> withSuccessors(Biography one, long instantUs) {
     boolean mayBeSilent =
         one.run.endedUs() != NEVER
             || !disturbances.wereHostsHealthy(one.run.startedUs(), timeline.nowUs());
     Stream<Biography> successors =
         runsOf(one.id()).stream()
             .filter(other -> other != one && !precedes(other, one))
-            .filter(other -> mayBeSilent || other.labels().equals(one.labels()));
+            .filter(other -> mayBeSilent || other.labels().equals(one.labels()) || seemsToRestart(one, other, instantUs));
     return Stream.concat(Stream.of(one), successors).toList();
   }
 
-  private static boolean precedes(Biography earlier, Biography later) {
+  /** Until a new run is heard again, nobody can tell a later twin of it from its restart. */
+private static boolean seemsToRestart(Biography one, Biography other, long instantUs) {
+ Long lastHeardUs = one.heardUs.floor(instantUs);
+ return one.readyUs.isEmpty() && lastHeardUs != null && lastHeardUs <= other.run.startedUs();
+}
+
+private static boolean precedes(Biography earlier, Biography later) {
     return !earlier.readyUs.isEmpty() && earlier.run.endedUs() <= later.run.startedUs();
   }
 
