@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
@@ -26,9 +25,11 @@ import java.util.stream.Collectors;
  */
 final class TrueSeriesAlerts {
   private final Truth truth;
+  private final StrictAlerts alerts;
 
   TrueSeriesAlerts(Truth truth) {
     this.truth = truth;
+    this.alerts = new StrictAlerts(truth);
   }
 
   void check(Answer answer, Query query) {
@@ -37,6 +38,7 @@ final class TrueSeriesAlerts {
     if (question == null || alert == null) {
       return;
     }
+    alerts.note(answer.query(), answer);
     Check check = new Check(answer, query, alert, atUs -> offendersAt(atUs, query, question));
     answer.groups().forEach(group -> check.ofGroup(group.labels(), group.result()));
     if (answer.result().alert() == AlertState.CLEAR) {
@@ -92,17 +94,15 @@ final class TrueSeriesAlerts {
       AlertState state = result.alert();
       require(state != null, "it has no state for " + labels);
       if (state == AlertState.FIRING || state == AlertState.CLEAR) {
-        require(
-            requireNonNull(result.alertDecision()).basis() == Basis.ALL,
-            "it tolerates nobody, yet is not decided over all");
-        require(isBorneOut(labels, state), "it is wrongly " + state + " for " + labels);
+
+        require(isBorneOut(labels, result), "it is wrongly " + state + " for " + labels);
       }
     }
 
     void ofAllGroups() {
       require(
           at(answer.timestampUs()).stream()
-              .anyMatch(all -> all.stream().allMatch(group -> isBorneOut(group, AlertState.CLEAR))),
+              .anyMatch(all -> all.stream().allMatch(group -> isBorneOut(group, answer.result()))),
           "it is wrongly clear, where the condition holds of " + at(answer.timestampUs()));
     }
 
@@ -113,13 +113,13 @@ final class TrueSeriesAlerts {
       }
     }
 
-    private boolean isBorneOut(Map<String, String> labels, AlertState state) {
-      boolean firing = state == AlertState.FIRING;
-      return TrueAlerts.isBorneOut(
-          truth,
+    private boolean isBorneOut(Map<String, String> labels, Result result) {
+      boolean firing = result.alert() == AlertState.FIRING;
+      return alerts.isBorneOut(
+          answer.query(),
           alert,
           answer.timestampUs(),
-          state,
+          requireNonNull(result.alertDecision()),
           instantUs -> at(instantUs).stream().anyMatch(all -> all.contains(labels) == firing));
     }
 
