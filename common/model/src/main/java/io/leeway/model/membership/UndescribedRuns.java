@@ -72,9 +72,12 @@ public record UndescribedRuns(
   }
 
   /** Returns the same list, beside which the zone's last one stays in force. */
-public UndescribedRuns asAddition() { return new UndescribedRuns(named, unnamed, labelsOfUnnamed, Extent.SINCE_TAKEOVER, hasWrongTokens); }
+  public UndescribedRuns asAddition() {
+    return new UndescribedRuns(
+        named, unnamed, labelsOfUnnamed, Extent.SINCE_TAKEOVER, hasWrongTokens);
+  }
 
-/** Returns an earlier list, with a count of those of these runs that it lacks. */
+  /** Returns an earlier list, with a count of those of these runs that it lacks. */
   public UndescribedRuns asLateNewsTo(UndescribedRuns earlier) {
     List<Member> added = new ArrayList<>(named.stream().map(UndescribedRun::member).toList());
     added.removeAll(earlier.named.stream().map(UndescribedRun::member).collect(Collectors.toSet()));

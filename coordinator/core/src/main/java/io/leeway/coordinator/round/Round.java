@@ -1,9 +1,8 @@
 package io.leeway.coordinator.round;
 
-import io.leeway.model.membership.UndescribedRuns;
-import io.leeway.catalog.state.RosterHistory;
 import static java.util.Objects.requireNonNullElse;
 
+import io.leeway.catalog.state.RosterHistory;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evaluation.AnswerDeadline;
@@ -21,6 +20,7 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
@@ -168,14 +168,17 @@ final class Round {
   }
 
   private boolean isSettledOn(long rosterVersion) {
- RosterHistory rosters = context.catalog().rosters();
- Roster settled = isBeat() && rosters.isSettledAt(instantUs) ? rosters.at(instantUs) : null;
- return settled != null && settled.version() == rosterVersion;
-}
+    RosterHistory rosters = context.catalog().rosters();
+    Roster settled = isBeat() && rosters.isSettledAt(instantUs) ? rosters.at(instantUs) : null;
+    return settled != null && settled.version() == rosterVersion;
+  }
 
-/** A list leaves out the runs that its relay's roster describes, and that roster may be postponed. */
-private void learnList(Partial.Covered covered, boolean isRosterCertain) {
- UndescribedRuns list = isRosterCertain ? covered.undescribed() : covered.undescribed().asAddition();
+  /**
+   * A list leaves out the runs that its relay's roster describes, and that roster may be postponed.
+   */
+  private void learnList(Partial.Covered covered, boolean isRosterCertain) {
+    UndescribedRuns list =
+        isRosterCertain ? covered.undescribed() : covered.undescribed().asAddition();
     if (darkZones.get(covered.zone())) {
       context.zoneLists().learnLate(covered.zone(), instantUs, list, timetable());
     } else {

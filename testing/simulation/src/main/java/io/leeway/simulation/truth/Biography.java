@@ -31,9 +31,9 @@ public final class Biography {
   final TreeSet<Long> readyUs = new TreeSet<>();
 
   /** Each time at which a relay had any datagram of this run. */
-final TreeSet<Long> heardUs = new TreeSet<>();
+  final TreeSet<Long> heardUs = new TreeSet<>();
 
-long goodbyeHeardUs = NEVER;
+  long goodbyeHeardUs = NEVER;
 
   private final Map<String, Double> highest = new HashMap<>();
   private boolean isReady;

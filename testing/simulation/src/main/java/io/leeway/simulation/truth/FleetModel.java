@@ -113,7 +113,10 @@ public final class FleetModel implements Wiretap {
   @Override
   public void onReceived(Host from, Host to, MessageCodec.Message message) {
     long nowUs = timeline.nowUs();
-    if (to instanceof RelayHost relay && from instanceof SourceHost source) { runsOf(source.config().id()).stream().filter(one -> one.run == source.run()).forEach(one -> one.heardUs.add(nowUs));
+    if (to instanceof RelayHost relay && from instanceof SourceHost source) {
+      runsOf(source.config().id()).stream()
+          .filter(one -> one.run == source.run())
+          .forEach(one -> one.heardUs.add(nowUs));
       Biography greeter =
           message instanceof Hello hello ? byIncarnation.get(hello.incarnation()) : null;
       if (greeter != null) {
@@ -244,17 +247,21 @@ public final class FleetModel implements Wiretap {
     Stream<Biography> successors =
         runsOf(one.id()).stream()
             .filter(other -> other != one && !precedes(other, one))
-            .filter(other -> mayBeSilent || other.labels().equals(one.labels()) || seemsToRestart(one, other, instantUs));
+            .filter(
+                other ->
+                    mayBeSilent
+                        || other.labels().equals(one.labels())
+                        || seemsToRestart(one, other, instantUs));
     return Stream.concat(Stream.of(one), successors).toList();
   }
 
   /** Until a new run is heard again, nobody can tell a later twin of it from its restart. */
-private static boolean seemsToRestart(Biography one, Biography other, long instantUs) {
- Long lastHeardUs = one.heardUs.floor(instantUs);
- return one.readyUs.isEmpty() && lastHeardUs != null && lastHeardUs <= other.run.startedUs();
-}
+  private static boolean seemsToRestart(Biography one, Biography other, long instantUs) {
+    Long lastHeardUs = one.heardUs.floor(instantUs);
+    return one.readyUs.isEmpty() && lastHeardUs != null && lastHeardUs <= other.run.startedUs();
+  }
 
-private static boolean precedes(Biography earlier, Biography later) {
+  private static boolean precedes(Biography earlier, Biography later) {
     return !earlier.readyUs.isEmpty() && earlier.run.endedUs() <= later.run.startedUs();
   }
 

@@ -1,38 +1,43 @@
 package io.leeway.simulation.scenario;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import io.leeway.coordinator.answer.Reason;
-import java.util.List;
-import io.leeway.simulation.world.Conditions;
-import io.leeway.simulation.world.SimulatedLog;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.SimulatedLog;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A relay is given a roster that is only proposed, and that is then settled for a later beat. */
 class PostponedRosterTest {
- private final ScenarioCluster scene = new ScenarioCluster();
+  private final ScenarioCluster scene = new ScenarioCluster();
 
- @ParameterizedTest
- @ValueSource(longs = {300_000, 600_000, 900_000, 950_000, 1_000_000})
- void aServerThatItDescribesStaysMissingUntilItCounts(long stallEndsAfterUs) {
-  scene.runPastBeat(100_000);
-  Runnable endDeafness = stall(SimulatedLog.Way.READING);
-scene.startRun("a3", "a", 1);
-long heardUs = scene.nowUs();
-List<ScenarioCluster.Told> told = new ArrayList<>(scene.runPastBeat(100_000));
-Runnable endStall = stall(SimulatedLog.Way.WRITING);
-endDeafness.run();
-told.addAll(scene.runPastBeat(stallEndsAfterUs));
-endStall.run();
-  told.addAll(scene.run(4 * BEAT_US));
+  @ParameterizedTest
+  @ValueSource(longs = {300_000, 600_000, 900_000, 950_000, 1_000_000})
+  void aServerThatItDescribesStaysMissingUntilItCounts(long stallEndsAfterUs) {
+    scene.runPastBeat(100_000);
+    Runnable endDeafness = stall(SimulatedLog.Way.READING);
+    scene.startRun("a3", "a", 1);
+    long heardUs = scene.nowUs();
+    List<ScenarioCluster.Told> told = new ArrayList<>(scene.runPastBeat(100_000));
+    Runnable endStall = stall(SimulatedLog.Way.WRITING);
+    endDeafness.run();
+    told.addAll(scene.runPastBeat(stallEndsAfterUs));
+    endStall.run();
+    told.addAll(scene.run(4 * BEAT_US));
 
-  assertThat(answersTo("all", told))
-    .filteredOn(answer -> answer.timestampUs() > heardUs && answer.range() != null)
-    .filteredOn(answer -> answer.reason() != Reason.CATALOG_UNCONFIRMED)
-    .isNotEmpty().allMatch(answer -> answer.members() == 9); }
+    assertThat(answersTo("all", told))
+        .filteredOn(answer -> answer.timestampUs() > heardUs && answer.range() != null)
+        .filteredOn(answer -> answer.reason() != Reason.CATALOG_UNCONFIRMED)
+        .isNotEmpty()
+        .allMatch(answer -> answer.members() == 9);
+  }
 
-private Runnable stall(SimulatedLog.Way stalled) { return scene.world.log().impair((host, way) -> way == stalled, Conditions.CUT); }
+  private Runnable stall(SimulatedLog.Way stalled) {
+    return scene.world.log().impair((host, way) -> way == stalled, Conditions.CUT);
+  }
 }
