@@ -76,7 +76,7 @@ export class Cluster {
     const headers = { "Leeway-After-Sequence": "0" };
     const response = await until(async () => {
       const reply = await fetch(`${this.url}/v1/${path}`, { method, body, headers });
-      headers["Leeway-After-Sequence"] = reply.headers.get("Leeway-Sequence");
+      headers["Leeway-After-Sequence"] = reply.headers.get("Leeway-Sequence") ?? "0";
       return reply.status !== 503 && { ok: reply.ok, text: await reply.text() };
     });
     assert.ok(response.ok, response.text);
