@@ -41,7 +41,14 @@ final class EstimatesFollowAnswers {
         "outlives its answer",
         estimate);
     require(
-        truth.catalogHistory().revisionOf(answer).orElseThrow().standing().query().withDeclared(true).hasEstimates(),
+        truth
+            .catalogHistory()
+            .revisionOf(answer)
+            .orElseThrow()
+            .standing()
+            .query()
+            .withDeclared(true)
+            .hasEstimates(),
         "is for a query that has none",
         estimate);
     require(Double.isFinite(estimate.value()), "is no number", estimate);
