@@ -62,3 +62,6 @@ And a condition such as `max by (instance) (m) > 5` lists only its offenders if 
 
 `OwnRecordTest` adds, changes and removes other servers at random, and demands that one server's terms and expressions never change. `MixedFleetTest` holds every answer against a truth that knows only the text and the data.
 `groups-of-both-kinds.test` and `series-for-a-gauge.test` pin the merged groups and the mean. In the simulation, a bounded answer must have heard every server that might have had series in it.
+
+The simulation checks less than it did while such a server is missing. It does not ask whether the answer is as narrow or as usable as it could be, and it allows extra groups.
+If that server has the gauge and lacks a label, only the intervals, the counts and the alerts without `for` are checked in full. The audit allows such a server to be missing, but does not demand it.
