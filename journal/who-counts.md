@@ -45,6 +45,7 @@ One join without a quorum took `reported` from its whole zone (1402). A goodbye 
 - That a run keeps its key. After `revoke-zone`, a running agent takes a new one with a token for its id, and was then never heard again. A key that the record admits may now take the run over.
 - That a run's state could tell servers apart. A claimant of another zone's id that restarted had one run refused and one not yet judged, and counted twice (seed 321).
 - That a relay can tell when a record counts. One that has just restarted may be given the next beat's roster, and told a new run that it was ready a beat early (`--series --seed 47`, with churn). An agent now believes that only in the reply to a beat's report, or else from the next beat.
+- That a committed record is enough. Its roster may be only proposed: one that nobody settled for 23 s was then postponed, and an answer left out a server that had long been ready (`--no-churn --seed 54`). Relays are now told of a record only once it is settled.
 - That an agent could ask its relays for a key in turn. With one relay down, the other heard of it only every 2 s or more. It asks them all at once.
 
 ## Results

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import java.util.NavigableMap;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -89,6 +90,9 @@ public final class RelayManager {
 
   /** What the relays are to be told of the commands that have been applied since the last poll. */
   private final List<Consumer<TimeFix>> untold = new ArrayList<>();
+
+  /** What they are to be told of each revision's claims, once its roster has been settled. */
+  private final NavigableMap<Long, Consumer<TimeFix>> unsettledNews = new TreeMap<>();
 
   private final ZoneMover mover;
   private final SortedMap<String, OwnedZone> ownedZones = new TreeMap<>();
@@ -257,9 +261,7 @@ public final class RelayManager {
               .map(claim -> claim.member().id())
               .filter(id -> !replica.catalog().rosters().isEnrolled(id))
               .toList());
-      untold.add(
-          now ->
-              ownedZone.sendToAll(rosterUpdater.answer(latest(ownedZone), command.claims(), now)));
+      unsettledNews.put(replica.catalog().revision(), now -> ownedZone.sendToAll(rosterUpdater.answer(latest(ownedZone), command.claims(), now)));
     }
   }
 
@@ -278,6 +280,9 @@ public final class RelayManager {
 
   /** Sends heartbeats, routes and assignments, and returns when to be called again. */
   public long poll(TimeFix now, Roster roster) {
+    while (!unsettledNews.isEmpty() && replica.catalog().rosters().isSettledUpTo(unsettledNews.firstKey())) {
+      untold.add(unsettledNews.pollFirstEntry().getValue());
+    }
     untold.forEach(news -> news.accept(now));
     untold.clear();
     long nowUs = now.monotonicUs();
