@@ -88,7 +88,9 @@ final class AlertHistory {
 
   Page.Waited waited() {
     return new Page.Waited(
-        latest.held() * timetable.beatUs(), latest.paused() * timetable.beatUs());
+        latest.held() * timetable.beatUs(),
+        latest.paused() * timetable.beatUs(),
+        timetable.beatUs());
   }
 
   long restartedUs() {
@@ -154,11 +156,12 @@ final class AlertHistory {
         || !current.equals(timetable)
         || beat < firstRecent - REVISABLE_BEATS) {
       // With another lease, or a clock that was set back, the beats seen so far are in no window.
+      boolean isNew = firstRecent == NEVER;
       timetable = current;
       firstRecent = first;
       settled = Run.NONE;
       Arrays.fill(recent, null);
-      if (row != null) {
+      if (isNew && row != null) {
         resume(row, beat, beatsBack);
       }
     }
@@ -181,6 +184,9 @@ final class AlertHistory {
       return;
     }
     long beatUs = timetable.beatUs();
+    if (recorded.waited().beatUs() != beatUs) {
+      return;
+    }
     long next = Math.floorDiv(recorded.atUs(), beatUs) + 1;
     firstRecent = Math.min(next, beat);
     long held = recorded.waited().heldUs() / beatUs - (next - firstRecent);
