@@ -1,6 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import java.util.NavigableMap;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -47,6 +46,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -261,7 +261,10 @@ public final class RelayManager {
               .map(claim -> claim.member().id())
               .filter(id -> !replica.catalog().rosters().isEnrolled(id))
               .toList());
-      unsettledNews.put(replica.catalog().revision(), now -> ownedZone.sendToAll(rosterUpdater.answer(latest(ownedZone), command.claims(), now)));
+      unsettledNews.put(
+          replica.catalog().revision(),
+          now ->
+              ownedZone.sendToAll(rosterUpdater.answer(latest(ownedZone), command.claims(), now)));
     }
   }
 
@@ -280,7 +283,8 @@ public final class RelayManager {
 
   /** Sends heartbeats, routes and assignments, and returns when to be called again. */
   public long poll(TimeFix now, Roster roster) {
-    while (!unsettledNews.isEmpty() && replica.catalog().rosters().isSettledUpTo(unsettledNews.firstKey())) {
+    while (!unsettledNews.isEmpty()
+        && replica.catalog().rosters().isSettledUpTo(unsettledNews.firstKey())) {
       untold.add(unsettledNews.pollFirstEntry().getValue());
     }
     untold.forEach(news -> news.accept(now));

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.zone;
 
 import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
@@ -158,27 +159,34 @@ public final class RosterUpdater {
     List<RunRecords.Ending> endings =
         sources.stream().map(id -> new RunRecords.Ending(RunId.anyOf(id), soundUs)).toList();
     return new RunRecords(
-        false, sources.stream().filter(id -> isSettled(id, zone)).map(id -> recordOf(id, zone)).toList(), endings, List.of());
+        false,
+        sources.stream().filter(id -> isSettled(id, zone)).map(id -> recordOf(id, zone)).toList(),
+        endings,
+        List.of());
   }
 
   /** Returns all of a zone's records. */
   RunRecords describeAll(Zone zone) {
     List<RunId> records =
-        zone.members().stream().filter(member -> isSettled(member.id(), zone)).map(member -> runs().of(member.id()))
+        zone.members().stream()
+            .filter(member -> isSettled(member.id(), zone))
+            .map(member -> runs().of(member.id()))
             .filter(run -> run.number() != RunId.UNKNOWN)
             .toList();
     return new RunRecords(true, records, List.of(), List.of());
   }
 
   /**
-   * Returns false while a source's record is in a roster that may yet be postponed. Relays are not told
-   * of such a record, since it would make its agent ready.
+   * Returns false while a source's record is in a roster that may yet be postponed. Relays are not
+   * told of such a record, since it would make its agent ready.
    */
   private boolean isSettled(String source, Zone zone) {
-    Zone settled = requireNonNull(replica.catalog().rosters().settledAt(Long.MAX_VALUE)).versionOf(zone);
+    Zone settled =
+        requireNonNull(replica.catalog().rosters().settledAt(Long.MAX_VALUE)).versionOf(zone);
     int position = zone.positionOf(source);
     int inSettled = settled.positionOf(source);
-    return position < 0 || (inSettled >= 0 && settled.member(inSettled).equals(zone.member(position)));
+    return position < 0
+        || (inSettled >= 0 && settled.member(inSettled).equals(zone.member(position)));
   }
 
   /** A zone is told nothing of another zone's records. */
