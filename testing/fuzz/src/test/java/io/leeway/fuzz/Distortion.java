@@ -4,6 +4,7 @@ import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Update;
+import io.leeway.model.membership.Pins;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.keyed.Key;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +100,8 @@ record Distortion(Choices choices) {
       return withExtremeEnds(keyed);
     } else if (value instanceof Positions) {
       return Positions.of(flipOne(flipOne(new BitSet())));
+    } else if (value instanceof Pins) {
+      return new Pins(new TreeMap<>(Map.of(choices.oneOf(TEXTS), List.of(choices.oneOf(TEXTS)))));
     } else if (value instanceof SortedMap) {
       SortedMap<String, String> labels = new TreeMap<>();
       labels.put(choices.oneOf(TEXTS), choices.oneOf(TEXTS));
