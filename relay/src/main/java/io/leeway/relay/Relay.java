@@ -10,7 +10,7 @@ import io.leeway.link.Link;
 import io.leeway.link.OverheardRuns;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
-import io.leeway.link.Recall;
+import io.leeway.link.evidence.Recall;
 import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Plan;
 import io.leeway.model.membership.RunState;

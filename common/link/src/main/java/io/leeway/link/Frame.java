@@ -1,5 +1,7 @@
 package io.leeway.link;
 
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.transport.TransportFrame;

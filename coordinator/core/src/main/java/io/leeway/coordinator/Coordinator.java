@@ -51,7 +51,7 @@ import io.leeway.link.GaugeStatistics;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.PeerHello;
-import io.leeway.link.Recalled;
+import io.leeway.link.evidence.Recalled;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;

@@ -22,8 +22,8 @@ import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.link.Frame;
-import io.leeway.link.Recall;
-import io.leeway.link.Recalled;
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.WallClock;
 

@@ -3,8 +3,8 @@ package io.leeway.relay.evidence;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
-import io.leeway.link.Recall;
-import io.leeway.link.Recalled;
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Layout;

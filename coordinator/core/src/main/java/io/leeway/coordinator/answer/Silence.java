@@ -1,6 +1,6 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.link.Recalled;
+import io.leeway.link.evidence.Recalled;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;

@@ -22,7 +22,7 @@ import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.OverheardRuns;
 import io.leeway.link.Poll;
-import io.leeway.link.Recalled;
+import io.leeway.link.evidence.Recalled;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
 import io.leeway.link.RelayKeys;

@@ -1,4 +1,6 @@
-package io.leeway.link;
+package io.leeway.link.evidence;
+
+import io.leeway.link.Frame;
 
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -28,7 +30,7 @@ public record Recall(String asker, int zone, long instantUs, List<Item> items) i
     out.text(asker).unsigned(zone).signed(instantUs).list(items, Item::write);
   }
 
-  static Recall read(WireReader in) {
+  public static Recall read(WireReader in) {
     return new Recall(in.text(), in.index(), in.signed(), in.list(Item::read));
   }
 }

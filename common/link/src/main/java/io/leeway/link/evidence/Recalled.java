@@ -1,4 +1,6 @@
-package io.leeway.link;
+package io.leeway.link.evidence;
+
+import io.leeway.link.Frame;
 
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -56,7 +58,7 @@ public record Recalled(long session, String asker, int zone, long instantUs, Lis
         .list(values, LastValue::write);
   }
 
-  static Recalled read(WireReader in) {
+  public static Recalled read(WireReader in) {
     return new Recalled(
         in.unsigned(), in.text(), in.index(), in.signed(), in.list(LastValue::read));
   }
