@@ -1,9 +1,9 @@
 package io.leeway.link;
 
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
 import io.leeway.link.transport.TransportFrame;
 import io.leeway.protocol.wire.MessageCodec;
 

@@ -3,8 +3,6 @@ package io.leeway.relay.evidence;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Layout;
@@ -12,6 +10,8 @@ import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.Listing;

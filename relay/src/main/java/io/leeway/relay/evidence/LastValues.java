@@ -3,9 +3,9 @@ package io.leeway.relay.evidence;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
+import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
-import io.leeway.link.evidence.Layout;
 import io.leeway.protocol.keyed.KeyedValue;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

@@ -1,7 +1,6 @@
 package io.leeway.link.evidence;
 
 import io.leeway.link.Frame;
-
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;

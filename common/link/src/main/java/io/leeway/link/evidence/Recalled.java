@@ -1,7 +1,6 @@
 package io.leeway.link.evidence;
 
 import io.leeway.link.Frame;
-
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
