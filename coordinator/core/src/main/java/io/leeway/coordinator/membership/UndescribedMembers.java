@@ -1,5 +1,7 @@
 package io.leeway.coordinator.membership;
 
+import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Selector;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
@@ -60,13 +62,16 @@ public final class UndescribedMembers {
     }
   }
 
-  private final Roster roster;
+  /** The runs that one zone only counts, and what is known of their labels. */
+ private record Unnamed(int zone, Pins labels) {}
+
+ private final Roster roster;
 
   /** By position in the two zones. */
   private final List<Listed> listed;
 
-  /** What is known of the labels of the runs that are only counted, for each zone that has any. */
-  private final List<Pins> unnamed;
+  
+  private final List<Unnamed> unnamed;
 
   private final Zone runs;
 
@@ -80,7 +85,7 @@ public final class UndescribedMembers {
 
   private final Map<String, List<Listed>> byId;
 
-  private UndescribedMembers(Roster roster, List<Listed> listed, List<Pins> unnamed) {
+  private UndescribedMembers(Roster roster, List<Listed> listed, List<Unnamed> unnamed) {
     this.roster = roster;
     this.listed = listed;
     this.unnamed = unnamed;
@@ -115,14 +120,14 @@ public final class UndescribedMembers {
     }
     List<Zone> ofInventory = roster.zones().stream().filter(Zone::isOfUnenrolled).toList();
     List<Listed> listed = new ArrayList<>();
-    List<Pins> unnamed = new ArrayList<>();
+    List<Unnamed> unnamed = new ArrayList<>();
     lists.forEach(
         (zone, list) -> {
           List<Zone> homes =
               Stream.concat(Stream.ofNullable(roster.zone(zone)), ofInventory.stream()).toList();
           list.named().forEach(run -> find(run, zone, homes, isResting).ifPresent(listed::add));
           if (list.unnamed() > 0) {
-            unnamed.add(list.labelsOfUnnamed());
+            unnamed.add(new Unnamed(zone, list.labelsOfUnnamed()));
           }
         });
     listed.sort(Comparator.comparing(one -> one.server().id()));
@@ -173,11 +178,22 @@ public final class UndescribedMembers {
   /** Returns whether an expression may select one of the runs that are only counted. */
   public boolean mayHaveUnnamedIn(Expression expression) {
     return !unnamed.isEmpty()
-        && unnamed.stream()
-            .anyMatch(
-                labels ->
-                    expression.terms().stream()
-                        .anyMatch(term -> labels.allowsMemberOf(term.selector())));
+        && unnamed.stream().anyMatch(some -> expression.terms().stream().anyMatch(term -> maySelect(term.selector(), some)));
+  }
+
+  private boolean maySelect(Selector selector, Unnamed some) {
+    return some.labels().allowsMemberOf(selector)
+        && selector.matchers().stream().noneMatch(matcher -> namesOnlyIdsBeyond(some.zone(), matcher));
+  }
+
+  /** A zone must name a run to cast doubt on an id that another zone has recorded. */
+  private boolean namesOnlyIdsBeyond(int zone, Matcher matcher) {
+    List<String> ids = Member.isIdLabel(matcher.label()) ? matcher.namedValues() : List.of();
+    return !ids.isEmpty() && ids.stream().allMatch(id -> matcher.accepts(id) && isEnrolledBeyond(zone, id));
+  }
+
+  private boolean isEnrolledBeyond(int zone, String id) {
+    return roster.zones().stream().anyMatch(other -> other.number() != zone && !other.isOfUnenrolled() && other.positionOf(id) >= 0);
   }
 
   /** Returns whether the run at a position shares its id with another server's. */
