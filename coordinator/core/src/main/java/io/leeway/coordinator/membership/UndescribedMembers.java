@@ -1,12 +1,12 @@
 package io.leeway.coordinator.membership;
 
-import io.leeway.model.query.Matcher;
-import io.leeway.model.query.Selector;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet;
@@ -63,14 +63,13 @@ public final class UndescribedMembers {
   }
 
   /** The runs that one zone only counts, and what is known of their labels. */
- private record Unnamed(int zone, Pins labels) {}
+  private record Unnamed(int zone, Pins labels) {}
 
- private final Roster roster;
+  private final Roster roster;
 
   /** By position in the two zones. */
   private final List<Listed> listed;
 
-  
   private final List<Unnamed> unnamed;
 
   private final Zone runs;
@@ -178,22 +177,30 @@ public final class UndescribedMembers {
   /** Returns whether an expression may select one of the runs that are only counted. */
   public boolean mayHaveUnnamedIn(Expression expression) {
     return !unnamed.isEmpty()
-        && unnamed.stream().anyMatch(some -> expression.terms().stream().anyMatch(term -> maySelect(term.selector(), some)));
+        && unnamed.stream()
+            .anyMatch(
+                some ->
+                    expression.terms().stream().anyMatch(term -> maySelect(term.selector(), some)));
   }
 
   private boolean maySelect(Selector selector, Unnamed some) {
     return some.labels().allowsMemberOf(selector)
-        && selector.matchers().stream().noneMatch(matcher -> namesOnlyIdsBeyond(some.zone(), matcher));
+        && selector.matchers().stream()
+            .noneMatch(matcher -> namesOnlyIdsBeyond(some.zone(), matcher));
   }
 
   /** A zone must name a run to cast doubt on an id that another zone has recorded. */
   private boolean namesOnlyIdsBeyond(int zone, Matcher matcher) {
     List<String> ids = Member.isIdLabel(matcher.label()) ? matcher.namedValues() : List.of();
-    return !ids.isEmpty() && ids.stream().allMatch(id -> matcher.accepts(id) && isEnrolledBeyond(zone, id));
+    return !ids.isEmpty()
+        && ids.stream().allMatch(id -> matcher.accepts(id) && isEnrolledBeyond(zone, id));
   }
 
   private boolean isEnrolledBeyond(int zone, String id) {
-    return roster.zones().stream().anyMatch(other -> other.number() != zone && !other.isOfUnenrolled() && other.positionOf(id) >= 0);
+    return roster.zones().stream()
+        .anyMatch(
+            other ->
+                other.number() != zone && !other.isOfUnenrolled() && other.positionOf(id) >= 0);
   }
 
   /** Returns whether the run at a position shares its id with another server's. */
