@@ -141,8 +141,8 @@ public final class UndescribedMembers {
   private static Optional<Listed> find(
       UndescribedRun run, int zone, List<Zone> homes, Predicate<String> isResting) {
     String id = run.member().id();
-    boolean isTaken = run.state() == RunState.ID_TAKEN;
     Zone home = homes.stream().filter(one -> one.positionOf(id) >= 0).findFirst().orElse(null);
+    boolean isTaken = run.state() == RunState.ID_TAKEN && !hasKeyOfRecord(run.member(), home);
     Server server = new Server(id, zone, isTaken && home != null);
     if (home != null
         && home.member(home.positionOf(id)).fingerprint() == run.member().fingerprint()) {
@@ -157,6 +157,13 @@ public final class UndescribedMembers {
     return home.maintenance().containsKey(id)
         ? Optional.empty()
         : Optional.of(new Listed(server, run, record, !home.isOfUnenrolled()));
+  }
+
+  /** Such a run was refused while another zone had the id, which has since come to its own. */
+  private static boolean hasKeyOfRecord(Member run, @Nullable Zone home) {
+    return home != null
+        && !home.isOfUnenrolled()
+        && home.member(home.positionOf(run.id())).salt() == run.salt();
   }
 
   /** Returns the zone that holds the runs. No zone of the roster has its number. */
