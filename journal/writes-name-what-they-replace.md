@@ -34,3 +34,5 @@ retry had prevented. It could always put its own text back, so the remedy is the
 behaviour, and now demands the refusal. The tests of the day of keys went with it, and `aPlainTryIsRefusedHoweverLongAProxyHeldIt` passes.
 
 A plain load of the inventory that only adds servers is refused too. It looks like a creation, but one that was given up would add them after a later load had said that they do not belong.
+
+With the retries in the client, many clients that put one costly query each paid for its rehearsal at every try, and `HostileClientIT` ran out of time. A put that is already stale when its turn comes is now refused before that.

@@ -253,6 +253,15 @@ public final class Catalog {
     return outcome;
   }
 
+  /** Returns why a write that is yet to be submitted is sure to be stale, or null if it is not. */
+  public @Nullable Outcome certainRefusalOf(WriteKey key, Command command) {
+    boolean canTell =
+        key.check() == WriteKey.Check.STRICT
+            && key.sequence() <= writeSequence()
+            && !outcomes.containsKey(key.id());
+    return canTell ? writeOrder.refusalOf(key, Edit.of(command, this)) : null;
+  }
+
   /** Such a write can undo nothing, so many clients may make it at once. */
   private boolean deletesNothing(Command command) {
     return command instanceof DeleteQuery delete && !queries.byId().containsKey(delete.id());

@@ -208,12 +208,7 @@ public final class CatalogEndpoints {
     if (isShortAndTrusted(request) && isPlain(put.query().expression())) {
       return Future.succeededFuture(put);
     }
-    return gateway.askCostly(
-        request,
-        coordinatorApi -> {
-          coordinatorApi.rehearse(put);
-          return put;
-        });
+    return gateway.rehearse(request, put).map(put);
   }
 
   /** Administrators register tens of thousands of these, which turns would slow down. */

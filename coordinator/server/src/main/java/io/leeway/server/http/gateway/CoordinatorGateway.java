@@ -193,6 +193,24 @@ public final class CoordinatorGateway {
         .map(found -> found.orElseThrow(() -> ApiException.noSuchQuery(id)));
   }
 
+  /**
+   * Tries a put as a costly question. One that has become stale while it waited for its turn fails
+   * at no cost, so that clients which contend for one query do not multiply the work.
+   */
+  public Future<?> rehearse(ApiRequest request, Command.PutQuery put) {
+    WriteKey key = WriteKeys.of(request, put, request.sequenceSeen());
+    return askCostly(
+            request,
+            api -> {
+              Outcome refusal = api.catalog().certainRefusalOf(key, put);
+              if (refusal == null) {
+                api.rehearse(put);
+              }
+              return Optional.ofNullable(refusal);
+            })
+        .map(refusal -> refusal.map(CoordinatorGateway::requireDone));
+  }
+
   /** Succeeds only if the command is done and durable. */
   public Future<Outcome> write(ApiRequest request, Command command) {
     return write(request, command, request.sequenceSeen());
