@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exporters that have never answered, or that say they have failed. */
 class ExporterHealthTest {
@@ -82,6 +83,14 @@ class ExporterHealthTest {
         "part{k='b'} 2");
     read(absent, "node_network_up{device='b'} 0", "backup_success 0", "part{k='a'} 1");
     assertThat(valuesOf("part", "backup_bytes")).containsExactly("[k, a]=1.0", "INPUT_FAILED");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1424: a collector that has never worked looks like absent hardware")
+  void anAgentThatStartsWhileACollectorFailsAwaitsItsMetrics() {
+    reader.series.want("node_filesystem_avail_bytes");
+    read("node_scrape_collector_success{collector='filesystem'} 0");
+    assertThat(valuesOf("node_filesystem_avail_bytes")).containsExactly("INPUT_FAILED");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.leeway.protocol.expression.ServerExpression;
 import java.io.IOException;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that give one process and one start time come by several connections, or by one. */
 class OtlpConnectionsTest extends OtlpFixture {
@@ -54,8 +55,18 @@ class OtlpConnectionsTest extends OtlpFixture {
   }
 
   @Test
-  void workersThatShareAConnectionAreNotOneSender() throws IOException {
+  void workersBehindAnIntermediaryThatNamesItselfAreNotOneSender() throws IOException {
     connection(connection).onIntermediarySeen();
+    assertTwoWorkersAreNotOneSender();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 305: workers with one resource behind an unnamed proxy pass for one sender")
+  void workersThatShareAConnectionAreNotOneSender() throws IOException {
+    assertTwoWorkersAreNotOneSender();
+  }
+
+  private void assertTwoWorkersAreNotOneSender() throws IOException {
     probe.want(DEPTH);
     for (int timeS = 100; timeS < 160; timeS += 2) {
       pushAfter(2, "a", startedAt(1, gauge(timeS, "x", timeS % 4 == 0 ? 500 : 10)));

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two processes of one job take turns, and each has a gauge of 100 that it pushes every second. */
 class OtlpRollbackTest extends OtlpFixture {
@@ -122,15 +123,25 @@ class OtlpRollbackTest extends OtlpFixture {
   @Test
   void aProcessWithoutStartsThatRestartsInTimeIsNotAddedToTheOneThatItReplaces()
       throws IOException {
+    assertAQuickRollbackCountsOneProcess(() -> connection(connection++).onClose());
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1311: a gauge without a start shows nothing of a restart that is in time")
+  void aRestartInTimeIsAlsoSeenThroughAConnectionThatStaysOpen() throws IOException {
+    assertAQuickRollbackCountsOneProcess(() -> {});
+  }
+
+  private void assertAQuickRollbackCountsOneProcess(Runnable onExit) throws IOException {
     for (; timeS <= 200; timeS += 4) {
       pushAfter(4, "blue", depthSince(0));
     }
-    connection(connection++).onClose();
+    onExit.run();
     timeS = 202;
     pushAfter(2, "green", depthSince(0));
     timeS = 204;
     pushAfter(2, "green", depthSince(0));
-    connection(connection++).onClose();
+    onExit.run();
 
     for (timeS = 206; timeS < 260; timeS += 2) {
       pushAfter(2, "blue", depthSince(0));

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What honest senders do that can pass for something else. */
 class OtlpSendersTest extends OtlpFixture {
@@ -194,14 +195,15 @@ class OtlpSendersTest extends OtlpFixture {
   }
 
   @Test
+  @ExpectedToFail("Bug 310: nothing shows that a series which is not known is still on its way")
   void aNewSeriesThatIsStillOnItsWayIsNotLeftOut() throws IOException {
     ServerExpression rate = rateOf("hits_total", 5);
     probe.want(rate);
     for (int timeS = 100; timeS <= 135; timeS += 5) {
-      pushAfter(5, "a", counter(DELTA, timeS, 500));
+      pushAfter(5, "a", counter(CUMULATIVE, timeS, 100 * timeS));
     }
     String beforeTheRest = probe.read(rate);
-    pushAfter(3, "a", with(SECOND_DISK, counter(DELTA, 135, 500)));
+    pushAfter(3, "a", startedAt(131, with(SECOND_DISK, counter(CUMULATIVE, 135, 500))));
     assertThat(beforeTheRest).isNotEqualTo("100.0");
   }
 
