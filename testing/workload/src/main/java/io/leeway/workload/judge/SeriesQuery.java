@@ -41,6 +41,9 @@ final class SeriesQuery {
     /** The value by which this instant's answers judge the alert, if there are any. */
     @Nullable Range judgedBy;
 
+    /** Whether an answer of this instant misses more members than the query tolerates. */
+    boolean lacksEvidence;
+
     Group(Cohort members) {
       this.members = members;
     }
@@ -69,16 +72,18 @@ final class SeriesQuery {
     answers.forEach(this::checkValues);
     if (question instanceof SeriesQuestion.Alert alert) {
       for (Group group : groups.values()) {
-        group.alert.note(instantUs, valueOfAlert(group), alert.threshold());
+        group.lacksEvidence |= hasBeenAnswered && group.judgedBy == null;
+        group.alert.note(instantUs, valueOfAlert(group), alert.threshold(), group.lacksEvidence);
+        group.lacksEvidence = false;
         group.judgedBy = null;
       }
       answers.forEach(answer -> checkAlerts(answer, alert));
     }
   }
 
-  /** Only an answer says who counted at a beat, and a beat that lacks evidence pauses the wait. */
+  /** Where the members or those that count can vary, only an answer says which they were. */
   private @Nullable TrueValue valueOfAlert(Group group) {
-    if (!hasBeenAnswered && !isTolerant && group.members.changing.isEmpty()) {
+    if (!isTolerant && group.members.changing.isEmpty()) {
       return valueOver(Choice.exactly(group.members.steady));
     }
     return group.judgedBy == null ? null : new TrueValue.Scalar(group.judgedBy);
@@ -197,9 +202,9 @@ final class SeriesQuery {
     if (question instanceof SeriesQuestion.Alert) {
       boolean isJudged =
           query.puts.get(0).operation().tolerance().allows(said.missing(), said.members());
+      group.lacksEvidence |= !isJudged;
       Range range =
-          isJudged
-                  && valueOver(isTolerant ? roll.counted() : roll.members())
+          valueOver(isTolerant && isJudged ? roll.counted() : roll.members())
                       instanceof TrueValue.Scalar value
               ? value.range()
               : ANYTHING;

@@ -40,6 +40,6 @@ class AlertTruthTest {
   }
 
   private void note(long instantUs, double value) {
-    truth.note(instantUs, new TrueValue.Scalar(new Range(value, value)), THRESHOLD);
+    truth.note(instantUs, new TrueValue.Scalar(new Range(value, value)), THRESHOLD, false);
   }
 }

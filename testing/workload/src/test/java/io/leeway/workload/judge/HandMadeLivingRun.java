@@ -184,6 +184,15 @@ final class HandMadeLivingRun {
         .sum();
   }
 
+  /** Returns the greatest share of its memory that any of these servers truly uses. */
+  double mostMemoryUsed(double stampS, String ids) {
+    return ids(ids).stream()
+        .map(id -> exporterAt((int) stampS, IDS.indexOf(id)))
+        .mapToDouble(it -> 1 - total(it, MetricName.MEMORY_AVAILABLE) / total(it, MetricName.MEMORY_TOTAL))
+        .max()
+        .orElseThrow();
+  }
+
   Verdict judge(Path parent) throws IOException {
     RecordFolder record = RecordFolder.create(Files.createTempDirectory(parent, "run"));
     Values values = Values.create(record.path(), outline, FLEET.size());
@@ -212,9 +221,14 @@ final class HandMadeLivingRun {
         new Workload(outline, FLEET, values, puts, List.of(), Optional.empty()), record);
   }
 
-  private double bitsBy(int step, int source) {
+  private Exporter exporterAt(int step, int source) {
     Exporter exporter = new Exporters(FLEET, outline, 1, List.of()).create(source);
     IntStream.rangeClosed(0, step).forEach(any -> exporter.advance());
+    return exporter;
+  }
+
+  private double bitsBy(int step, int source) {
+    Exporter exporter = exporterAt(step, source);
     return 8 * (total(exporter, MetricName.TRANSMITTED) - total(exporter, MetricName.ORIGIN_BYTES));
   }
 

@@ -237,8 +237,8 @@ class LivingJudgeTest {
 
   @Test
   void aBeatAtWhichTooManyAreMissingPausesAnAlertsWait() throws IOException {
-    passes(firingAfterABeatThatMisses("steady", "newcomer", "crasher", "mover", "other"));
-    commits(Offence.ALERT, firingAfterABeatThatMisses("crasher"));
+    passes(firingAfterABeatThatMisses("steady", "other"));
+    commits(Offence.ALERT, firingAfterABeatThatMisses("other"));
   }
 
   @Test
@@ -256,24 +256,17 @@ class LivingJudgeTest {
         .answer(25.2, widened(null, null, headcount, state));
   }
 
-  /** The condition fails at the first beat, and the answer about the second lacks evidence. */
+  /** The condition fails at the first beat, and holds at the second. */
   private static HandMadeLivingRun firingAfterABeatThatMisses(String... missing) {
-    return new HandMadeLivingRun(
-            new SeriesQuestion.CustomerAlert(Selector.EVERYONE, Customers.UNKNOWN, 2, 1, 1))
-        .answer(
-            23.4,
-            widened(
-                null,
-                null,
-                new Headcount(5, missing.length, List.of(missing), null, false),
-                "unknown"))
-        .answer(
-            25.2,
-            widened(
-                null,
-                null,
-                new Headcount(5, 2, List.of("crasher", "other"), null, false),
-                "firing"));
+    HandMadeLivingRun any = HandMadeLivingRun.ofPool("a", HandMadeLivingRun.Input.SERIES);
+    double before = any.mostMemoryUsed(34.2, "steady newcomer mover other");
+    double after = any.mostMemoryUsed(36, "steady newcomer mover other");
+    assertThat(before).isLessThan(after);
+    Headcount first = new Headcount(4, missing.length, List.of(missing), null, false);
+    Headcount second = new Headcount(4, 0, List.of(), null, false);
+    return new HandMadeLivingRun(new SeriesQuestion.MemoryAlert(Selector.EVERYONE, List.of(), (before + after) / 2, 1))
+        .answer(34.2, widened(null, null, first, "unknown"))
+        .answer(36, widened(null, null, second, "firing"));
   }
 
   private static AnswerDetails widened(

@@ -156,6 +156,16 @@ class SeriesJudgeTest {
   }
 
   @Test
+  void aMissingMemberExcusesNoWrongDecision() throws IOException {
+    Headcount lacksOne = new Headcount(1, 1, List.of("s0"), null, false);
+
+    passes(alertOver(0), open(lacksOne, "firing"));
+    commits(Offence.ALERT, alertOver(0), open(lacksOne, "clear"));
+    passes(alertOver(1), open(lacksOne, "clear"));
+    commits(Offence.ALERT, alertOver(1), open(lacksOne, "firing"));
+  }
+
+  @Test
   void aBoundedAnswerHasEveryGroupAndNoOther() throws IOException {
     HandMadeSeriesRun run = new HandMadeSeriesRun(notFound(List.of("site")), ONE_PERCENT);
     AnswerDetails a = group("a", percentNotFound(STEP, 0));
