@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages go from real agents to an Alertmanager that is down, slow or shared. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -179,6 +180,16 @@ class PageDeliveryTest {
   @Test
   void anEndThatArrivesLateLeavesTheNextPageOpen() throws Exception {
     alertmanager.timesOutOnEnds = true;
+    assertLateEndsLeaveTheNextPageOpen();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 405: an end that was acknowledged is taken never to arrive again")
+  void anEndThatWasAcknowledgedAndArrivesAgainLeavesTheNextPageOpen() throws Exception {
+    assertLateEndsLeaveTheNextPageOpen();
+  }
+
+  private void assertLateEndsLeaveTheNextPageOpen() throws Exception {
     Incident incident = fire(cluster);
     await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
     incident.setLoad(100, Alert.CLEAR);
