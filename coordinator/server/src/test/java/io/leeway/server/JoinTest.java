@@ -196,7 +196,7 @@ class JoinTest {
           whole -> whole >= 4);
 
       for (Answer answer : answers) {
-        if (answer.members() - answer.missing() == SOURCES) {
+        if (answer.bounded().isPresent() || answer.members() - answer.missing() == SOURCES) {
           Interval sum = answer.bounded().orElseGet(() -> requireNonNull(answer.reported()));
           assertThat(1.0 * SOURCES).isBetween(sum.lo(), sum.hi());
         }

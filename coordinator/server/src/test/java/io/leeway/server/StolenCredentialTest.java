@@ -232,7 +232,7 @@ class StolenCredentialTest {
 
   private static Answer answerOverTwo(SecureCluster cluster) {
     Answer all = cluster.admin.answer("all");
-    assertThat(all.members() == 2 || all.bounded().isEmpty()).isTrue();
+    assertThat(all.members() == 2 || all.status() == Answer.Status.UNAVAILABLE).as("%s", all).isTrue();
     return all;
   }
 

@@ -22,6 +22,8 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.answer.Reason;
 
 /**
  * An alert is firing only if its condition held at every instant of its window, and clear only if
@@ -34,7 +36,7 @@ final class TrueAlerts implements Invariant {
   private final Truth truth;
 
   /**
-   * By query and group, whether the last answer for each instant showed that the condition failed.
+   * By query and group, whether the last answer for each instant was evidence for the alert.
    */
   private final Map<List<Object>, NavigableMap<Long, Boolean>> answered = new HashMap<>();
 
@@ -51,7 +53,7 @@ final class TrueAlerts implements Invariant {
         answered.computeIfAbsent(
             List.of(claim.answer().query(), claim.labels()), key -> new TreeMap<>());
     if (alert != null && claim.answer().members() > 0) {
-      beats.put(claim.answer().timestampUs(), showsAFailure(claim, alert));
+      beats.put(claim.answer().timestampUs(), isEvidence(claim, alert));
     }
     if (alert == null || state == AlertState.UNKNOWN) {
       return;
@@ -92,12 +94,15 @@ final class TrueAlerts implements Invariant {
         .anyMatch(window -> firing ? window.allMatch(bearsOut) : window.anyMatch(bearsOut));
   }
 
-  private static boolean showsAFailure(Claim claim, Alert alert) {
+  /** Returns whether a wait may not leave out this beat, as it may one that lacks evidence. */
+  private static boolean isEvidence(Claim claim, Alert alert) {
     Answer answer = claim.answer();
     Threshold threshold = requireNonNull(alert.threshold());
     Predicate<@Nullable Range> fails =
         range -> range != null && !threshold.passes(range.lo()) && !threshold.passes(range.hi());
-    return fails.test(answer.range())
+    return answer.status() == Status.BOUNDED
+        || (answer.reason() == Reason.TOO_WIDE && answer.missing() == 0)
+        || fails.test(answer.range())
         || (answer.result().actOn() == Basis.REPORTED && fails.test(answer.reported()));
   }
 

@@ -75,6 +75,17 @@ class LateRetirementTest {
   }
 
   @Test
+  void soIsOneThatComesBackThroughAStandbyThatHeardItsGoodbye() {
+    leave(15 * SECOND_US);
+    scene.world.relaysOf("a").get(1).kill();
+    scene.run(4 * BEAT_US);
+
+    startAndFallSilent();
+
+    assertMissingUntilItReports(8 * SECOND_US, FleetChange.RecordRuns.class);
+  }
+
+  @Test
   void soIsOneWhoseRelayIsPausedAsTheRetirementArrives() {
     leave(7 * SECOND_US);
     startAndFallSilent();

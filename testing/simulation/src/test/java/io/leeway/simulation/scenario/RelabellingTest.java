@@ -16,6 +16,10 @@ import io.leeway.simulation.world.SimulatedLog.Way;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.Map;
+import io.leeway.model.membership.Pins;
+import io.leeway.catalog.state.FleetChange;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -300,6 +304,24 @@ class RelabellingTest {
     scene.run(8 * BEAT_US);
     assertBoundedOverOne("r1");
     assertThat(last("all").status()).isEqualTo(Status.BOUNDED);
+  }
+
+  @Test
+  void maintenanceCoversAServerWhoseNewLabelsAreRefused() {
+    scene.submit(new FleetChange.StartMaintenance("w", List.of(ID), null, 100 * BEAT_US, ""));
+    scene.submit(new FleetChange.PinZone("a", new Pins(new TreeMap<>(Map.of("run", List.of("r1"))))));
+    scene.run(3 * BEAT_US);
+
+    first.kill();
+    SourceHost refused = scene.startRun(ID, "a", 2);
+
+    assertThat(answersTo("all", scene.run(8 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 8);
+    assertThat(refused.source().isReady()).isFalse();
+    scene.submit(new FleetChange.EndMaintenance("w", ""));
+    scene.run(3 * BEAT_US);
+    assertThat(last("all").missingSources()).containsExactly(ID);
   }
 
   @Test

@@ -90,7 +90,6 @@ class SeriesOfAGaugeTest {
   void seriesThatAGaugeHidesCostNoAnswer() {
     putSum();
     fleet.show(withGauge, "gpu", "card", Map.of("0", 70.0));
-    fleet.runBeats(2);
 
     assertThat(fleet.answers("q", 3)).allMatch(answer -> answer.status() == Status.BOUNDED);
   }
@@ -118,7 +117,11 @@ class SeriesOfAGaugeTest {
     showSeries();
     fleet.runBeats(1);
 
-    for (int look = 0; look < 6; look++) {
+    for (int look = 0; look < 20; look++) {
+      if (look % 7 == 6) {
+        // The page is read again only when a beat is run.
+        fleet.runBeats(1);
+      }
       fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 200_000);
       assertAllAreBoundedWithTheSeries(List.of(fleet.latest("q")));
     }
