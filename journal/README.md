@@ -165,6 +165,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [bench-harness](bench-harness.md) | The bench's processes follow the clock, and need no central driver. |
 | [bench-network](bench-network.md) | Long, lossy links are made from network namespaces and a small router. |
 | [living-bench](living-bench.md) | The bench replaces and relabels servers, judges membership from its own notes, and keeps its own costs out of the figures. |
+| [changed-checks](changed-checks.md) | An independent review of the tests that the redesigns changed restored eight checks and five known issues. |
 | [traffic-counters](traffic-counters.md) | The traffic counters were checked against the kernel's. |
 | [two-cores](two-cores.md) | Clients limit their concurrent handshakes, so the fault tests pass on two cores. |
 | [earlier-figures](earlier-figures.md) | Earlier versions' runs of the reference workloads, on quiet and on starved machines. |

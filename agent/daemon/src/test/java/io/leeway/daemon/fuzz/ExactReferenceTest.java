@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -70,7 +71,7 @@ class ExactReferenceTest {
   }
 
   /**
-   * Totals appear late, deltas come late, senders stop or share a resource, and pages are slow or
+   * Totals appear late, senders stop or share a resource, and pages are slow or
    * stale.
    */
   @Test
@@ -91,6 +92,20 @@ class ExactReferenceTest {
       play(seed, wild, agent, List.of(sender));
     }
     assertThat(checked).as("readings that were known").isGreaterThan(readings / 10);
+  }
+
+  /** Such a sender is mostly refused, so this asks only that what is known be true. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void sendersThatSplitHalfOfTheirCollectionsDoNotMisleadIt(boolean setsTraps, boolean isUnreliable) {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      Wild wild = new Wild(seed, setsTraps);
+      SeriesProbe agent = new SeriesProbe();
+      MessyOtlp sender = new MessyOtlp(wild, isUnreliable, agent.store);
+      sender.splitHalfOfItsCollections();
+      play(seed, wild, agent, List.of(sender));
+    }
+    assertThat(values).as("values that were known").isPositive();
   }
 
   private void run(long seed, boolean setsTraps) {

@@ -49,6 +49,7 @@ final class MessyOtlp implements MessyInput {
       new PriorityQueue<>(Comparator.comparingLong(Request::arrivesAtUs));
   private long collectsAtUs;
   private boolean lostTheLast;
+  private int splitsOneIn = 25;
   private long reconnectsFromUs = Long.MAX_VALUE;
   private long lastConnection = 2;
   private long twinSinceUs = Long.MAX_VALUE;
@@ -131,7 +132,7 @@ final class MessyOtlp implements MessyInput {
       found.total = found.old;
       streams.add(found);
     }
-    boolean isSplit = wild.oneIn(25);
+    boolean isSplit = wild.oneIn(splitsOneIn);
     for (int i = 0; i < streams.size(); i++) {
       Stream stream = streams.get(i);
       int part = isSplit && (i < known || !isUnreliable) ? i % 2 : 0;
@@ -164,6 +165,10 @@ final class MessyOtlp implements MessyInput {
     boolean resets = !isUnreliable && wild.oneIn(30) && stream.old == 0;
     stream.total = (resets ? 0 : stream.total) + rise;
     points.add(new Series(stream.labels, Real.of(stream.total)));
+  }
+
+  void splitHalfOfItsCollections() {
+    splitsOneIn = 2;
   }
 
   private void send(long arrivesAtUs, long timeUs, List<Series> counters, List<Series> levels) {
