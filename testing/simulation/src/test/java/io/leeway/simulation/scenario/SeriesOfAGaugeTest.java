@@ -17,6 +17,8 @@ import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.Labels;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -118,10 +120,7 @@ class SeriesOfAGaugeTest {
     fleet.runBeats(1);
 
     for (int look = 0; look < 20; look++) {
-      if (look % 7 == 6) {
-        // The page is read again only when a beat is run.
-        fleet.runBeats(1);
-      }
+      withSeries.publish(new Scrape.Builder(name -> true).add("gpu", Labels.NONE, 150).build());
       fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 200_000);
       assertAllAreBoundedWithTheSeries(List.of(fleet.latest("q")));
     }
