@@ -73,7 +73,7 @@ final class FakeAlertmanager implements AutoCloseable {
         isStalled = !postsResume.isDone();
         postsResume.join();
         exchange.sendResponseHeaders(
-            timesOutOnEnds && !alerts.valueStream().allMatch(FakeAlertmanager::isActive)
+            timesOutOnEnds && alerts.valueStream().anyMatch(FakeAlertmanager::endsAPage)
                 ? 504
                 : 200,
             -1);
@@ -83,7 +83,9 @@ final class FakeAlertmanager implements AutoCloseable {
     }
   }
 
-  private synchronized void take(JsonNode alert) {
+  private static boolean endsAPage(JsonNode alert) { return !isActive(alert) && !alert.at("/labels/alertname").asText().startsWith("Leeway"); }
+
+private synchronized void take(JsonNode alert) {
     byLabels.put(alert.get("labels"), alert);
     posted.add(alert);
   }

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.page;
 
+import java.util.Collection;
+import static java.util.stream.Collectors.toSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -37,35 +39,26 @@ final class AlertPages {
   private @Nullable Sighting ofAnyGroup;
 
   /** When each row that is closing was first seen here, by its version. */
-  private Map<Long, Long> closingSinceUs = Map.of();
+  private final Map<Long, Long> closingSinceUs = new HashMap<>();
 
   AlertPages(Recalls recalls) {
     this.absentees = new Absentees(recalls);
   }
 
-  /** Must see every version of the rows, or a firing that another wrote would be paged again. */
-  void onRowsChanged(String query, Pages pages, long nowUs) {
-    unwritten
-        .values()
-        .removeIf(
-            one -> {
-              Page row = pages.rowOf(query, one.group());
-              return row.isActive() && PageRules.next(row, one.firing(), nowUs, 0).equals(row);
-            });
-    Map<Long, Long> sinceUs = new HashMap<>();
-    for (Page row : pages.of(query).values()) {
-      if (row.phase() == Page.Phase.CLOSING) {
-        sinceUs.put(
-            row.version(), Math.min(nowUs, closingSinceUs.getOrDefault(row.version(), nowUs)));
-      }
-    }
-    closingSinceUs = sinceUs;
-  }
+/** Must see every version of a row, or a firing that another wrote would be paged again. */
+void onRow(Page row, long nowUs) {
+if (row.isActive() && !unwritten.isEmpty()) {
+unwritten.computeIfPresent(row.labels(), (same, one) -> PageRules.next(row, one.firing(), nowUs, 0).equals(row) ? null : one);
+}
+if (row.phase() == Page.Phase.CLOSING) { closingSinceUs.merge(row.version(), nowUs, Math::min); }
+}
 
   Review review(StandingQuery query, Answer answer, Catalog catalog, long nowUs) {
     Sightings sightings = new Sightings(query.query(), answer, catalog, absentees);
     List<Answer.Group> groups = sightings.groups();
-    onRowsChanged(query.id(), catalog.pages(), nowUs);
+    Collection<Page> rows = catalog.pages().of(query.id()).values();
+rows.forEach(row -> onRow(row, nowUs));
+if (!closingSinceUs.isEmpty()) { closingSinceUs.keySet().retainAll(rows.stream().map(Page::version).collect(toSet())); }
     ofAnyGroup = unwritten.isEmpty() ? null : ofAnyGroup;
     if (catalog.pages().of(query.id()).isEmpty()
         && unwritten.isEmpty()

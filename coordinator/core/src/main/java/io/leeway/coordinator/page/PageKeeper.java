@@ -103,13 +103,13 @@ public final class PageKeeper {
   }
 
   public void onWritten(PageChange.Write write) {
-    for (String query : write.rows().stream().map(PageChange.Row::query).distinct().toList()) {
-      Followed followed = byQuery.get(query);
-      if (followed != null) {
-        followed.pages.onRowsChanged(query, replica.catalog().pages(), latestTimeUs.getAsLong());
-        stale.add(query);
-      }
-    }
+    long nowUs = latestTimeUs.getAsLong();
+for (PageChange.Row written : write.rows()) {
+Followed followed = byQuery.get(written.query());
+if (followed != null) {
+followed.pages.onRow(rowReplacedBy(written), nowUs);
+stale.add(written.query());
+}}
   }
 
   public void onDeleted(String query) {
@@ -137,7 +137,9 @@ public final class PageKeeper {
       return;
     }
     isReconsidering = true;
-    for (String id : stale) {
+    // A query whose rows take several writes waits for the last, or each would repeat the work of all.
+List<String> ready = stale.stream().filter(id -> !due.containsKey(id)).toList();
+for (String id : ready) { stale.remove(id);
       StandingQuery query = replica.catalog().queries().get(id);
       Followed followed = byQuery.get(id);
       Answer given = query == null ? null : answers.current(query, latestTimeUs.getAsLong());
@@ -148,7 +150,7 @@ public final class PageKeeper {
       }
     }
     isReconsidering = false;
-    stale.clear();
+    
   }
 
   /** Sends what the reviews have asked for. Queries take turns, so that none holds up another. */
@@ -163,16 +165,27 @@ public final class PageKeeper {
       String query = due.keySet().iterator().next();
       Iterator<PageChange.Row> rest = requireNonNull(due.remove(query));
       PageChange.Row row = rest.next();
-      rows.add(row);
-      bytes +=
-          row.page().bytes() + (lists.add(row.page().excused()) ? row.page().excused().bytes() : 0);
+      if (mayCount(row)) {
+rows.add(row);
+bytes += row.page().bytes() + (lists.add(row.page().excused()) ? row.page().excused().bytes() : 0);
+} else { stale.add(query); }
       if (rest.hasNext()) {
         due.put(query, rest);
       }
     }
-    isWriting = true;
-    replica.submitUrgently(new PageChange.Write(rows), outcome -> isWriting = false);
-  }
+    if (!rows.isEmpty()) {
+isWriting = true;
+replica.submitUrgently(new PageChange.Write(rows), outcome -> isWriting = false);
+}}
+
+/** Returns false if another write has replaced the row meanwhile, or has taken its room. */
+private boolean mayCount(PageChange.Row row) {
+StandingQuery query = replica.catalog().queries().get(row.query());
+Page old = rowReplacedBy(row);
+return query != null && old.version() == row.page().version() && (old.phase() != Page.Phase.GONE || replica.catalog().pages().hasRoomFor(query, old));
+}
+
+private Page rowReplacedBy(PageChange.Row row) { return replica.catalog().pages().rowOf(row.query(), row.page().group()); }
 
   /** An old answer writes no wait, which a coordinator with a newer one may just have removed. */
   private void queue(StandingQuery query, List<Page> writes) {
