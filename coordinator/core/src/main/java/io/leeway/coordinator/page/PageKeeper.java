@@ -33,6 +33,8 @@ public final class PageKeeper {
   /** One write is under way at a time, and it takes no more rows once it has this much. */
   private static final long BYTES_PER_WRITE = 100_000;
 
+private static final int FEW_GROUPS = 20;
+
   private static final class Followed {
     final long sinceUs;
     final AlertPages pages;
@@ -137,8 +139,8 @@ stale.add(written.query());
       return;
     }
     isReconsidering = true;
-    // A query whose rows take several writes waits for the last, or each would repeat the work of all.
-List<String> ready = stale.stream().filter(id -> !due.containsKey(id)).toList();
+    
+List<String> ready = stale.stream().filter(id -> !awaitsItsWrites(id)).toList();
 for (String id : ready) { stale.remove(id);
       StandingQuery query = replica.catalog().queries().get(id);
       Followed followed = byQuery.get(id);
@@ -183,6 +185,12 @@ private boolean mayCount(PageChange.Row row) {
 StandingQuery query = replica.catalog().queries().get(row.query());
 Page old = rowReplacedBy(row);
 return query != null && old.version() == row.page().version() && (old.phase() != Page.Phase.GONE || replica.catalog().pages().hasRoomFor(query, old));
+}
+
+/** A wide alert waits for its last write, or each write would repeat the work of all. */
+private boolean awaitsItsWrites(String query) {
+Followed followed = byQuery.get(query);
+return due.containsKey(query) && followed != null && followed.latest.groups().size() + followed.latest.unlisted().gone().size() > FEW_GROUPS;
 }
 
 private Page rowReplacedBy(PageChange.Row row) { return replica.catalog().pages().rowOf(row.query(), row.page().group()); }
