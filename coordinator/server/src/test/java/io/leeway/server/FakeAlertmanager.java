@@ -83,9 +83,11 @@ final class FakeAlertmanager implements AutoCloseable {
     }
   }
 
-  private static boolean endsAPage(JsonNode alert) { return !isActive(alert) && !alert.at("/labels/alertname").asText().startsWith("Leeway"); }
+  private static boolean endsAPage(JsonNode alert) {
+    return !isActive(alert) && !alert.at("/labels/alertname").asText().startsWith("Leeway");
+  }
 
-private synchronized void take(JsonNode alert) {
+  private synchronized void take(JsonNode alert) {
     byLabels.put(alert.get("labels"), alert);
     posted.add(alert);
   }

@@ -77,7 +77,12 @@ final class AlertDecider {
             && switch (condition.overTolerated()) {
               case TRUE -> false;
               case FALSE -> overTolerated.waited().heldUs() > 0 && lacksItsOwnServer(query, value);
-              case UNKNOWN -> coverage.tolerated() ? value.result().reported() == null : condition.overReported() != Truth.FALSE || lacksTooMany(query, coverage) || lacksItsOwnServer(query, value);
+              case UNKNOWN ->
+                  coverage.tolerated()
+                      ? value.result().reported() == null
+                      : condition.overReported() != Truth.FALSE
+                          || lacksTooMany(query, coverage)
+                          || lacksItsOwnServer(query, value);
             };
     return lacksEvidence
         ? AlertHistory.Verdict.PAUSED
@@ -85,9 +90,11 @@ final class AlertDecider {
   }
 
   /** Some server is always missing, so without a tolerance only a whole zone is too many. */
-private static boolean lacksTooMany(Query query, Coverage coverage) { return !query.tolerance().isNone() || coverage.missing().reason() == Reason.ZONE_SILENT; }
+  private static boolean lacksTooMany(Query query, Coverage coverage) {
+    return !query.tolerance().isNone() || coverage.missing().reason() == Reason.ZONE_SILENT;
+  }
 
-private static boolean lacksItsOwnServer(Query query, Value value) {
+  private static boolean lacksItsOwnServer(Query query, Value value) {
     return value
             .result()
             .coverage()

@@ -1,9 +1,8 @@
 package io.leeway.coordinator.page;
 
-import java.util.Collection;
-import static java.util.stream.Collectors.toSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
@@ -15,6 +14,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Finding;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.formula.Labels;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,20 +45,26 @@ final class AlertPages {
     this.absentees = new Absentees(recalls);
   }
 
-/** Must see every version of a row, or a firing that another wrote would be paged again. */
-void onRow(Page row, long nowUs) {
-if (row.isActive() && !unwritten.isEmpty()) {
-unwritten.computeIfPresent(row.labels(), (same, one) -> PageRules.next(row, one.firing(), nowUs, 0).equals(row) ? null : one);
-}
-if (row.phase() == Page.Phase.CLOSING) { closingSinceUs.merge(row.version(), nowUs, Math::min); }
-}
+  /** Must see every version of a row, or a firing that another wrote would be paged again. */
+  void onRow(Page row, long nowUs) {
+    if (row.isActive() && !unwritten.isEmpty()) {
+      unwritten.computeIfPresent(
+          row.labels(),
+          (same, one) -> PageRules.next(row, one.firing(), nowUs, 0).equals(row) ? null : one);
+    }
+    if (row.phase() == Page.Phase.CLOSING) {
+      closingSinceUs.merge(row.version(), nowUs, Math::min);
+    }
+  }
 
   Review review(StandingQuery query, Answer answer, Catalog catalog, long nowUs) {
     Sightings sightings = new Sightings(query.query(), answer, catalog, absentees);
     List<Answer.Group> groups = sightings.groups();
     Collection<Page> rows = catalog.pages().of(query.id()).values();
-rows.forEach(row -> onRow(row, nowUs));
-if (!closingSinceUs.isEmpty()) { closingSinceUs.keySet().retainAll(rows.stream().map(Page::version).collect(toSet())); }
+    rows.forEach(row -> onRow(row, nowUs));
+    if (!closingSinceUs.isEmpty()) {
+      closingSinceUs.keySet().retainAll(rows.stream().map(Page::version).collect(toSet()));
+    }
     ofAnyGroup = unwritten.isEmpty() ? null : ofAnyGroup;
     if (catalog.pages().of(query.id()).isEmpty()
         && unwritten.isEmpty()

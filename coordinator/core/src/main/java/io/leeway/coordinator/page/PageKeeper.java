@@ -33,7 +33,7 @@ public final class PageKeeper {
   /** One write is under way at a time, and it takes no more rows once it has this much. */
   private static final long BYTES_PER_WRITE = 100_000;
 
-private static final int FEW_GROUPS = 20;
+  private static final int FEW_GROUPS = 20;
 
   private static final class Followed {
     final long sinceUs;
@@ -106,12 +106,13 @@ private static final int FEW_GROUPS = 20;
 
   public void onWritten(PageChange.Write write) {
     long nowUs = latestTimeUs.getAsLong();
-for (PageChange.Row written : write.rows()) {
-Followed followed = byQuery.get(written.query());
-if (followed != null) {
-followed.pages.onRow(rowReplacedBy(written), nowUs);
-stale.add(written.query());
-}}
+    for (PageChange.Row written : write.rows()) {
+      Followed followed = byQuery.get(written.query());
+      if (followed != null) {
+        followed.pages.onRow(rowReplacedBy(written), nowUs);
+        stale.add(written.query());
+      }
+    }
   }
 
   public void onDeleted(String query) {
@@ -139,9 +140,10 @@ stale.add(written.query());
       return;
     }
     isReconsidering = true;
-    
-List<String> ready = stale.stream().filter(id -> !awaitsItsWrites(id)).toList();
-for (String id : ready) { stale.remove(id);
+
+    List<String> ready = stale.stream().filter(id -> !awaitsItsWrites(id)).toList();
+    for (String id : ready) {
+      stale.remove(id);
       StandingQuery query = replica.catalog().queries().get(id);
       Followed followed = byQuery.get(id);
       Answer given = query == null ? null : answers.current(query, latestTimeUs.getAsLong());
@@ -152,7 +154,6 @@ for (String id : ready) { stale.remove(id);
       }
     }
     isReconsidering = false;
-    
   }
 
   /** Sends what the reviews have asked for. Queries take turns, so that none holds up another. */
@@ -168,32 +169,43 @@ for (String id : ready) { stale.remove(id);
       Iterator<PageChange.Row> rest = requireNonNull(due.remove(query));
       PageChange.Row row = rest.next();
       if (mayCount(row)) {
-rows.add(row);
-bytes += row.page().bytes() + (lists.add(row.page().excused()) ? row.page().excused().bytes() : 0);
-} else { stale.add(query); }
+        rows.add(row);
+        bytes +=
+            row.page().bytes()
+                + (lists.add(row.page().excused()) ? row.page().excused().bytes() : 0);
+      } else {
+        stale.add(query);
+      }
       if (rest.hasNext()) {
         due.put(query, rest);
       }
     }
     if (!rows.isEmpty()) {
-isWriting = true;
-replica.submitUrgently(new PageChange.Write(rows), outcome -> isWriting = false);
-}}
+      isWriting = true;
+      replica.submitUrgently(new PageChange.Write(rows), outcome -> isWriting = false);
+    }
+  }
 
-/** Returns false if another write has replaced the row meanwhile, or has taken its room. */
-private boolean mayCount(PageChange.Row row) {
-StandingQuery query = replica.catalog().queries().get(row.query());
-Page old = rowReplacedBy(row);
-return query != null && old.version() == row.page().version() && (old.phase() != Page.Phase.GONE || replica.catalog().pages().hasRoomFor(query, old));
-}
+  /** Returns false if another write has replaced the row meanwhile, or has taken its room. */
+  private boolean mayCount(PageChange.Row row) {
+    StandingQuery query = replica.catalog().queries().get(row.query());
+    Page old = rowReplacedBy(row);
+    return query != null
+        && old.version() == row.page().version()
+        && (old.phase() != Page.Phase.GONE || replica.catalog().pages().hasRoomFor(query, old));
+  }
 
-/** A wide alert waits for its last write, or each write would repeat the work of all. */
-private boolean awaitsItsWrites(String query) {
-Followed followed = byQuery.get(query);
-return due.containsKey(query) && followed != null && followed.latest.groups().size() + followed.latest.unlisted().gone().size() > FEW_GROUPS;
-}
+  /** A wide alert waits for its last write, or each write would repeat the work of all. */
+  private boolean awaitsItsWrites(String query) {
+    Followed followed = byQuery.get(query);
+    return due.containsKey(query)
+        && followed != null
+        && followed.latest.groups().size() + followed.latest.unlisted().gone().size() > FEW_GROUPS;
+  }
 
-private Page rowReplacedBy(PageChange.Row row) { return replica.catalog().pages().rowOf(row.query(), row.page().group()); }
+  private Page rowReplacedBy(PageChange.Row row) {
+    return replica.catalog().pages().rowOf(row.query(), row.page().group());
+  }
 
   /** An old answer writes no wait, which a coordinator with a newer one may just have removed. */
   private void queue(StandingQuery query, List<Page> writes) {
