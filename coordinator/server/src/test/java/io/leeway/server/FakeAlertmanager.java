@@ -73,7 +73,7 @@ final class FakeAlertmanager implements AutoCloseable {
         isStalled = !postsResume.isDone();
         postsResume.join();
         exchange.sendResponseHeaders(
-            timesOutOnEnds && !alerts.valueStream().allMatch(FakeAlertmanager::isActive)
+            timesOutOnEnds && alerts.valueStream().anyMatch(FakeAlertmanager::endsAPage)
                 ? 504
                 : 200,
             -1);
@@ -81,6 +81,10 @@ final class FakeAlertmanager implements AutoCloseable {
         exchange.sendResponseHeaders(405, -1);
       }
     }
+  }
+
+  private static boolean endsAPage(JsonNode alert) {
+    return !isActive(alert) && !alert.at("/labels/alertname").asText().startsWith("Leeway");
   }
 
   private synchronized void take(JsonNode alert) {
