@@ -11,8 +11,8 @@ import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.failure.FailureListener;
-import io.leeway.link.Recall;
-import io.leeway.link.Recalled;
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +32,8 @@ import java.util.function.LongSupplier;
 public final class PageKeeper {
   /** One write is under way at a time, and it takes no more rows once it has this much. */
   private static final long BYTES_PER_WRITE = 100_000;
+
+  private static final int FEW_GROUPS = 20;
 
   private static final class Followed {
     final long sinceUs;
@@ -103,11 +105,12 @@ public final class PageKeeper {
   }
 
   public void onWritten(PageChange.Write write) {
-    for (String query : write.rows().stream().map(PageChange.Row::query).distinct().toList()) {
-      Followed followed = byQuery.get(query);
+    long nowUs = latestTimeUs.getAsLong();
+    for (PageChange.Row written : write.rows()) {
+      Followed followed = byQuery.get(written.query());
       if (followed != null) {
-        followed.pages.onRowsChanged(query, replica.catalog().pages(), latestTimeUs.getAsLong());
-        stale.add(query);
+        followed.pages.onRow(rowReplacedBy(written), nowUs);
+        stale.add(written.query());
       }
     }
   }
@@ -137,7 +140,10 @@ public final class PageKeeper {
       return;
     }
     isReconsidering = true;
-    for (String id : stale) {
+
+    List<String> ready = stale.stream().filter(id -> !awaitsItsWrites(id)).toList();
+    for (String id : ready) {
+      stale.remove(id);
       StandingQuery query = replica.catalog().queries().get(id);
       Followed followed = byQuery.get(id);
       Answer given = query == null ? null : answers.current(query, latestTimeUs.getAsLong());
@@ -148,7 +154,6 @@ public final class PageKeeper {
       }
     }
     isReconsidering = false;
-    stale.clear();
   }
 
   /** Sends what the reviews have asked for. Queries take turns, so that none holds up another. */
@@ -163,15 +168,43 @@ public final class PageKeeper {
       String query = due.keySet().iterator().next();
       Iterator<PageChange.Row> rest = requireNonNull(due.remove(query));
       PageChange.Row row = rest.next();
-      rows.add(row);
-      bytes +=
-          row.page().bytes() + (lists.add(row.page().excused()) ? row.page().excused().bytes() : 0);
+      if (mayCount(row)) {
+        rows.add(row);
+        bytes +=
+            row.page().bytes()
+                + (lists.add(row.page().excused()) ? row.page().excused().bytes() : 0);
+      } else {
+        stale.add(query);
+      }
       if (rest.hasNext()) {
         due.put(query, rest);
       }
     }
-    isWriting = true;
-    replica.submitUrgently(new PageChange.Write(rows), outcome -> isWriting = false);
+    if (!rows.isEmpty()) {
+      isWriting = true;
+      replica.submitUrgently(new PageChange.Write(rows), outcome -> isWriting = false);
+    }
+  }
+
+  /** Returns false if another write has replaced the row meanwhile, or has taken its room. */
+  private boolean mayCount(PageChange.Row row) {
+    StandingQuery query = replica.catalog().queries().get(row.query());
+    Page old = rowReplacedBy(row);
+    return query != null
+        && old.version() == row.page().version()
+        && (old.phase() != Page.Phase.GONE || replica.catalog().pages().hasRoomFor(query, old));
+  }
+
+  /** A wide alert waits for its last write, or each write would repeat the work of all. */
+  private boolean awaitsItsWrites(String query) {
+    Followed followed = byQuery.get(query);
+    return due.containsKey(query)
+        && followed != null
+        && followed.latest.groups().size() + followed.latest.unlisted().gone().size() > FEW_GROUPS;
+  }
+
+  private Page rowReplacedBy(PageChange.Row row) {
+    return replica.catalog().pages().rowOf(row.query(), row.page().group());
   }
 
   /** An old answer writes no wait, which a coordinator with a newer one may just have removed. */
