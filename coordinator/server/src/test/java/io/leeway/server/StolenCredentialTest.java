@@ -232,7 +232,9 @@ class StolenCredentialTest {
 
   private static Answer answerOverTwo(SecureCluster cluster) {
     Answer all = cluster.admin.answer("all");
-    assertThat(all.members() == 2 || all.status() == Answer.Status.UNAVAILABLE).as("%s", all).isTrue();
+    assertThat(all.members() == 2 || all.status() == Answer.Status.UNAVAILABLE)
+        .as("%s", all)
+        .isTrue();
     return all;
   }
 

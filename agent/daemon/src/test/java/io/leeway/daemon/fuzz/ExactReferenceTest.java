@@ -70,10 +70,7 @@ class ExactReferenceTest {
     run(seed, false);
   }
 
-  /**
-   * Totals appear late, senders stop or share a resource, and pages are slow or
-   * stale.
-   */
+  /** Totals appear late, senders stop or share a resource, and pages are slow or stale. */
   @Test
   void honestSendersThatCanPassForSomethingElseDoNotMisleadIt() {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + 2 * SEEDS; seed++) {
@@ -97,7 +94,8 @@ class ExactReferenceTest {
   /** Such a sender is mostly refused, so this asks only that what is known be true. */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void sendersThatSplitHalfOfTheirCollectionsDoNotMisleadIt(boolean setsTraps, boolean isUnreliable) {
+  void sendersThatSplitHalfOfTheirCollectionsDoNotMisleadIt(
+      boolean setsTraps, boolean isUnreliable) {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
       Wild wild = new Wild(seed, setsTraps);
       SeriesProbe agent = new SeriesProbe();

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
@@ -22,8 +24,6 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import io.leeway.coordinator.answer.Status;
-import io.leeway.coordinator.answer.Reason;
 
 /**
  * An alert is firing only if its condition held at every instant of its window, and clear only if
@@ -35,9 +35,7 @@ import io.leeway.coordinator.answer.Reason;
 final class TrueAlerts implements Invariant {
   private final Truth truth;
 
-  /**
-   * By query and group, whether the last answer for each instant was evidence for the alert.
-   */
+  /** By query and group, whether the last answer for each instant was evidence for the alert. */
   private final Map<List<Object>, NavigableMap<Long, Boolean>> answered = new HashMap<>();
 
   TrueAlerts(Truth truth) {

@@ -5,9 +5,11 @@ import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.membership.Pins;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -16,10 +18,8 @@ import io.leeway.simulation.world.SimulatedLog.Way;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.Map;
-import io.leeway.model.membership.Pins;
-import io.leeway.catalog.state.FleetChange;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -309,7 +309,8 @@ class RelabellingTest {
   @Test
   void maintenanceCoversAServerWhoseNewLabelsAreRefused() {
     scene.submit(new FleetChange.StartMaintenance("w", List.of(ID), null, 100 * BEAT_US, ""));
-    scene.submit(new FleetChange.PinZone("a", new Pins(new TreeMap<>(Map.of("run", List.of("r1"))))));
+    scene.submit(
+        new FleetChange.PinZone("a", new Pins(new TreeMap<>(Map.of("run", List.of("r1"))))));
     scene.run(3 * BEAT_US);
 
     first.kill();

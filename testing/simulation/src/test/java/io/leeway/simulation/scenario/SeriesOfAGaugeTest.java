@@ -3,6 +3,8 @@ package io.leeway.simulation.scenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
@@ -17,8 +19,6 @@ import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
-import io.leeway.agent.series.Scrape;
-import io.leeway.agent.series.Labels;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

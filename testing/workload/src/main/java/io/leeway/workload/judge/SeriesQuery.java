@@ -205,7 +205,7 @@ final class SeriesQuery {
       group.lacksEvidence |= !isJudged;
       Range range =
           valueOver(isTolerant && isJudged ? roll.counted() : roll.members())
-                      instanceof TrueValue.Scalar value
+                  instanceof TrueValue.Scalar value
               ? value.range()
               : ANYTHING;
       group.judgedBy = group.judgedBy == null ? range : group.judgedBy.hull(range);

@@ -188,7 +188,8 @@ final class HandMadeLivingRun {
   double mostMemoryUsed(double stampS, String ids) {
     return ids(ids).stream()
         .map(id -> exporterAt((int) stampS, IDS.indexOf(id)))
-        .mapToDouble(it -> 1 - total(it, MetricName.MEMORY_AVAILABLE) / total(it, MetricName.MEMORY_TOTAL))
+        .mapToDouble(
+            it -> 1 - total(it, MetricName.MEMORY_AVAILABLE) / total(it, MetricName.MEMORY_TOTAL))
         .max()
         .orElseThrow();
   }

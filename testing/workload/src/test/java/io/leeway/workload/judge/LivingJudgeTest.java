@@ -264,7 +264,8 @@ class LivingJudgeTest {
     assertThat(before).isLessThan(after);
     Headcount first = new Headcount(4, missing.length, List.of(missing), null, false);
     Headcount second = new Headcount(4, 0, List.of(), null, false);
-    return new HandMadeLivingRun(new SeriesQuestion.MemoryAlert(Selector.EVERYONE, List.of(), (before + after) / 2, 1))
+    return new HandMadeLivingRun(
+            new SeriesQuestion.MemoryAlert(Selector.EVERYONE, List.of(), (before + after) / 2, 1))
         .answer(34.2, widened(null, null, first, "unknown"))
         .answer(36, widened(null, null, second, "firing"));
   }
