@@ -29,7 +29,7 @@ Each now has a test that is expected to fail, and a line among the README's know
 | `SeriesOfAGaugeTest` | One test looked 6 times in place of 20, and another skipped two beats. |
 | Maintenance of a server whose new labels are refused | Its test went with the stand-ins. `RelabellingTest` now has one. |
 
-The product passes all of these, so none had hidden a fault.
+None of these found a fault in the product. The stricter judge was run on hand-made records and on replays, and not on real processes.
 
 ## Changes that stand
 
