@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
@@ -33,9 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class TrueAlerts implements Invariant {
   private final Truth truth;
 
-  /**
-   * By query and group, whether the last answer for each instant showed that the condition failed.
-   */
+  /** By query and group, whether the last answer for each instant was evidence for the alert. */
   private final Map<List<Object>, NavigableMap<Long, Boolean>> answered = new HashMap<>();
 
   TrueAlerts(Truth truth) {
@@ -51,7 +51,7 @@ final class TrueAlerts implements Invariant {
         answered.computeIfAbsent(
             List.of(claim.answer().query(), claim.labels()), key -> new TreeMap<>());
     if (alert != null && claim.answer().members() > 0) {
-      beats.put(claim.answer().timestampUs(), showsAFailure(claim, alert));
+      beats.put(claim.answer().timestampUs(), isEvidence(claim, alert));
     }
     if (alert == null || state == AlertState.UNKNOWN) {
       return;
@@ -97,12 +97,15 @@ final class TrueAlerts implements Invariant {
         .anyMatch(window -> firing ? window.allMatch(bearsOut) : window.anyMatch(bearsOut));
   }
 
-  private static boolean showsAFailure(Claim claim, Alert alert) {
+  /** Returns whether a wait may not leave out this beat, as it may one that lacks evidence. */
+  private static boolean isEvidence(Claim claim, Alert alert) {
     Answer answer = claim.answer();
     Threshold threshold = requireNonNull(alert.threshold());
     Predicate<@Nullable Range> fails =
         range -> range != null && !threshold.passes(range.lo()) && !threshold.passes(range.hi());
-    return fails.test(answer.range())
+    return answer.status() == Status.BOUNDED
+        || (answer.reason() == Reason.TOO_WIDE && answer.missing() == 0)
+        || fails.test(answer.range())
         || (answer.result().actOn() == Basis.REPORTED && fails.test(answer.reported()));
   }
 
