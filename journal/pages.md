@@ -20,6 +20,14 @@ which never happens while some server is always joining or rebooting (1411, 1412
 `PageModelTest` searches the product's own `PageRules` over four beats, two servers, and writes that commit at any time or never. It finds a wrong end if a firing is told before its write,
 if a page may end on evidence from before its `closing` was committed, or if silence is taken for health.
 
+## What was measured
+
+- The code of alerts went from 5,858 lines to about 4,500, with the relay's part. The aim was 3,000.
+- The scripts of bugs 1411 to 1416 are clean, with real processes.
+- In one recorded run of 120 s under faults, none of 325 pages ended without evidence. Two of 351 were numbered, so an end in doubt is not rare while coordinators are being paused and cut off.
+- When 25,000 groups fired at once, reviewing every alert after each write made 47 GB of garbage, against a limit of 10. A wide alert is now reviewed after its last write.
+- The relay's cost of keeping last values has not been timed.
+
 ## Options
 
 **Where last values come from.**
@@ -46,3 +54,5 @@ The wait is not written at a clean stop, since the bundled catalog stops in the 
 - That a server which the latest roster lacks has never given a value. One that has just been retired still counts for a beat or two, and the simulation caught the alert clearing early.
 - That a fired alert may pause whoever is missing. With its only culprit retired and an excused server silent, that server's first bad beat fired at once (bug 1090 again). A beat now pauses only if someone who is not excused is missing.
 - That the model needed only one answer from each coordinator at a beat. It then found nothing wrong with ending on evidence from before the close. An instant is answered several times, and with that the search finds it.
+- That a row belongs to its query whatever that asks later. After `by (site, app)` became `by (site)`, an old row stood in for the new group, and made it clear. Such a row now just ends.
+- That any missing member should pause the wait of an alert with no tolerance. In the recorded run, one silent server let such alerts fire across beats at which they had failed. It now takes a silent zone.

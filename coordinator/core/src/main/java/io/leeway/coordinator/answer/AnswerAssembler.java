@@ -84,13 +84,13 @@ public final class AnswerAssembler {
   }
 
   /** Returns the rows by the labels of their members, and then by those of their series. */
-  private static Map<Labels, Map<Labels, Page>> shareOut(Collection<Page> rows, List<Part> parts) {
+  private Map<Labels, Map<Labels, Page>> shareOut(Collection<Page> rows, List<Part> parts) {
     Map<Labels, Map<Labels, Page>> byMembers = new TreeMap<>();
     GroupOwners owners =
         new GroupOwners(rows.isEmpty() ? List.of() : parts.stream().map(Part::labels).toList());
     for (Page row : rows) {
       SortedMap<String, String> ofServers = owners.ownerOf(row.group());
-      if (ofServers != null && !row.group().equals(Page.OVERFLOW)) {
+      if (ofServers != null && !row.group().equals(Page.OVERFLOW) && row.isAGroupOf(expression)) {
         SortedMap<String, String> ofSeries = new TreeMap<>(row.group());
         ofSeries.keySet().removeAll(ofServers.keySet());
         byMembers

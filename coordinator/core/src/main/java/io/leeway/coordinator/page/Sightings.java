@@ -77,7 +77,7 @@ final class Sightings {
     boolean isOver =
         hidesGroups()
             ? hasNoData() && wasEndedByOperator(row)
-            : answer.unlisted().others().stream()
+            : !row.isAGroupOf(expression) || answer.unlisted().others().stream()
                 .noneMatch(
                     members -> row.group().entrySet().containsAll(members.labels().entrySet()));
     return isOver ? Sighting.clear(answer.timestampUs()) : Sighting.unknown(answer.timestampUs());
