@@ -3,6 +3,8 @@ package io.leeway.simulation.scenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
@@ -90,7 +92,6 @@ class SeriesOfAGaugeTest {
   void seriesThatAGaugeHidesCostNoAnswer() {
     putSum();
     fleet.show(withGauge, "gpu", "card", Map.of("0", 70.0));
-    fleet.runBeats(2);
 
     assertThat(fleet.answers("q", 3)).allMatch(answer -> answer.status() == Status.BOUNDED);
   }
@@ -118,7 +119,8 @@ class SeriesOfAGaugeTest {
     showSeries();
     fleet.runBeats(1);
 
-    for (int look = 0; look < 6; look++) {
+    for (int look = 0; look < 20; look++) {
+      withSeries.publish(new Scrape.Builder(name -> true).add("gpu", Labels.NONE, 150).build());
       fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 200_000);
       assertAllAreBoundedWithTheSeries(List.of(fleet.latest("q")));
     }
