@@ -1,14 +1,14 @@
 package io.leeway.catalog.state;
 
-import io.leeway.model.query.Expression;
-import java.util.HashSet;
-import java.util.Set;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.query.Expression;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -94,14 +94,14 @@ public record Page(
   }
 
   /** Returns false if the row is from before its query was given other groups. */
-public boolean isAGroupOf(Expression expression) {
-Set<String> names = new HashSet<>(expression.by());
-boolean hasOnlyThose = expression.formula().labels().isEmpty();
-names.addAll(expression.formula().labels());
-return hasOnlyThose ? group.keySet().equals(names) : group.keySet().containsAll(names);
-}
+  public boolean isAGroupOf(Expression expression) {
+    Set<String> names = new HashSet<>(expression.by());
+    boolean hasOnlyThose = expression.formula().labels().isEmpty();
+    names.addAll(expression.formula().labels());
+    return hasOnlyThose ? group.keySet().equals(names) : group.keySet().containsAll(names);
+  }
 
-public Page waiting(long fromUs, long instantUs, Waited soFar) {
+  public Page waiting(long fromUs, long instantUs, Waited soFar) {
     return new Page(
         group, version, Phase.WAITING, fromUs, instantUs, Excused.NOBODY, 0, soFar, List.of(), 0);
   }

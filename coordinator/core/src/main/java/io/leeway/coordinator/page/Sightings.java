@@ -77,9 +77,10 @@ final class Sightings {
     boolean isOver =
         hidesGroups()
             ? hasNoData() && wasEndedByOperator(row)
-            : !row.isAGroupOf(expression) || answer.unlisted().others().stream()
-                .noneMatch(
-                    members -> row.group().entrySet().containsAll(members.labels().entrySet()));
+            : !row.isAGroupOf(expression)
+                || answer.unlisted().others().stream()
+                    .noneMatch(
+                        members -> row.group().entrySet().containsAll(members.labels().entrySet()));
     return isOver ? Sighting.clear(answer.timestampUs()) : Sighting.unknown(answer.timestampUs());
   }
 
