@@ -1,11 +1,14 @@
 package io.leeway.catalog.state;
 
 import io.leeway.model.formula.Labels;
+import io.leeway.model.query.Expression;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -88,6 +91,14 @@ public record Page(
   /** Returns whether the alert may have fired, and has not been shown to have recovered. */
   public boolean isActive() {
     return phase == Phase.OPEN || phase == Phase.CLOSING;
+  }
+
+  /** Returns false if the row is from before its query was given other groups. */
+  public boolean isAGroupOf(Expression expression) {
+    Set<String> names = new HashSet<>(expression.by());
+    boolean hasOnlyThose = expression.formula().labels().isEmpty();
+    names.addAll(expression.formula().labels());
+    return hasOnlyThose ? group.keySet().equals(names) : group.keySet().containsAll(names);
   }
 
   public Page waiting(long fromUs, long instantUs, Waited soFar) {
