@@ -48,8 +48,9 @@ class PlantedBugsTest {
         "TrueSeries",
         new Patch(
             "relay.evidence.TrueTallies",
-            "if (reason == null) {",
-            "if (reason == null || columns.all().get(column).isEvaluatedByAgents()) {")),
+            "long extraBefore = running.extraSeries;",
+            "long extraBefore = running.extraSeries;"
+                + " if (columns.all().get(column).isEvaluatedByAgents()) reason = null;")),
 
     /** A missing server is taken to add nothing to any key. */
     A_SILENT_SERVER_HOLDS_NO_KEY(
