@@ -1,5 +1,6 @@
 package io.leeway.simulation.invariant;
 
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
@@ -107,8 +108,9 @@ final class OwnRanges implements Invariant {
       return false;
     }
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
-      return assumed.hi()
-          <= limitsOfRuns(id, metric, instantUs)
+      // A silent zone's last list stays in force, and may have runs that have since been succeeded.
+long listedUs = part.reason() == Reason.ZONE_SILENT ? Long.MIN_VALUE : instantUs;
+return assumed.hi() <= limitsOfRuns(id, metric, listedUs)
               .reduce(limitOf(part.id(member), sum, instantUs), Math::max);
     } else if (limitsOfRuns(id, metric, instantUs)
         .anyMatch(
