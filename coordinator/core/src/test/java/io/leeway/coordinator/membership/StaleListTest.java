@@ -1,5 +1,6 @@
 package io.leeway.coordinator.membership;
 
+import io.leeway.model.roster.MemberMetrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.model.membership.RunState;
@@ -19,7 +20,7 @@ class StaleListTest {
   void aRunThatHasSinceBeenGivenItsIdIsNotMissedBesideItsOwnRecord() {
     Member server = new Member("s", new TreeMap<>(Map.of("site", "a")));
     UndescribedRun refused =
-        new UndescribedRun(server, RunState.ID_TAKEN, new BitSet(), new BitSet());
+        new UndescribedRun(server.withMetrics(MemberMetrics.of(List.of("load"))), RunState.ID_TAKEN, new BitSet(), new BitSet());
     Roster roster = Roster.EMPTY.withZone(1, 0, "a", List.of(server));
 
     UndescribedMembers members =
