@@ -141,12 +141,13 @@ public final class UndescribedMembers {
   private static Optional<Listed> find(
       UndescribedRun run, int zone, List<Zone> homes, Predicate<String> isResting) {
     String id = run.member().id();
-    
+
     Zone home = homes.stream().filter(one -> one.positionOf(id) >= 0).findFirst().orElse(null);
-    boolean isTaken = run.state() == RunState.ID_TAKEN && !hasGainedId(home, run.member()); Server server = new Server(id, zone, isTaken && home != null);
+    boolean isTaken = run.state() == RunState.ID_TAKEN && !hasGainedId(home, run.member());
+    Server server = new Server(id, zone, isTaken && home != null);
     if (home != null
         && home.member(home.positionOf(id)).fingerprint() == run.member().fingerprint()) {
-      
+
       return Optional.empty();
     } else if (home == null || isTaken) {
       return !isTaken && isResting.test(id)
@@ -160,11 +161,14 @@ public final class UndescribedMembers {
   }
 
   /** A list may still call an id taken that its zone has since enrolled under the run's own key. */
-private static boolean hasGainedId(@Nullable Zone home, Member run) {
- return home != null && !home.isOfUnenrolled() && !run.metrics().open() && home.member(home.positionOf(run.id())).salt() == run.salt();
-}
+  private static boolean hasGainedId(@Nullable Zone home, Member run) {
+    return home != null
+        && !home.isOfUnenrolled()
+        && !run.metrics().open()
+        && home.member(home.positionOf(run.id())).salt() == run.salt();
+  }
 
-/** Returns the zone that holds the runs. No zone of the roster has its number. */
+  /** Returns the zone that holds the runs. No zone of the roster has its number. */
   public Zone zone() {
     return runs;
   }

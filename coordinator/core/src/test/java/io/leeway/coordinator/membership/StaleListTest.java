@@ -1,6 +1,5 @@
 package io.leeway.coordinator.membership;
 
-import io.leeway.model.roster.MemberMetrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.model.membership.RunState;
@@ -8,6 +7,7 @@ import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import java.util.BitSet;
 import java.util.List;
@@ -20,7 +20,11 @@ class StaleListTest {
   void aRunThatHasSinceBeenGivenItsIdIsNotMissedBesideItsOwnRecord() {
     Member server = new Member("s", new TreeMap<>(Map.of("site", "a")));
     UndescribedRun refused =
-        new UndescribedRun(server.withMetrics(MemberMetrics.of(List.of("load"))), RunState.ID_TAKEN, new BitSet(), new BitSet());
+        new UndescribedRun(
+            server.withMetrics(MemberMetrics.of(List.of("load"))),
+            RunState.ID_TAKEN,
+            new BitSet(),
+            new BitSet());
     Roster roster = Roster.EMPTY.withZone(1, 0, "a", List.of(server));
 
     UndescribedMembers members =

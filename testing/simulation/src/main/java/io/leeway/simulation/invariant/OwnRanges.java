@@ -1,8 +1,8 @@
 package io.leeway.simulation.invariant;
 
-import io.leeway.coordinator.answer.Reason;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.number.Range;
@@ -109,8 +109,9 @@ final class OwnRanges implements Invariant {
     }
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
       // A silent zone's last list stays in force, and may have runs that have since been succeeded.
-long listedUs = part.reason() == Reason.ZONE_SILENT ? Long.MIN_VALUE : instantUs;
-return assumed.hi() <= limitsOfRuns(id, metric, listedUs)
+      long listedUs = part.reason() == Reason.ZONE_SILENT ? Long.MIN_VALUE : instantUs;
+      return assumed.hi()
+          <= limitsOfRuns(id, metric, listedUs)
               .reduce(limitOf(part.id(member), sum, instantUs), Math::max);
     } else if (limitsOfRuns(id, metric, instantUs)
         .anyMatch(
