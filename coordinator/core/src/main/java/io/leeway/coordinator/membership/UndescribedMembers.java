@@ -141,13 +141,12 @@ public final class UndescribedMembers {
   private static Optional<Listed> find(
       UndescribedRun run, int zone, List<Zone> homes, Predicate<String> isResting) {
     String id = run.member().id();
-
     Zone home = homes.stream().filter(one -> one.positionOf(id) >= 0).findFirst().orElse(null);
-    boolean isTaken = run.state() == RunState.ID_TAKEN && !hasGainedId(home, run.member());
+    boolean isTaken = run.state() == RunState.ID_TAKEN && !hasKeyOfRecord(run.member(), home);
     Server server = new Server(id, zone, isTaken && home != null);
     if (home != null
         && home.member(home.positionOf(id)).fingerprint() == run.member().fingerprint()) {
-
+      // A list that stays in force may even call an id taken that its run has since been given.
       return Optional.empty();
     } else if (home == null || isTaken) {
       return !isTaken && isResting.test(id)
@@ -160,11 +159,10 @@ public final class UndescribedMembers {
         : Optional.of(new Listed(server, run, record, !home.isOfUnenrolled()));
   }
 
-  /** A list may still call an id taken that its zone has since enrolled under the run's own key. */
-  private static boolean hasGainedId(@Nullable Zone home, Member run) {
+  /** Such a run was refused while another zone had the id, which has since come to its own. */
+  private static boolean hasKeyOfRecord(Member run, @Nullable Zone home) {
     return home != null
         && !home.isOfUnenrolled()
-        && !run.metrics().open()
         && home.member(home.positionOf(run.id())).salt() == run.salt();
   }
 
