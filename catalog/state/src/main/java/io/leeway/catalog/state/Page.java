@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * @param version given by the catalog. A write counts only if it has the version that it replaces
  * @param sinceUs when the wait began, or when the alert fired
  * @param atUs the instant of the evidence on which the row was last written
- * @param members how many members the query had when the alert fired
+ * @param members the fewest members that the query has had while the alert fired
  * @param waited how far the wait of {@code for} had come by {@code atUs}
  * @param servers those that the page names as at fault, the worst first
  * @param number zero, unless a late end of an earlier page could otherwise close this one

@@ -50,7 +50,8 @@ final class PageRules {
     } else if (seen.fires()) {
       Excused fewer = row.excused().among(seen.silent().get());
       boolean reopens = (row.phase() == Page.Phase.CLOSING || row.isPresumed()) && isNews;
-      return reopens || !fewer.equals(row.excused())
+      boolean hasShrunk = isNews && seen.members() < row.members();
+      return reopens || hasShrunk || !fewer.equals(row.excused())
           ? row.opened(isNews ? instantUs : row.atUs(), fewer, seen.members())
           : row;
     } else if (!isNews || row.atUs() == instantUs || stateUnder(row, seen) != AlertState.CLEAR) {
