@@ -25,6 +25,7 @@ A first version held back the whole digest, and with it the list of undescribed 
 Java cannot read the kernel's time of arrival without native code. So an owner that is busy without pause for two beats widens its zones' readings by its delay, and every report is dated again once.
 
 **What it gains.** `./leeway simulate --seeds 120 --hardship FROZEN_RELAYS` pauses relays for 20 to 700 ms before a beat, and delays the frames to them for longer. Every seed keeps every promise. With the check in `TimeProofs` switched off, 11 give a wrong answer.
+That is now a planted bug. It replaces the one in which a relay overlooked a [hidden sleep](hidden-sleep.md), whose script no longer gives a wrong answer with the bug in place, and stays as `HiddenSleepTest`.
 
 **What it costs.** This is `planet` with 6,000 sources for 200 s, seed 4401, where no relay or agent declares a clock: `./leeway replay --workload planet --clock-error 1ms`. It is one run each, at `38350117` and with this change alone. Neither had an offence.
 

@@ -42,8 +42,11 @@ public final class RelaySession {
   private final LongSupplier relayHeapBytes;
   private final Layout layout;
 
+  /** A plan, or a new version of the zone, that is on its way to the relay. */
+  private record Change(boolean changesSubjects, Runnable effect) {}
+
   /** What has been sent to change the layout, and no digest has shown to be applied. */
-  private final Deque<Runnable> inFlight = new ArrayDeque<>();
+  private final Deque<Change> inFlight = new ArrayDeque<>();
 
   private final Set<Subject> withoutRoom = new HashSet<>();
   private Layout.Listener listener = Layout.Listener.NONE;
@@ -113,23 +116,24 @@ public final class RelaySession {
 
   /** Keeps a plan that is about to be sent, until a digest shows that the relay has applied it. */
   public void record(Plan plan) {
-    enqueue(() -> layout.apply(plan));
+    enqueue(plan.changesSubjects(), () -> layout.apply(plan));
   }
 
   /** Keeps, in the same way, a version of the zone that the relay is about to be sent. */
   public void reassign(Zone next) {
     zone = next;
     enqueue(
+        true,
         () -> {
           digestedZone = next;
           layout.reassign(next.slots(), next.size());
         });
   }
 
-  private void enqueue(Runnable change) {
-    inFlight.add(change);
+  private void enqueue(boolean changesSubjects, Runnable effect) {
+    inFlight.add(new Change(changesSubjects, effect));
     if (inFlight.size() > MAX_PLANS_IN_FLIGHT) {
-      inFlight.remove().run();
+      inFlight.remove().effect().run();
     }
   }
 
@@ -168,7 +172,7 @@ public final class RelaySession {
    */
   public Claims apply(Digest digest) {
     while (layout.plans() < digest.changes().plans() && !inFlight.isEmpty()) {
-      inFlight.remove().run();
+      inFlight.remove().effect().run();
     }
     require(layout.plans() == digest.changes().plans(), "a digest is of an unknown plan");
     check(digest);

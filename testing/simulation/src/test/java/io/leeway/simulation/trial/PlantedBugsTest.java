@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.simulation.evidence.AnyProposal;
-import io.leeway.simulation.scenario.HiddenSleep;
 import io.leeway.simulation.scenario.LateReports;
 import io.leeway.simulation.scenario.RareCases;
 import io.leeway.simulation.scenario.SteppedClocks;
@@ -81,8 +80,8 @@ class PlantedBugsTest {
             "believesWall() ? byRoundTrip.intersect(own.time()) : byRoundTrip",
             "wall.isErrorKnown() ? own.time() : byRoundTrip")),
 
-    A_PAUSE_IS_TAKEN_TO_HIDE_NO_SLEEP(
-        "Containment", new Patch("protocol.time.ClockSync", "wasPaused ||", "")),
+    A_DIGEST_COUNTS_WITHOUT_A_PROOF_OF_ITS_TIME(
+        "Containment", new Patch("coordinator.zone.TimeProofs", "begunAtUs == null ||", "true ||")),
 
     /** A source that has said nothing is taken to be counted in its group's tally. */
     SILENCE_IS_TAKEN_AS_INSIDE_THE_FILTER(
@@ -140,7 +139,7 @@ class PlantedBugsTest {
         new Patch(
             "coordinator.evidence.RelaySession",
             "require(layout.plans() == digest.changes().plans(), \"a digest is of an unknown plan\");",
-            "while (!inFlight.isEmpty() && !inFlight.peek().changesSubjects()) layout.apply(inFlight.remove());")),
+            "while (!inFlight.isEmpty() && !inFlight.peek().changesSubjects()) inFlight.remove().effect().run();")),
 
     /**
      * The old slacks are used for one more instant, though the relay has checked against wider
@@ -152,7 +151,7 @@ class PlantedBugsTest {
             "coordinator.evidence.RelaySession",
 """
 while (layout.plans() < digest.changes().plans() && !inFlight.isEmpty()) {
-  layout.apply(inFlight.remove());
+  inFlight.remove().effect().run();
 }
 require(layout.plans() == digest.changes().plans(), "a digest is of an unknown plan");
 """,
@@ -160,7 +159,7 @@ require(layout.plans() == digest.changes().plans(), "a digest is of an unknown p
 while (layout.plans() < digest.changes().plans()) {
   boolean isLast = layout.plans() + 1 == digest.changes().plans();
   if (isLast && !inFlight.peek().changesSubjects() && digest.instantUs() != instantUs) break;
-  layout.apply(inFlight.remove());
+  inFlight.remove().effect().run();
 }
 """)),
     A_DIGEST_COVERS_WITHOUT_CHECKING(
@@ -520,7 +519,6 @@ reports[source] = new SourceReport(
               entry(Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE, new LateReports()),
               entry(Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE, new UnlistedOffender()),
               entry(Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED, new SteppedClocks()),
-              entry(Bug.A_PAUSE_IS_TAKEN_TO_HIDE_NO_SLEEP, new HiddenSleep()),
               entry(
                   Bug.A_GAUGE_HIDES_THE_SERIES_OF_OTHER_SOURCES,
                   new RareCases.SeriesBesideAGauge()),
@@ -574,6 +572,13 @@ reports[source] = new SourceReport(
         .filter(bug -> bug.caughtBy.equals(AnyProposal.class.getSimpleName()));
   }
 
+  private static Set<Hardship> hardshipsFor(Bug bug) {
+    if (bug == Bug.A_DIGEST_COUNTS_WITHOUT_A_PROOF_OF_ITS_TIME) {
+      return Set.of(Hardship.FROZEN_RELAYS);
+    }
+    return bug.caughtBy.equals("WhoCounts") ? Set.of(Hardship.CHURN) : Set.of();
+  }
+
   static Stream<Bug> bugsForTheSeeds() {
     Set<Bug> bugs = EnumSet.complementOf(EnumSet.copyOf(bugsWithScripts()));
     bugsOfTheLink().forEach(bugs::remove);
@@ -593,7 +598,7 @@ reports[source] = new SourceReport(
         bug.caughtBy.matches("TrueSeries.*|TrueFormulas")
             ? Inputs.GAUGES_AND_SERIES
             : Inputs.GAUGES;
-    Set<Hardship> hardships = bug.caughtBy.equals("WhoCounts") ? Set.of(Hardship.CHURN) : Set.of();
+    Set<Hardship> hardships = hardshipsFor(bug);
     try (Mutant mutant = new Mutant(bug.patch, scratch)) {
       for (long tried = 1; tried <= maxSeeds; tried++) {
         long seed = bug == Bug.AN_ESTIMATE_HIDES_A_MISSING_MEMBER ? -tried : tried;

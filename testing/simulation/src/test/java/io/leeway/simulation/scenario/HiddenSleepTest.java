@@ -6,18 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.simulation.world.Host;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /**
  * While a zone's relays are paused, their hosts sleep and their wall clocks are set back by as
  * much. Their round trips are then too long to refute their idea of the time, and a new agent
  * learns it. Random trials seldom have the two cancel.
  */
-public final class HiddenSleep implements Runnable {
+class HiddenSleepTest {
   private static final long SLEEP_US = 120_000;
   private static final long SAMPLE_EVERY_US = 90_000;
 
-  @Override
-  public void run() {
+  @Test
+  void aSleepThatARelayCannotSeeGivesNoWrongAnswer() {
     ScenarioCluster scene = new ScenarioCluster();
     List<? extends Host> relays = scene.world.relaysOf("a");
     List<Runnable> resumes = relays.stream().map(Host::pause).toList();
