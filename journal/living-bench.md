@@ -77,3 +77,20 @@ And readings of 20 ms make a classic histogram's quantile about 20% wide, which 
 
 As real processes on five cores, `--series --living --sources 2000 --queries 300 --seconds 100 --warmup 160` was 97.8% usable, with no offence. Coordinators allocated 118 MB a second, relays 115 and the fleet 210.
 The two lone relays took 0.060 cores for 226 servers. Even after 160 s, compiling was 22% of the coordinators' time, since so small a fleet warms their code slowly.
+
+## The baseline
+
+**The baseline is `527fb20b`.** [The benchmarks](../docs/benchmarks.md#the-baseline) have its figures for `kestrel`. It ran alternately with `6b929a23`, the first commit of this bench, on 32 cores. No run had an offence, or fell over 0.11 s behind.
+
+| | bounded | reports | sources send | age, p50 | central cores | withheld by the host |
+| --- | --- | --- | --- | --- | --- | --- |
+| `6b929a23` | 100, 100, 98.5% | 1.91, 1.90, 2.04 | 14.6, 14.7, 14.7 | 0.31, 0.33, 0.41 s | 3.27, 3.32, 4.06 | 76, 44, 77 s |
+| `527fb20b` | 100, 100, 100% | 2.00, 1.98, 1.96 | 14.6, 14.4, 14.7 | 0.28, 0.31, 0.35 s | 3.12, 3.24, 3.56 | 7, 11, 162 s |
+
+At the baseline, compiling was 2% of the central cores, so 160 s is enough at this size.
+
+**More threads for the agents were meant to lower the age, and it rose.** The earlier bench gave a median of about 0.17 s, and its sources sent 11.6%. A replay of 60,000 living servers sends 11.7%, so the excess comes from timing.
+That has not been traced. The first suspect is that 60 threads of agents now outrun the threads that the relays share, and a report that is read over 15 ms late costs more datagrams.
+The second is that a pause of G1 stops over a hundred relays at once. Setting `Sizing.AGENT_THREADS_PER_THREAD` to 1 tests the first. If the bench is changed for this, the baseline must be measured again with it.
+
+`--series --living` has not been run on a whole machine, so the largest size that it holds is not known.
