@@ -64,6 +64,10 @@ final class KnownOutliers implements Invariant {
 
   private void checkAssumptions(Claim claim) {
     for (Part part : claim.answer().result().coverage().missing().parts()) {
+      if (part.zone().isOfUnenrolled() && part.reason() == Reason.DUPLICATE_SOURCE) {
+        // A twin that is listed by itself is not the server whose values answers have counted.
+        continue;
+      }
       Metric metric =
           claim
               .matching()
