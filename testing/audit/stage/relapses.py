@@ -161,7 +161,7 @@ class Members(Relapse):
         began_us = now_us()
         self._run_agent(id, zone, site, seconds=16)
         span = {"from_us": began_us + 10_000_000, "until_us": began_us + 16_000_000}
-        self.journal.note("absent", ids=[f"all-of-{zone}"], source=f"{id}@{zone}~", **span)
+        self.journal.note("absent", ids=[f"all-of-{zone}"], source=id, **span)
 
     def _run_agent(self, id, zone, site, seconds):
         self.cluster.run_keys("source", zone, id)

@@ -6,6 +6,9 @@ from collections import defaultdict
 from .pages import read_pages
 from .truth import Truth
 
+# The coordinators put these queries themselves, to name the servers at fault.
+_OWN_PREFIX = "servers-of:"
+
 
 def _parse(line):
     """JSON has no infinity, so the open end of an interval is a string."""
@@ -52,7 +55,9 @@ class Record:
             if call["status"] == 200 and "/answer" in call["path"]
         ]
         self.answers.sort(key=lambda answer: answer["at_us"])
-        self.claims = list(self._distinct_claims())
+        claims = self._distinct_claims()
+        self.claims = [one for one in claims if not one["data"]["query"].startswith(_OWN_PREFIX)]
+        _unlist(self.calls, _OWN_PREFIX)
 
     def put_of(self, answer):
         """The write that made the revision which an answer names, if there is one."""
@@ -104,8 +109,6 @@ class SeriesRecord(Record):
         self.pages = read_pages(folder / "record")
         # Only one actor's are in a certain order.
         self.polls = [poll for poll in self.all_polls if poll["actor"] == "pager"]
-        # The coordinators put these themselves, to name the servers at fault.
-        _unlist(self.calls, "servers-of:")
         queries = [(self.put_of(answer) or {}).get("query", {}) for answer in self.claims]
         self.series_claims = [a for a, query in zip(self.claims, queries) if "shape" in query]
         self.claims = [a for a, query in zip(self.claims, queries) if "text" not in query]
@@ -148,7 +151,6 @@ class RelapseRecord(DaemonRecord):
         of = self.notes
         self.absences, self.held_writes = of["absent"], of["after a held write"]
         self.spikes, self.rejoinings, self.known_values = of["spikes"], of["rejoined"], of["known"]
-        _unlist(self.calls, "servers-of:")
 
 
 class GuestRecord(DaemonRecord):
@@ -160,7 +162,6 @@ class GuestRecord(DaemonRecord):
         self.odd_names, self.survivals = of["odd names"], of["survival"]
         self.timepieces, self.sessions = of["timepiece"], of["session"]
         self.fillings = of["filling"]
-        _unlist(self.calls, "servers-of:")
 
 
 def _is_loot(event):

@@ -25,7 +25,7 @@ def the_absent_are_missed(record):
             is_decided = data["status"] == "bounded" or data.get("alert") == "clear"
             yield not is_decided and data.get("act_on") != "reported", (absence, watcher, data)
         names = {name for data in told for name in data.get("missing_sources", ())}
-        yield any(name.startswith(absence["source"]) for name in names), (absence, watcher, id)
+        yield absence["source"] in names, (absence, watcher, id)
 
 
 def absence_overlooked(record):
