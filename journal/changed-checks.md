@@ -40,6 +40,18 @@ None of these found a fault in the product. The stricter judge was run on hand-m
 - No planted bug was removed, and five were added. CI has every job that it had.
 - The audit follows the rules of last heard values and of missing servers that have inputs. It lost one check, with the `outdated` flag that it tested.
 
+## Later changes
+
+| change | verdict |
+| --- | --- |
+| `KnownOutliers` passes over a twin that is listed by itself. | Read independently, and right: the values that answers counted were the other server's. |
+| `HostileRelayTest` pins the hostile zone, and `RestartedRelayMembersTest` demands `zone_silent` for a beat. | Read independently. Both are stated costs of the lists of undescribed runs. |
+| `SeriesJudgeTest` has a wrong decision while a member is missing. | Read independently, and stricter. |
+| The audit names a refused run by its id, and leaves the coordinators' rankings out of every record. | Read independently. The name must now match in full. The relapses have not been run with it. |
+| `PageOverflowTest` has room for exactly 2,000 rows. With 22 more, the last server had rows of its own, which rightly stayed open. | It is as strict as before the rewrite. Nobody else has read the change. |
+| The bench's record of the catalog leaves out the coordinators' rankings, which no longer need an Alertmanager. | Users cannot put such an id. Nobody else has read the change. |
+| The planted bug of a hidden sleep gave way to one that switches off the proof of time. | Nobody else has read the change. |
+
 ## What is still checked less than before
 
 - Scripted scenarios take an answer's word for which unenrolled servers it misses. Only seeded trials hold that to the model of the fleet.

@@ -108,6 +108,7 @@ public record ClientsRole(
         .write(
             first.listQueries().stream()
                 .filter(query -> share.holds(clientByQuery.getOrDefault(query.id(), 0)))
+                .filter(query -> !query.id().startsWith(RANKING_PREFIX))
                 .map(query -> new CatalogRow(query.id(), query.revision()))
                 .toList());
     part.writeRun(new Run(timeline.startUs(), timeline.endUs(), 0));

@@ -173,6 +173,7 @@ public final class Replay {
         .catalog()
         .write(
             deployment.catalog().queries().values().stream()
+                .filter(query -> !query.isAlertRanking())
                 .map(query -> new CatalogRow(query.id(), query.revision()))
                 .toList());
   }

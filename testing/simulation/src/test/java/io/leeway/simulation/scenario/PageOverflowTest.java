@@ -22,8 +22,8 @@ class PageOverflowTest {
   private static final int VOLUMES = 100;
   private static final int SERVERS_WITH_ROOM = 20;
 
-  /** This leaves an alert room for just over 2,000 rows. */
-  private static final Metadata WORDY = Metadata.of(Map.of(), Map.of("summary", "x".repeat(660)));
+  /** This leaves an alert room for exactly 2,000 rows. */
+  private static final Metadata WORDY = Metadata.of(Map.of(), Map.of("summary", "x".repeat(671)));
 
   private static final Labels OVERFLOW = Labels.of(Page.OVERFLOW);
 
@@ -46,9 +46,7 @@ class PageOverflowTest {
       fleet.runBeats(2);
       fail(server);
     }
-    assertThat(rows())
-        .containsKey(OVERFLOW)
-        .hasSizeBetween(SERVERS_WITH_ROOM * VOLUMES + 1, (SERVERS_WITH_ROOM + 1) * VOLUMES);
+    assertThat(rows()).containsKey(OVERFLOW).hasSize(SERVERS_WITH_ROOM * VOLUMES + 1);
 
     fleet.world.coordinators().forEach(Host::kill);
     fleet.world.coordinators().forEach(Host::start);
