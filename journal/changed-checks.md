@@ -50,6 +50,7 @@ None of these found a fault in the product. The stricter judge was run on hand-m
 | The audit names a refused run by its id, and leaves the coordinators' rankings out of every record. | Read independently. The name must now match in full. The relapses have not been run with it. |
 | `PageOverflowTest` has room for exactly 2,000 rows. With 22 more, the last server had rows of its own, which rightly stayed open. | It is as strict as before the rewrite. Nobody else has read the change. |
 | The bench's record of the catalog leaves out the coordinators' rankings, which no longer need an Alertmanager. | Users cannot put such an id. Nobody else has read the change. |
+| `LongLinksTest` demands the bound at the deadline, and a tolerant alert's decision for the same instant one write later. | That write is a stated cost of pages as rows. Nobody else has read the change. |
 | The planted bug of a hidden sleep gave way to one that switches off the proof of time. | Nobody else has read the change. |
 
 ## What is still checked less than before

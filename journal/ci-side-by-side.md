@@ -12,6 +12,7 @@ Each job has four cores, its own network and processes, and a copy of the built 
 A machine with fewer than 12 cores runs the jobs in turn, with one shard.
 
 **Runs.** The first took 11 min 49 s, of which the build was 1 min 41 s, on a machine that other builds kept busy. Its longest shard took 452 s, and its shortest 50 s.
+With the redesigns' 360 more tests, on an idle machine, it took 12 min 58 s. The shard with `TrialTest` took 599 s of that, so splitting that class is the next gain.
 
 **Wrong guesses.**
 

@@ -465,9 +465,12 @@ public final class Certifier {
         if (!term.term().equals(expression.terms().get(index))) {
           throw new IllegalArgumentException(term.term() + " is not what the query asks for");
         }
-        if (terms.get(index).members() == 0 && term.isOfUnknownGauge(answeredBy)) {
+        if (terms.get(index).members() == 0) {
           boolean wasSought = resultOf(term).summary().withNone() > 0;
-          if (!wasSought || expression.uses().get(index).need() == Need.REQUIRED) {
+          boolean isNoZero =
+              term.isOfUnknownGauge(answeredBy)
+                  || (wasSought && term.testsLabelOfSeries(answeredBy));
+          if (isNoZero && (!wasSought || expression.uses().get(index).need() == Need.REQUIRED)) {
             boolean isOfExporters = wasSought && !answeredBy.anyoneHas(term.term().metric());
             return Evaluation.unavailable(isOfExporters ? Reason.NO_SERIES : Reason.NO_MEMBERS);
           }

@@ -149,6 +149,12 @@ public class ResolvedTerm {
                 .anyMatch(test -> in.lacksLabel(test.label()) && !test.accepts("")));
   }
 
+  /** Whether it tests a label that no source has, so that only series can pass or fail. */
+  final boolean testsLabelOfSeries(Roster in) {
+    return term.isOfGauge()
+        && term.selector().matchers().stream().anyMatch(test -> in.lacksLabel(test.label()));
+  }
+
   /**
    * Returns the range of each member's value, as far as the declared ranges and the expression's
    * form tell.

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
@@ -204,10 +204,16 @@ class LongLinksTest {
     scene.put("q", query);
     scene.runPastBeat(AnswerTimes.LATEST_DEADLINE_US);
 
+    long beatUs = Timetable.DEFAULT.beatAtOrBefore(scene.nowUs());
     for (CoordinatorHost host : scene.world.coordinators()) {
-      Result result = scene.read(host, "q").result();
-      assertThat(result.withinBound()).isTrue();
-      assertThat(result.alert()).isNotEqualTo(AlertState.UNKNOWN);
+      assertThat(scene.read(host, "q").result().withinBound()).isTrue();
+    }
+    // No evidence counts after the deadline, but a firing is told only once its page is written.
+    scene.run(500 * MS);
+    for (CoordinatorHost host : scene.world.coordinators()) {
+      Answer answer = scene.read(host, "q");
+      assertThat(answer.timestampUs()).isEqualTo(beatUs);
+      assertThat(answer.result().alert()).isNotEqualTo(AlertState.UNKNOWN);
     }
   }
 
