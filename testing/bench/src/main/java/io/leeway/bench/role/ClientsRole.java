@@ -39,6 +39,8 @@ public record ClientsRole(
     Secrets secrets,
     @Nullable InetSocketAddress timeListen,
     Parts parts) {
+  /** The coordinators put such queries themselves, to name the servers behind an alert. */
+  private static final String RANKING_PREFIX = "servers-of:";
 
   /** The clients are dealt in turn over {@code count} processes, and this is one of those. */
   public record Share(int index, int count) {
