@@ -51,6 +51,7 @@ None of these found a fault in the product. The stricter judge was run on hand-m
 | `PageOverflowTest` has room for exactly 2,000 rows. With 22 more, the last server had rows of its own, which rightly stayed open. | It is as strict as before the rewrite. Nobody else has read the change. |
 | The bench's record of the catalog leaves out the coordinators' rankings, which no longer need an Alertmanager. | Users cannot put such an id. Nobody else has read the change. |
 | `LongLinksTest` demands the bound at the deadline, and a tolerant alert's decision for the same instant one write later. | That write is a stated cost of pages as rows. Nobody else has read the change. |
+| The flood of windows in `MembershipTest` waits for its coordinator to be ready before it stops the catalog. It had failed once. By reading, a coordinator that is starting refuses writes at once, now that it no longer waits to learn the catalog's version. | Its load and its assertion are the same. Nobody else has read the change. |
 | The planted bug of a hidden sleep gave way to one that switches off the proof of time. | Nobody else has read the change. |
 
 ## What is still checked less than before

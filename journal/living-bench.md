@@ -94,3 +94,11 @@ That has not been traced. The first suspect is that 60 threads of agents now out
 The second is that a pause of G1 stops over a hundred relays at once. Setting `Sizing.AGENT_THREADS_PER_THREAD` to 1 tests the first. If the bench is changed for this, the baseline must be measured again with it.
 
 `--series --living` has not been run on a whole machine, so the largest size that it holds is not known.
+
+**The first suspect explains most of the traffic, and little of the age.** These are alternate runs of `testing/tools/reference-run.py weathered --seed 4402 --warmup 90 --seconds 70`, at `cfba32e1`. The referee found no offence.
+The change has not been adopted, since it needs a new baseline. Its first run is unexplained.
+
+| `AGENT_THREADS_PER_THREAD` | usable | reports | sources send | age, p50 | age, p99 | central cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| as it is | 99.96, 99.98, 99.96% | 2.50, 2.47, 2.35 | 13.45, 14.19, 13.73 | 0.31, 0.30, 0.31 s | 0.37, 0.37, 0.38 s | 3.57, 3.47, 3.41 |
+| 1 | **96.13**, 99.99, 99.99% | 2.66, 2.34, 2.45 | 12.25, 11.37, 12.24 | 0.32, 0.26, 0.27 s | **1.82**, 0.34, 0.34 s | 3.83, 3.15, 3.15 |

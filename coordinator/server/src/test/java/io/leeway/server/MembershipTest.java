@@ -44,6 +44,8 @@ class MembershipTest {
   void aFloodOfWindowsWithSelectorsIsHeldBackFromTheLog() throws Exception {
     try (Cluster cluster = new Cluster(dir)) {
       CoordinatorHost host = cluster.coordinator("c1");
+      // A coordinator that is still starting refuses each write at once, so none would wait.
+      await(() -> new Http(host.httpAddress()).get("/readyz").status(), status -> status == 200);
       cluster.catalog.close();
       HttpRequest start =
           HttpRequest.newBuilder(host.httpAddress().resolve("/v1/maintenance/w"))
