@@ -192,7 +192,7 @@ public final class Catalog {
             || (roster.sources() > 0
                 && !query.expression().metrics().stream().allMatch(roster::anyoneHas));
     return () -> {
-      Query compiled = query.withSchema(new Schema(isDeclared, isOfExporters));
+      Query compiled = query.withSchema(new Schema(isDeclared, isOfExporters, ""));
       if (isOfExporters || !compiled.expression().isOfGauges()) {
         compiled.expression().checkLabelsOfSeries(roster::lacksLabel);
       }

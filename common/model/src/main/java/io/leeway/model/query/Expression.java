@@ -4,7 +4,9 @@ import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Ranking;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +26,7 @@ public final class Expression {
   private final List<Use> uses;
   private final List<String> by;
   private final boolean isOfGroup;
+  private final Map<Term, Pick> picks;
 
   /** The expression as it is split for the members that lack some labels, by those labels. */
   private final Map<List<String>, Expression> byLacked = new HashMap<>(0);
@@ -59,6 +62,7 @@ public final class Expression {
     this.terms = terms;
     this.uses = uses;
     this.by = by;
+    this.picks = isOfGroup || !by.isEmpty() ? Map.of() : picksBy(schema.sharedLabel(), terms);
   }
 
   /** Returns the expression as it was written. */
@@ -78,6 +82,18 @@ public final class Expression {
   /** Returns the terms, which apart from guards are all of gauges or all of series. */
   public List<Term> terms() {
     return terms;
+  }
+
+  /** Returns how each term that can be read from a shared one is read. All are of one label. */
+  public Map<Term, Pick> picks() {
+    return picks;
+  }
+
+  /** Returns the terms, with the shared one in place of each that has a pick. */
+  public List<Term> sharedTerms() {
+    return terms.stream()
+        .map(term -> picks.containsKey(term) ? picks.get(term).shared() : term)
+        .toList();
   }
 
   /** Returns one use for each term. */
@@ -257,6 +273,19 @@ public final class Expression {
   @Override
   public String toString() {
     return syntax.toString();
+  }
+
+  private static Map<Term, Pick> picksBy(String label, List<Term> terms) {
+    if (label.isEmpty()) {
+      return Map.of();
+    }
+    Map<Term, Pick> picks = new LinkedHashMap<>();
+    for (Term term : terms) {
+      Pick.allOf(term).stream()
+          .filter(pick -> pick.label().equals(label))
+          .forEach(pick -> picks.put(term, pick));
+    }
+    return Collections.unmodifiableMap(picks);
   }
 
   private <T> Stream<T> partsOfKind(Class<T> kind) {

@@ -41,6 +41,10 @@ public final class Matcher {
     PASSES_WITH_INPUTS(""),
     /** The label counts as empty, in the test that picks one group of a query's members. */
     EMPTY_IN_GROUP(" itself"),
+
+    /** The same, in the test that picks the members of a {@linkplain Pick shared term}. */
+    EMPTY_IN_SHARED(" shared"),
+
     ONLY_WITH_INPUTS(" with inputs"),
     ONLY_WITHOUT_INPUTS(" without inputs");
 
@@ -110,7 +114,7 @@ public final class Matcher {
   /** Returns whether a server without the label passes. */
   public boolean acceptsAbsent(boolean hasInputs) {
     return switch (ifAbsent) {
-      case EMPTY, EMPTY_IN_GROUP -> test("");
+      case EMPTY, EMPTY_IN_GROUP, EMPTY_IN_SHARED -> test("");
       case PASSES -> true;
       case PASSES_WITH_INPUTS -> hasInputs || test("");
       case ONLY_WITH_INPUTS -> hasInputs;

@@ -64,6 +64,13 @@ public record Query(
     return compiled(expression.schema().withDeclared(isDeclared), true);
   }
 
+  /**
+   * The same query, with its terms {@linkplain Pick shared} by a label, or by none if it is empty.
+   */
+  public Query sharing(String label) {
+    return withSchema(expression.schema().sharing(label));
+  }
+
   private Query compiled(Schema schema, boolean wasStored) {
     return schema.equals(expression.schema())
         ? this

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * bound     = ("within" | "width") amount ["or" amount]
  * tolerance = "tolerate" amount ["or" amount] ["missing"]
  * amount    = number ["%"]
- * schema    = "series" "(" ")"
+ * schema    = ["series" "(" ")"] ["sharing" "(" label ")"]
  * </pre>
  *
  * Leeway adds the {@link Schema} to the text that it stores. Without one, the metrics are gauges.
@@ -112,12 +112,18 @@ final class QueryParser {
   }
 
   private Schema schema() {
-    if (!cursor.takeKeywordBeforeBracket("series")) {
-      return Schema.GAUGES;
+    Schema schema = Schema.GAUGES;
+    if (cursor.takeKeywordBeforeBracket("series")) {
+      cursor.expectSymbol("(");
+      cursor.expectSymbol(")");
+      schema = Schema.SERIES;
     }
-    cursor.expectSymbol("(");
-    cursor.expectSymbol(")");
-    return Schema.SERIES;
+    if (cursor.takeKeywordBeforeBracket("sharing")) {
+      cursor.expectSymbol("(");
+      schema = schema.sharing(cursor.name("a label's name"));
+      cursor.expectSymbol(")");
+    }
+    return schema;
   }
 
   /** Drops from a schema what makes no difference to this text, so that equal queries are equal. */
@@ -128,7 +134,9 @@ final class QueryParser {
             && Shapes.isPerServer(syntax, Schema.SERIES);
     boolean replacesId = syntax.parts().anyMatch(part -> Shapes.replaces(part, Schema.ID));
     return new Schema(
-        schema.isDeclared() && !replacesId, hasTwoForms && !schema.equals(Schema.GAUGES));
+        schema.isDeclared() && !replacesId,
+        hasTwoForms && schema.isOfSeries(),
+        schema.sharedLabel());
   }
 
   private Bound bound(Syntax syntax) {

@@ -1,6 +1,7 @@
 package io.leeway.model.query;
 
 import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Texts;
 
 /**
  * All that a query is compiled from, besides its text. No server plays a part in it.
@@ -8,10 +9,12 @@ import io.leeway.protocol.expression.LabelChoice;
  * @param isDeclared whether all the query's metrics are declared
  * @param listsOffenders whether a condition on a plain aggregate by server lists only the servers
  *     for which it holds. That is chosen when the query is put, so that its pages keep their labels
+ * @param sharedLabel the label by which its terms are {@linkplain Pick shared}, or empty. That too
+ *     is chosen when it is put, so that no other query's coming or going changes its terms
  */
-public record Schema(boolean isDeclared, boolean listsOffenders) {
-  public static final Schema GAUGES = new Schema(true, false);
-  public static final Schema SERIES = new Schema(false, true);
+public record Schema(boolean isDeclared, boolean listsOffenders, String sharedLabel) {
+  public static final Schema GAUGES = new Schema(true, false, "");
+  public static final Schema SERIES = new Schema(false, true, "");
 
   /** The label whose value is a server's id, as in Prometheus. */
   public static final String INSTANCE = "instance";
@@ -20,12 +23,22 @@ public record Schema(boolean isDeclared, boolean listsOffenders) {
   public static final String ID = "id";
 
   public Schema withDeclared(boolean declared) {
-    return new Schema(declared, listsOffenders);
+    return new Schema(declared, listsOffenders, sharedLabel);
+  }
+
+  Schema sharing(String label) {
+    return new Schema(isDeclared, listsOffenders, label);
+  }
+
+  /** Returns whether it is written with the word "series". */
+  boolean isOfSeries() {
+    return !isDeclared || listsOffenders;
   }
 
   /** Returns what is written after a query's text when it is stored. */
   String clause() {
-    return equals(GAUGES) ? "" : " series ()";
+    return (isOfSeries() ? " series ()" : "")
+        + (sharedLabel.isEmpty() ? "" : " sharing (" + Texts.name(sharedLabel) + ")");
   }
 
   /** Returns whether the label is the server's id, which exporters may use for other things. */

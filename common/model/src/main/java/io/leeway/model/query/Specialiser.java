@@ -61,7 +61,7 @@ public final class Specialiser {
     };
   }
 
-  private static boolean hasTest(ServerExpression expression, Matcher test) {
+  static boolean hasTest(ServerExpression expression, Matcher test) {
     return expression.parts().stream()
         .anyMatch(
             part ->
@@ -69,7 +69,7 @@ public final class Specialiser {
                     && series.matchers().stream().anyMatch(test::isSameAs));
   }
 
-  private static ServerExpression without(List<Matcher> tests, ServerExpression part) {
+  static ServerExpression without(List<Matcher> tests, ServerExpression part) {
     List<ServerExpression> operands =
         part.operands().stream().map(operand -> without(tests, operand)).toList();
     if (part instanceof SeriesSelector series) {

@@ -1,6 +1,7 @@
 package io.leeway.model.roster;
 
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Pick;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +44,9 @@ public final class Roster {
 
   /** Built on demand, like a zone's indexes, so only for the coordinator's thread. */
   private final Map<String, BitSet> zonesExcludingByMetric = new HashMap<>();
+
+  /** Built on demand, and only for the coordinator's thread. */
+  private final Map<String, Set<String>> valuesByLabel = new HashMap<>();
 
   /** Built on demand. Two threads that race build equal sets. */
   private volatile @Nullable Set<String> labelNames;
@@ -82,6 +87,18 @@ public final class Roster {
   /** Whether there are sources and none has the label, so that only series can have it. */
   public boolean lacksLabel(String label) {
     return !labelNames().isEmpty() && !labelNames().contains(label);
+  }
+
+  /** Returns whether a pick's shared term has all the members of the term that it stands for. */
+  public boolean allows(Pick pick) {
+    return !labelNames().contains(pick.label())
+        || !valuesByLabel.computeIfAbsent(pick.label(), this::valuesOf).contains(pick.value());
+  }
+
+  private Set<String> valuesOf(String label) {
+    Set<String> values = new HashSet<>();
+    zones.forEach(zone -> values.addAll(zone.byValueOf(label).keySet()));
+    return values;
   }
 
   /** The names of the labels that any source has. The caller must not change the set. */

@@ -7,6 +7,7 @@ import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.WriteKey;
+import io.leeway.model.query.Expression;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
@@ -78,7 +79,7 @@ public final class Admission {
   public void rehearse(PutQuery put) {
     Query query;
     try {
-      query = replica.catalog().resolve(put.query());
+      query = compile(put.query(), null);
     } catch (QuerySyntaxException refusedWhenSubmitted) {
       return;
     }
@@ -127,18 +128,15 @@ public final class Admission {
 
   /** Returns why it was not submitted, or null if it was. */
   private @Nullable String trySubmit(WriteKey key, PutQuery asTyped, Consumer<Outcome> done) {
+    StandingQuery old = replica.catalog().queries().get(asTyped.id());
     PutQuery put;
     try {
       put =
           new PutQuery(
-              asTyped.id(),
-              replica.catalog().resolve(asTyped.query()),
-              asTyped.owner(),
-              asTyped.metadata());
+              asTyped.id(), compile(asTyped.query(), old), asTyped.owner(), asTyped.metadata());
     } catch (QuerySyntaxException e) {
       return e.getMessage();
     }
-    StandingQuery old = replica.catalog().queries().get(put.id());
     if (old != null && costsNoMore(put, old)) {
       replica.submit(key, withOwnerThatHasRoom(put, old), done);
       return null;
@@ -164,6 +162,16 @@ public final class Admission {
           done.accept(outcome);
         });
     return null;
+  }
+
+  /** A query whose expression is unchanged keeps its terms. */
+  private Query compile(Query asTyped, @Nullable StandingQuery old) {
+    Query query = replica.catalog().resolve(asTyped);
+    Expression before = old == null ? null : old.query().expression();
+    return query.sharing(
+        before != null && before.terms().equals(query.expression().terms())
+            ? before.schema().sharedLabel()
+            : budget.expressions().crowds().labelFor(query, replica.catalog().rosters().latest()));
   }
 
   private @Nullable String problemWith(Query query, String owner) {

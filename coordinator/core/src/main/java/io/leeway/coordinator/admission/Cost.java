@@ -3,6 +3,7 @@ package io.leeway.coordinator.admission;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Metadata;
+import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Quantile;
@@ -10,9 +11,11 @@ import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Cardinalities.Selection;
 import io.leeway.model.roster.Cardinalities.Size;
 import java.util.HashMap;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * An estimate of the heap and the time that a query takes at each coordinator. For how near it
@@ -73,10 +76,12 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
   static Cost of(Query query, Function<Selection, Size> sizes, Capacity capacity) {
     long own = ofText(query).ownBytes();
     Map<Input, Long> inputs = new HashMap<>();
-    for (Term term : query.expression().terms()) {
+    for (Term written : query.expression().terms()) {
+      Size size = sizeOf(written, query.expression(), sizes);
+      own += ofTerm(query, written, size);
+      Pick pick = query.expression().picks().get(written);
+      Term term = pick != null && labelled(pick, sizes).members() == 0 ? pick.shared() : written;
       Selection selection = new Selection(term.selector(), query.expression().by());
-      Size size = sizes.apply(selection);
-      own += ofTerm(query, term, size);
       long everywhere = PER_SLICE * size.slices() + PER_MEMBER * size.members();
       long owned = PER_OWNED_SLICE * size.slices() + PER_OWNED_MEMBER * size.members();
       owned += hasKeys(term, size) ? PER_OWNED_KEYED_SLICE * size.slices() : 0;
@@ -104,13 +109,38 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
     return bytes;
   }
 
+  /** Returns the selections whose sizes the cost of an expression depends on. */
+  static List<Selection> selectionsOf(Expression expression) {
+    return Stream.concat(
+            expression.sharedTerms().stream().map(Term::selector),
+            expression.picks().values().stream().map(Pick::labelledServers))
+        .map(selector -> new Selection(selector, expression.by()))
+        .toList();
+  }
+
+  /** A term that has a pick is measured in two parts, since a crowd has the large one in common. */
+  private static Size sizeOf(Term term, Expression expression, Function<Selection, Size> sizes) {
+    Pick pick = expression.picks().get(term);
+    if (pick == null) {
+      return sizes.apply(new Selection(term.selector(), expression.by()));
+    }
+    Size lacking = sizes.apply(new Selection(pick.shared().selector(), List.of()));
+    Size having = labelled(pick, sizes);
+    return new Size(
+        lacking.members() + having.members(), lacking.slices() + having.slices(), 1, false);
+  }
+
+  private static Size labelled(Pick pick, Function<Selection, Size> sizes) {
+    return sizes.apply(new Selection(pick.labelledServers(), List.of()));
+  }
+
   private static long stepsOf(Query query, Function<Selection, Size> sizes, Capacity capacity) {
     Expression expression = query.expression();
     long steps = 0;
     long groups = 0;
     LongSummaryStatistics members = new LongSummaryStatistics();
     for (Term term : expression.terms()) {
-      Size size = sizes.apply(new Selection(term.selector(), expression.by()));
+      Size size = sizeOf(term, expression, sizes);
       groups = Math.max(groups, size.groups());
       members.accept(size.members());
     }

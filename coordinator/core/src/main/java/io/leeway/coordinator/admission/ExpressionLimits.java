@@ -106,6 +106,7 @@ final class ExpressionLimits {
 
   private final Uses ofAll = new Uses();
   private final Map<String, Uses> byOwner = new HashMap<>();
+  private final Crowds crowds = new Crowds();
   private final RosterScanner scanner;
 
   /** How often each token has each query of series. */
@@ -120,7 +121,12 @@ final class ExpressionLimits {
     this.scanner = scanner;
   }
 
+  Crowds crowds() {
+    return crowds;
+  }
+
   void add(Query query, String owner) {
+    crowds.add(query);
     if (!query.expression().isOfGauges()) {
       queries.merge(new Owned(query, owner), 1, Integer::sum);
       count(query, owner);
@@ -135,6 +141,7 @@ final class ExpressionLimits {
   }
 
   void remove(Query query, String owner) {
+    crowds.remove(query);
     queries.computeIfPresent(
         new Owned(query, owner), (same, times) -> times > 1 ? times - 1 : null);
     for (Term term : seriesTermsOf(query)) {
@@ -203,7 +210,7 @@ final class ExpressionLimits {
    */
   private List<Term> seriesTermsOf(Query query) {
     List<Term> terms = new ArrayList<>();
-    for (Term term : query.expression().terms()) {
+    for (Term term : query.expression().sharedTerms()) {
       List<String> ofSeries = new ArrayList<>(term.selector().openLabels());
       ofSeries.removeAll(serverLabels);
       ServerExpression usual = term.isOfGauge() ? null : Specialiser.of(term, ofSeries);

@@ -172,8 +172,6 @@ final class Pricing {
   }
 
   private static List<Selection> selectionsOf(Query query) {
-    return query.expression().terms().stream()
-        .map(term -> new Selection(term.selector(), query.expression().by()))
-        .toList();
+    return Cost.selectionsOf(query.expression());
   }
 }

@@ -122,7 +122,11 @@ public final class Planner {
       return;
     }
     term.beginPlan();
-    if (term.question().combination() == Combination.SUM) {
+    if (term.isPickedFrom()) {
+      // With so many keys, one would nearly always leave its filter, and the group be reported.
+      Rule exact = Rule.exact(term.firstListing());
+      plans.subjectsOf(term, roster).forEach(subject -> subject.require(term, exact));
+    } else if (term.question().combination() == Combination.SUM) {
       sums.add(
           new SumRules(term, plans.subjectsOf(term, roster), term.resolveMembers(roster), latest));
     } else {

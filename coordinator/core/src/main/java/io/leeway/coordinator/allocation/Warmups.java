@@ -102,13 +102,19 @@ final class Warmups {
     if (query.terms().stream().anyMatch(member::isMemberOf)) {
       asked.put(
           query,
-          query.ofGroup(Grouping.groupOf(member, query)).terms().stream()
+          termsOf(query.ofGroup(Grouping.groupOf(member, query)), member).stream()
               .filter(term -> member.isMemberOf(term) && looksBack(term))
               .map(term -> Specialiser.of(term, member.lacking(term.selector().openLabels())))
               .filter(Objects::nonNull)
               .map(EncodedExpression::of)
               .toList());
     }
+  }
+
+  private static List<Term> termsOf(Expression group, Member member) {
+    return member.label(group.schema().sharedLabel()).isEmpty()
+        ? group.sharedTerms()
+        : group.terms();
   }
 
   private static boolean looksBack(Term term) {

@@ -9,6 +9,7 @@ import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Question;
+import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.HistogramSum;
@@ -17,6 +18,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
@@ -46,8 +48,19 @@ public final class Silence {
   private final List<TermResult> terms;
   private final List<Function<Zone, Question>> questions;
 
-  /** Takes each term's result, and what a zone's relay is asked for that term. */
-  public Silence(Query query, List<TermResult> terms, List<Function<Zone, Question>> questions) {
+  private final Map<Term, Pick> picks;
+
+  /**
+   * Takes each term's result, and what a zone's relay is asked for that term.
+   *
+   * @param picks those of the terms for which the relay is asked a shared question
+   */
+  public Silence(
+      Query query,
+      List<TermResult> terms,
+      List<Function<Zone, Question>> questions,
+      Map<Term, Pick> picks) {
+    this.picks = picks;
     this.questions = questions;
     this.query = query;
     this.terms = terms;
@@ -79,7 +92,7 @@ public final class Silence {
     return value != null && value.condition() != null && value.condition().overAll() == Truth.FALSE;
   }
 
-  private static Optional<TermResult> complete(
+  private Optional<TermResult> complete(
       Term term, TermResult heard, Function<Zone, Question> question, Memory memory) {
     if (heard.missing() == 0) {
       return Optional.of(heard);
@@ -94,8 +107,9 @@ public final class Silence {
     for (String server : new TreeSet<>(heard.missingMembers().sources())) {
       Recalled.LastValue last = memory.valueOf(server, question);
       areKnown &= last != null;
-      if (last != null && !last.values().isEmpty()) {
-        silent.add(server, last.values());
+      List<KeyedValue> values = last == null ? List.of() : valuesOf(term, last.values());
+      if (last != null && !values.isEmpty()) {
+        silent.add(server, values);
         servers++;
         count += last.count();
       }
@@ -121,6 +135,16 @@ public final class Silence {
             values,
             values,
             new TermResult.Counts(counted, counted)));
+  }
+
+  private List<KeyedValue> valuesOf(Term term, List<KeyedValue> heard) {
+    Pick pick = picks.get(term);
+    return pick == null
+        ? heard
+        : heard.stream()
+            .filter(value -> value.key().equals(pick.key()))
+            .map(value -> value.withKey(Key.NONE))
+            .toList();
   }
 
   private static KeyedSummary finish(Term term, KeyedSummary combined) {

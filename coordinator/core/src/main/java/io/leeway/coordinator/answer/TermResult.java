@@ -2,6 +2,7 @@ package io.leeway.coordinator.answer;
 
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,25 @@ public record TermResult(
         fewer.values(),
         fewer.values(),
         counts);
+  }
+
+  /** Returns the result of a term without keys whose value is that of one of this term's keys. */
+  public TermResult ofKey(Key key) {
+    // Only the summary lists the keys that no reporting member has.
+    KeyedSummary reported = alone(summary.values().get(key));
+    return new TermResult(
+        instantUs,
+        members,
+        summary.withValues(reported),
+        missingMembers,
+        isSettled,
+        missing() == 0 ? reported : alone(overAll.get(key)),
+        reported,
+        counts);
+  }
+
+  private static KeyedSummary alone(@Nullable KeyedValue value) {
+    return value == null ? KeyedSummary.EMPTY : KeyedSummary.of(value.withKey(Key.NONE));
   }
 
   private static @Nullable Range onlyValueOf(KeyedSummary values) {

@@ -20,7 +20,9 @@ import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
+import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Roster;
@@ -65,6 +67,11 @@ public final class Certifier {
     List<? extends ResolvedTerm> terms();
 
     AlertDeciders alertDeciders();
+
+    /** Returns whether its terms are its expression's {@linkplain Pick shared} ones. */
+    default boolean isSharing() {
+      return false;
+    }
   }
 
   /**
@@ -418,6 +425,9 @@ public final class Certifier {
 
     /** The guests are {@linkplain Guards missing members of other groups}. */
     private Evaluation evaluate(Query query, Group group, MissingMembers guests, WorkMeter meter) {
+      if (group.isSharing()) {
+        return evaluatePicks(query, group, meter);
+      }
       Query asked = query.ofGroup(group.labels());
       List<TermResult> terms =
           group.terms().stream()
@@ -426,6 +436,34 @@ public final class Certifier {
               .toList();
       int members = countMembers(group.terms().subList(0, terms.size())) + guests.count();
       return evaluate(asked, group, terms, members, termsAgree(query, group), meter);
+    }
+
+    /** An undescribed run that has the picked value as a label is missing, as a guest. */
+    private Evaluation evaluatePicks(Query query, Group group, WorkMeter meter) {
+      Expression expression = query.expression();
+      boolean mayHaveGuests = undescribed.anyHasLabel(expression.schema().sharedLabel());
+      List<TermResult> terms = new ArrayList<>(group.terms().size());
+      for (int index = 0; index < group.terms().size(); index++) {
+        Term own = expression.terms().get(index);
+        ResolvedTerm read = group.terms().get(index);
+        Pick pick = expression.picks().get(own);
+        if (pick != null && !answeredBy.allows(pick)) {
+          throw new IllegalArgumentException(read.term() + " lacks members of " + own);
+        }
+        TermResult result =
+            results.withGuests(
+                read, mayHaveGuests ? results.runsBeyond(own, read) : MissingMembers.NONE);
+        terms.add(pick == null ? result : result.ofKey(pick.key()));
+      }
+      int members = countMembers(group.terms());
+      boolean agree = termsAgree(query, group);
+      if (mayHaveGuests) {
+        members +=
+            undescribed.countInAny(expression.terms())
+                - undescribed.countInAny(expression.sharedTerms());
+        agree &= !undescribed.divide(expression.terms());
+      }
+      return evaluate(query, group, terms, members, agree, meter);
     }
 
     private Evaluation evaluateWithLoans(
@@ -459,10 +497,11 @@ public final class Certifier {
         WorkMeter meter) {
       meter.charge(STEPS_PER_TERM * group.terms().size());
       Expression expression = asked.expression();
+      List<Term> needed = group.isSharing() ? expression.sharedTerms() : expression.terms();
       boolean isDiluted = false;
       for (int index = 0; index < terms.size(); index++) {
         ResolvedTerm term = group.terms().get(index);
-        if (!term.term().equals(expression.terms().get(index))) {
+        if (!term.term().equals(needed.get(index))) {
           throw new IllegalArgumentException(term.term() + " is not what the query asks for");
         }
         if (terms.get(index).members() == 0) {
@@ -486,7 +525,10 @@ public final class Certifier {
           ? evaluation
           : evaluation.with(
               new Silence(
-                  asked, terms, group.terms().stream().map(ResolvedTerm::questions).toList()));
+                  asked,
+                  terms,
+                  group.terms().stream().map(ResolvedTerm::questions).toList(),
+                  group.isSharing() ? expression.picks() : Map.of()));
     }
 
     private int countMembers(List<? extends ResolvedTerm> terms) {

@@ -12,6 +12,7 @@ import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
@@ -77,6 +78,25 @@ final class TermResults {
   /** The same with some more missing members, of which nothing is assumed. */
   TermResult withGuests(ResolvedTerm term, MissingMembers guests) {
     return guests.count() == 0 ? of(term) : complete(term, of(term).summary(), guests);
+  }
+
+  /** Returns the undescribed runs that one term misses, of servers that another does not. */
+  MissingMembers runsBeyond(Term term, ResolvedTerm other) {
+    Positions runs = undescribed.missedBy(term, other.term());
+    List<Part> parts = new ArrayList<>();
+    for (boolean isDuplicate : List.of(false, true)) {
+      Positions some = runs.where(position -> undescribed.isDuplicate(position) == isDuplicate);
+      if (some.size() > 0) {
+        parts.add(
+            new Part(
+                undescribed.zone(), some, reasonOf(isDuplicate), other.assuming(run -> Range.ALL)));
+      }
+    }
+    return new MissingMembers(runs.size(), parts);
+  }
+
+  private static Reason reasonOf(boolean isDuplicate) {
+    return isDuplicate ? Reason.DUPLICATE_SOURCE : Reason.NOT_ENROLLED;
   }
 
   /**
@@ -176,8 +196,8 @@ final class TermResults {
       for (int place = 0; place < some.size(); place++) {
         values.add(undescribed.zone().member(some.get(place)), ranges.get(place), false);
       }
-      Reason reason = isDuplicate ? Reason.DUPLICATE_SOURCE : Reason.NOT_ENROLLED;
-      parts.add(new Part(undescribed.zone(), some, reason, term.assuming(ranges::get)));
+      parts.add(
+          new Part(undescribed.zone(), some, reasonOf(isDuplicate), term.assuming(ranges::get)));
     }
     parts.removeIf(part -> part.sources().size() == 0);
     return parts;

@@ -176,6 +176,17 @@ public final class UndescribedMembers {
     return listed.isEmpty() ? NOBODY : Positions.of(oneOfEachServer(newTo(List.of(term))));
   }
 
+  /** Returns the same, but for the servers that another term misses too. */
+  public Positions missedBy(Term term, Term other) {
+    List<Server> counted =
+        missedBy(other).stream().mapToObj(at -> listed.get(at).server()).toList();
+    return missedBy(term).where(at -> !counted.contains(listed.get(at).server()));
+  }
+
+  public boolean anyHasLabel(String label) {
+    return !listed.isEmpty() && runs.labelNames().contains(label);
+  }
+
   /** Returns whether one of an expression's terms misses a run. */
   public boolean areMissedBy(Expression expression) {
     return !listed.isEmpty() && !missedByAny(expression.terms()).isEmpty();

@@ -13,6 +13,7 @@ import io.leeway.model.formula.Vector;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.datagram.HalfWidth;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One value that a query keeps: a group of its members, or without {@code by} all of them. */
@@ -38,13 +40,16 @@ public final class LiveGroup implements Certifier.Group {
   private final SortedMap<String, String> labels;
   private final Expression expression;
   private final List<LiveTerm> terms;
+  private final boolean isSharing;
   private @Nullable AlertDeciders alertDeciders;
 
   LiveGroup(
       LiveQuery query,
       SortedMap<String, String> labels,
       Expression expression,
-      List<LiveTerm> terms) {
+      List<LiveTerm> terms,
+      boolean isSharing) {
+    this.isSharing = isSharing;
     this.expression = expression;
     this.query = query;
     this.labels = labels;
@@ -72,6 +77,23 @@ public final class LiveGroup implements Certifier.Group {
   }
 
   @Override
+  public boolean isSharing() {
+    return isSharing;
+  }
+
+  /** Returns the keys that it reads of a shared term. */
+  Stream<Key> keysPickedFrom(LiveTerm term) {
+    return expression.picks().values().stream()
+        .filter(pick -> pick.shared().equals(term.term()))
+        .map(Pick::key);
+  }
+
+  /** Takes on the past of a group that reads the same members through other terms. */
+  void goOnFrom(LiveGroup other) {
+    alertDeciders = other.alertDeciders();
+  }
+
+  @Override
   public AlertDeciders alertDeciders() {
     if (alertDeciders == null) {
       alertDeciders = new AlertDeciders();
@@ -85,7 +107,7 @@ public final class LiveGroup implements Certifier.Group {
    */
   Map<Key, HalfWidth> allowancesOf(LiveTerm term) {
     Query asked = query.standing().query();
-    if (!Sensitivity.isCheap(expression.formula())) {
+    if (isSharing || !Sensitivity.isCheap(expression.formula())) {
       return Map.of();
     }
     List<Vector> values = new ArrayList<>(terms.size());

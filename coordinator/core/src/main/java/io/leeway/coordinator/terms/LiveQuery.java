@@ -24,11 +24,14 @@ public final class LiveQuery {
   /** Without {@code by} there is always one group, even if it has no members. */
   private static final SortedMap<String, String> EVERYONE = Collections.emptySortedMap();
 
+  /** A group may read shared terms in one of the rosters in use, and its own in another. */
+  private record GroupId(SortedMap<String, String> labels, boolean isSharing) {}
+
   private final TermRegistry registry;
   private final int number;
   private final PinnedOutZones pinnedOut;
   private Grouping grouping;
-  private final Map<SortedMap<String, String>, LiveGroup> groups = new LinkedHashMap<>();
+  private final Map<GroupId, LiveGroup> groups = new LinkedHashMap<>();
 
   /** By the roster's version. Empty where there are too many. */
   private final Map<Long, Optional<List<LiveGroup>>> byRoster = new HashMap<>();
@@ -94,6 +97,11 @@ public final class LiveQuery {
     return Math.min(members, roster.sources());
   }
 
+  /** Returns whether its groups, or their terms, depend on the roster. */
+  boolean followsRoster() {
+    return expression().isGrouped() || !expression().picks().isEmpty();
+  }
+
   /** The new revision must have the same expression. */
   void revise(StandingQuery revision) {
     standing = revision;
@@ -118,7 +126,7 @@ public final class LiveQuery {
 
   void resume(Collection<Roster> rosters) {
     suspended = false;
-    ungrouped = expression().isGrouped() ? null : List.of(group(EVERYONE));
+    ungrouped = followsRoster() ? null : List.of(group(EVERYONE, false));
     listTerms();
     regroup(rosters);
   }
@@ -138,16 +146,27 @@ public final class LiveQuery {
   }
 
   private Optional<List<LiveGroup>> expand(Roster roster) {
-    return grouping.findGroups(roster).map(all -> all.stream().map(this::group).toList());
+    if (!expression().isGrouped()) {
+      boolean isSharing = expression().picks().values().stream().allMatch(roster::allows);
+      return Optional.of(List.of(group(EVERYONE, isSharing)));
+    }
+    return grouping
+        .findGroups(roster)
+        .map(all -> all.stream().map(labels -> group(labels, false)).toList());
   }
 
-  private LiveGroup group(SortedMap<String, String> labels) {
-    LiveGroup group = groups.get(labels);
+  private LiveGroup group(SortedMap<String, String> labels, boolean isSharing) {
+    LiveGroup group = groups.get(new GroupId(labels, isSharing));
     if (group == null) {
       Expression asked = expression().ofGroup(labels);
-      List<LiveTerm> needed = asked.terms().stream().map(registry::open).toList();
-      group = new LiveGroup(this, labels, asked, List.copyOf(needed));
-      groups.put(labels, group);
+      List<LiveTerm> needed =
+          (isSharing ? asked.sharedTerms() : asked.terms()).stream().map(registry::open).toList();
+      group = new LiveGroup(this, labels, asked, List.copyOf(needed), isSharing);
+      LiveGroup otherForm = groups.get(new GroupId(labels, !isSharing));
+      if (otherForm != null) {
+        group.goOnFrom(otherForm);
+      }
+      groups.put(new GroupId(labels, isSharing), group);
       for (LiveTerm term : needed) {
         term.join(group);
       }
@@ -156,7 +175,7 @@ public final class LiveQuery {
   }
 
   private void drop(LiveGroup group) {
-    groups.remove(group.labels());
+    groups.remove(new GroupId(group.labels(), group.isSharing()));
     group.terms().stream().distinct().forEach(term -> registry.release(term, group));
   }
 

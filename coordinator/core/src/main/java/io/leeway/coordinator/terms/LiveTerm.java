@@ -9,6 +9,7 @@ import io.leeway.model.formula.Ranking;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.query.Pick;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,9 @@ public final class LiveTerm extends ResolvedTerm {
   private final long serial;
   private final List<LiveGroup> groups = new ArrayList<>(1);
   private final TermStatistics statistics = new TermStatistics();
+
+  /** The keys that its queries pick, or null if those have changed. */
+  private @Nullable Listing picked;
 
   LiveTerm(Term term, long serial, MemberSetCache membership) {
     super(term, membership);
@@ -90,6 +95,9 @@ public final class LiveTerm extends ResolvedTerm {
 
   /** Returns a listing that is likely to do while nothing is known of the result. */
   public Listing firstListing() {
+    if (isPickedFrom()) {
+      return picked();
+    }
     if (reduction() instanceof TopK
         && groups.stream()
             .anyMatch(group -> group.query().standing().query().waitsOnEachSeries())) {
@@ -98,6 +106,20 @@ public final class LiveTerm extends ResolvedTerm {
     int k = reduction() instanceof TopK top ? top.k() : leadersNeeded();
     // A key that leads by its max or min leads where it has that value too.
     return k == 0 ? Listing.ALL : Listing.of(isCoarse() ? FIRST_DEPTH * k : k);
+  }
+
+  /** Returns whether it is a {@linkplain Pick shared term}, of which each query reads one key. */
+  public boolean isPickedFrom() {
+    return !picked().wanted().isEmpty();
+  }
+
+  private Listing picked() {
+    if (picked == null) {
+      Set<Key> keys = new TreeSet<>();
+      groups.stream().flatMap(group -> group.keysPickedFrom(this)).forEach(keys::add);
+      picked = keys.isEmpty() ? Listing.NAMED : Listing.of(0, keys, Range.ALL);
+    }
+    return picked;
   }
 
   /** Returns whether its tallies leave out detail that its result may turn out to need. */
@@ -242,7 +264,7 @@ public final class LiveTerm extends ResolvedTerm {
   /** Returns what the strictest of its queries allows each of its latest values. */
   private Allowance findAllowance() {
     TermResult latest = statistics.latest();
-    if (latest == null || groups.isEmpty()) {
+    if (latest == null || groups.isEmpty() || isPickedFrom()) {
       return Allowance.NONE;
     }
     Map<Key, HalfWidth> strictest = new HashMap<>();
@@ -279,12 +301,14 @@ public final class LiveTerm extends ResolvedTerm {
   void join(LiveGroup group) {
     if (groups.isEmpty() || groups.get(groups.size() - 1) != group) {
       groups.add(group);
+      picked = null;
       statistics.onQueriesChanged();
     }
   }
 
   void leave(LiveGroup group) {
     groups.remove(group);
+    picked = null;
     statistics.onQueriesChanged();
   }
 

@@ -175,7 +175,7 @@ public final class TermRegistry {
       followBudget(query);
       queries.put(standing.id(), query);
       byNumber.set(query.number(), query);
-      if (standing.query().expression().isGrouped()) {
+      if (query.followsRoster()) {
         grouped.add(query);
       }
       // The old query is released last, so that a term that both need keeps its statistics.
