@@ -203,7 +203,7 @@ public final class HttpApi implements AutoCloseable {
     new CatalogEndpoints(gateway, warnings).addTo(table);
     new ExplainEndpoints(gateway, warnings, new FairQueue(WORKERS, loop, Clock.SYSTEM))
         .addTo(table);
-    new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
+    new AnswerEndpoints(gateway, freshReads, history).addTo(table);
     new BackupEndpoints(gateway, new FairQueue(1, loop, Clock.SYSTEM)).addTo(table);
     new ClusterEndpoints(gateway, redundancy, clock).addTo(table);
     new MaintenanceEndpoints(gateway).addTo(table);

@@ -35,7 +35,6 @@ public final class AnswerEndpoints {
   private final CoordinatorGateway gateway;
   private final FreshReads freshReads;
   private final History history;
-  private final ApiClock clock;
 
   record HistoryJson(String query, List<Point> answers) {}
 
@@ -51,11 +50,10 @@ public final class AnswerEndpoints {
   private record Refresh(long instantUs, Snapshot latest) {}
 
   public AnswerEndpoints(
-      CoordinatorGateway gateway, FreshReads freshReads, History history, ApiClock clock) {
+      CoordinatorGateway gateway, FreshReads freshReads, History history) {
     this.gateway = gateway;
     this.freshReads = freshReads;
     this.history = history;
-    this.clock = clock;
   }
 
   public void addTo(Routes routes) {
@@ -254,10 +252,8 @@ public final class AnswerEndpoints {
     return answer;
   }
 
-  private Reply reply(ApiRequest request, Answer answer) {
-    if (Snapshot.wasPublished(answer) && clock.nowUs() >= answer.expiresUs()) {
-      throw ApiException.unavailable("the answer expired before it could be sent");
-    }
-    return request.onLoop(() -> Reply.json(AnswerJson.of(answer)));
+  private static Reply reply(ApiRequest request, Answer answer) {
+    Reply reply = request.onLoop(() -> Reply.json(AnswerJson.of(answer)));
+    return Snapshot.wasPublished(answer) ? reply.expiringAt(answer.expiresUs()) : reply;
   }
 }

@@ -37,8 +37,20 @@ public final class Routes {
   /** About what the headers and the buffers of a reply that is waiting take. */
   private static final int REPLY_OVERHEAD_BYTES = 1_024;
 
-  /** A response that is ready to send. */
-  public record Reply(int status, String contentType, byte[] body) {
+  /**
+   * A response that is ready to send.
+   *
+   * @param expiresUs from when a refusal is sent in its place
+   */
+  public record Reply(int status, String contentType, byte[] body, long expiresUs) {
+    public Reply(int status, String contentType, byte[] body) {
+      this(status, contentType, body, Long.MAX_VALUE);
+    }
+
+    public Reply expiringAt(long timeUs) {
+      return new Reply(status, contentType, body, timeUs);
+    }
+
     public static Reply json(Object value) {
       return json(200, value);
     }
@@ -91,7 +103,7 @@ public final class Routes {
         request ->
             endpoint
                 .apply(request)
-                .onSuccess(reply -> send(request.http(), reply, sequenceFor(request.context()))));
+                .onSuccess(reply -> send(request.context(), reply, sequenceFor(request.context()))));
   }
 
   /** Adds an endpoint that writes its own response, unless it fails before it begins. */
@@ -172,7 +184,7 @@ public final class Routes {
       String advice = "; if you still want it, send it again with Leeway-After-Sequence: " + told;
       detail = new Refusal.Detail(detail.code(), detail.message() + advice, null);
     }
-    send(context.request(), Reply.json(detail.code().httpStatus(), new Refusal(detail)), told);
+    send(context, Reply.json(detail.code().httpStatus(), new Refusal(detail)), told);
   }
 
   /**
@@ -197,7 +209,14 @@ public final class Routes {
     return new Refusal.Detail(Code.INTERNAL, "a bug; see the coordinator's log", null);
   }
 
-  private void send(HttpServerRequest request, Reply reply, long told) {
+  /** Judges a reply's expiry by the same reading of the clock with which it is stamped. */
+  private void send(RoutingContext context, Reply reply, long told) {
+    long nowUs = clock.nowUs();
+    if (nowUs >= reply.expiresUs()) {
+      refuse(context, ApiException.unavailable("the answer expired before it could be sent"));
+      return;
+    }
+    HttpServerRequest request = context.request();
     HttpServerResponse response = request.response();
     if (!response.closed() && !response.headWritten()) {
       long bytes = reply.body().length + REPLY_OVERHEAD_BYTES;
@@ -206,7 +225,7 @@ public final class Routes {
           .setStatusCode(reply.status())
           .putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType())
           .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
-          .putHeader(NOW_HEADER, Long.toString(clock.nowUs()))
+          .putHeader(NOW_HEADER, Long.toString(nowUs))
           .putHeader(SEQUENCE_HEADER, Long.toString(told))
           .end(Buffer.buffer(reply.body()))
           .onComplete(sent -> connections.release(request.connection(), bytes));
