@@ -11,7 +11,6 @@ import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.Snapshot;
-import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
@@ -49,8 +48,7 @@ public final class AnswerEndpoints {
 
   private record Refresh(long instantUs, Snapshot latest) {}
 
-  public AnswerEndpoints(
-      CoordinatorGateway gateway, FreshReads freshReads, History history) {
+  public AnswerEndpoints(CoordinatorGateway gateway, FreshReads freshReads, History history) {
     this.gateway = gateway;
     this.freshReads = freshReads;
     this.history = history;

@@ -103,7 +103,8 @@ public final class Routes {
         request ->
             endpoint
                 .apply(request)
-                .onSuccess(reply -> send(request.context(), reply, sequenceFor(request.context()))));
+                .onSuccess(
+                    reply -> send(request.context(), reply, sequenceFor(request.context()))));
   }
 
   /** Adds an endpoint that writes its own response, unless it fails before it begins. */

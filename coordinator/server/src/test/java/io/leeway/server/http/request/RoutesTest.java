@@ -74,8 +74,14 @@ class RoutesTest {
           return Future.succeededFuture(Reply.json("an answer").expiringAt(expiresUs));
         });
     int port =
-        vertx.createHttpServer().requestHandler(routes::handle).listen(0, "127.0.0.1").await().actualPort();
+        vertx
+            .createHttpServer()
+            .requestHandler(routes::handle)
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
     URI uri = URI.create("http://127.0.0.1:" + port + "/answer");
-    return HttpClient.newHttpClient().send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString());
+    return HttpClient.newHttpClient()
+        .send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString());
   }
 }
