@@ -1,9 +1,12 @@
 package io.leeway.daemon.otlp;
 
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 /** One TCP connection, by which a sender is known. It closes when the sender's process ends. */
 final class Connection {
   private volatile boolean isOpen = true;
   private volatile boolean isOfIntermediary;
+  private @Nullable UUID owner;
 
   boolean isOpen() {
     return isOpen;
@@ -22,5 +25,14 @@ final class Connection {
 
   void onIntermediarySeen() {
     isOfIntermediary = true;
+  }
+
+  /** Notes whose collection has come by it. It cannot be the own connection of two senders. */
+  void onUsedBy(UUID resource) {
+    if (owner == null) {
+      owner = resource;
+    } else if (!owner.equals(resource)) {
+      onIntermediarySeen();
+    }
   }
 }

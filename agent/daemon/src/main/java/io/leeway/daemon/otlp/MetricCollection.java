@@ -85,6 +85,13 @@ record MetricCollection(UUID resource, Labels origin, List<Entry> metrics, Arriv
     return Math.abs(timeNs / 1e9 - arrival.wallUs() / 1e6) <= Staleness.CURRENT_FOR_S;
   }
 
+  /** Whether any series says when it started, so that a restart of its process would show. */
+  boolean hasStarts() {
+    return metrics.stream()
+        .flatMap(metric -> metric.points().stream())
+        .anyMatch(point -> point.startNs() > 0 && point.startNs() < point.timeNs());
+  }
+
   boolean isDated() {
     return currentTimesUs(metrics.stream()).findAny().isPresent();
   }

@@ -35,6 +35,9 @@ final class OtlpHandler {
   private static final Pattern INTERMEDIARY =
       Pattern.compile("collector|otelcol|alloy|grafana|telegraf|vector/|fluent");
 
+  private static final Pattern PROXY_HEADER =
+      Pattern.compile("(?i)via|forwarded|x-forwarded-.*|x-real-ip|x-envoy-.*|l5d-.*");
+
   private final OtlpReceiver receiver;
   private final Semaphore bodies = new Semaphore(BODIES_AT_ONCE, true);
 
@@ -51,7 +54,7 @@ final class OtlpHandler {
     } else if (!request.getMethod().equals("POST")) {
       return replies.failure(HttpStatus.SC_METHOD_NOT_ALLOWED, "use POST");
     } else if (INTERMEDIARY.matcher(header(request, "User-Agent")).find()
-        || Stream.of("Via", "Forwarded", "X-Forwarded-For").anyMatch(request::containsHeader)) {
+        || Stream.of(request.getHeaders()).map(Header::getName).anyMatch(PROXY_HEADER.asMatchPredicate())) {
       connection.onIntermediarySeen();
     }
     Arrival arrival = new Arrival(Clock.SYSTEM.monotonicUs(), Clock.SYSTEM.wallUs(), connection);

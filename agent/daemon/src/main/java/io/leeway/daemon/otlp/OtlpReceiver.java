@@ -1,5 +1,6 @@
 package io.leeway.daemon.otlp;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -77,7 +78,9 @@ final class OtlpReceiver {
     }
     Receipt receipt = new Receipt();
     boolean hasRoom = true;
-    for (MetricCollection collection : MetricCollection.allOf(request, arrival)) {
+    List<MetricCollection> collections = MetricCollection.allOf(request, arrival);
+    collections.forEach(collection -> arrival.connection().onUsedBy(collection.resource()));
+    for (MetricCollection collection : collections) {
       Sender sender = senderOf(collection, feeds.store());
       if (sender == null) {
         hasRoom = false;
@@ -150,11 +153,17 @@ final class OtlpReceiver {
   }
 
   private void take(MetricCollection collection, Sender sender, Scrape.Builder scrape) {
-    if (sender.take(collection, scrape, roomFor(sender, maxBytes, SenderSeries::pointBytes))) {
-      senders.values().stream()
-          .filter(other -> other != sender && other.job().equals(sender.job()))
-          .forEach(Sender::onRivalStarted);
-    }
+    Set<UUID> standIns = sender.standInsBefore(collection);
+    boolean mayBeNew =
+        sender.take(collection, scrape, roomFor(sender, maxBytes, SenderSeries::pointBytes));
+    senders.forEach(
+        (resource, other) -> {
+          if (mayBeNew && other != sender && other.job().equals(sender.job())) {
+            other.onRivalStarted(collection.resource());
+          } else if (standIns.contains(resource)) {
+            other.onRivalReturned();
+          }
+        });
   }
 
   private boolean lacksARequest(long nowUs) {

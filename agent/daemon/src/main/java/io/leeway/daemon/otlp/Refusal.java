@@ -27,7 +27,7 @@ enum Refusal {
       "several processes may share its resource: give each its own service.instance.id, and set unique_resources = true in [otlp] unless each keeps one connection"),
   INTERMEDIARY(
       Unknown.AMBIGUOUS,
-      "it came through a Collector or a proxy: give each process its own service.instance.id, and set unique_resources = true in [otlp]"),
+      "it came through a Collector, a proxy or a connection that senders share: give each start of a process its own service.instance.id, and set unique_resources = true in [otlp]"),
   TOO_LARGE(
       Unknown.TOO_MANY_SERIES,
       "it is over 2 MiB or has too many data points: drop metrics or attributes with a view"),

@@ -1,5 +1,7 @@
 package io.leeway.daemon.otlp;
 
+import java.util.UUID;
+import java.util.HashSet;
 import io.leeway.agent.instrument.Histogram;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
@@ -31,15 +33,19 @@ final class Sender implements AutoCloseable {
   private static final long QUIET_US = 500_000;
 
   /**
-   * A collection that has none before it to be compared with is in doubt for this long, which is
-   * what an SDK gives an export.
+   * What an SDK gives an export. A sender begins to split when its series outgrow a batch, so the
+   * rest of a first or a changed collection is awaited for this long, or until the next one.
    */
-  private static final long FIRST_DOUBT_US = 10_000_000;
+  private static final long EXPORT_US = 10_000_000;
 
   /** If more collections than this come between two samples, the windows start again. */
   private static final int MAX_HELD = 16;
 
-  private record Held(Scrape scrape, TimeInterval madeAt, long dueAtUs, Set<String> shrunk) {}
+  private record Held(Scrape scrape, TimeInterval madeAt, long dueAtUs, Set<String> shrunk) {
+    Held dueBy(long atUs) {
+      return new Held(scrape, madeAt, Math.min(dueAtUs, atUs), shrunk);
+    }
+  }
 
   private record Doubted(Set<String> metrics) implements Predicate<String> {
     static @Nullable Doubted of(Set<String> names) {
@@ -68,6 +74,10 @@ final class Sender implements AutoCloseable {
   private final List<Held> held = new ArrayList<>();
   private @Nullable Feed feed;
   private Set<String> shrunk = Set.of();
+
+  /** The processes of its job that have started since it was last heard. */
+  private final Set<UUID> rivals = new HashSet<>();
+
   private Receipt lastReceipt = new Receipt();
   private long heardAtUs;
   private boolean wasLastAccepted;
@@ -111,6 +121,7 @@ final class Sender implements AutoCloseable {
     Refusal refusal = conduct.judge(collection);
     lastReceipt = new Receipt();
     mayBeReplaced = false;
+    rivals.clear();
     if (refusal != null) {
       lastReceipt.refuse(refusal, "the collection of " + origin, collection.pointCount());
       restartWindows(refusal.reason(), heardAtUs);
@@ -122,20 +133,37 @@ final class Sender implements AutoCloseable {
     boolean isInDoubt = isFirst && !config.wholeCollections();
     firstDoubtedUntilUs =
         isInDoubt
-            ? heardAtUs + FIRST_DOUBT_US
+            ? heardAtUs + EXPORT_US
             : Math.min(firstDoubtedUntilUs, heardAtUs + QUIET_US);
     if (clock.adjustTo(collection) || held.size() >= MAX_HELD) {
       restartWindows(Unknown.WINDOW_FILLING, heardAtUs);
     }
     SenderSeries.Changes changes = series.take(collection, maxBytes, scrape, lastReceipt);
     Set<String> awaited = config.wholeCollections() ? Set.of() : changes.shrunk();
-    held.add(new Held(scrape.build(), clock.timeOf(collection), heardAtUs + QUIET_US, awaited));
+    held.replaceAll(earlier -> earlier.dueBy(heardAtUs));
+    boolean mayBeAPart = !isFirst && !config.wholeCollections() && conduct.hasChangedSeries();
+    long dueAtUs = heardAtUs + (mayBeAPart ? EXPORT_US : QUIET_US);
+    held.add(new Held(scrape.build(), clock.timeOf(collection), dueAtUs, awaited));
     return isFirst || mayBeReturning || changes.hasRestarted();
   }
 
   /** Notes that another process of the job has started, perhaps in this one's place. */
-  void onRivalStarted() {
+  void onRivalStarted(UUID rival) {
     mayBeReplaced = true;
+    rivals.add(rival);
+  }
+
+  /** Notes that a process for which this one may have stood in has been heard again. */
+  void onRivalReturned() {
+    mayBeReplaced = true;
+  }
+
+  /**
+   * Returns the processes that may have stood in for this one until a collection, where neither its
+   * connection nor a start time would show that it was away.
+   */
+  Set<UUID> standInsBefore(MetricCollection collection) {
+    return config.uniqueResources() && !collection.hasStarts() ? Set.copyOf(rivals) : Set.of();
   }
 
   /** Makes all its metrics unknown until its next collection, and empties their windows. */
@@ -153,13 +181,16 @@ final class Sender implements AutoCloseable {
     if (!due.isEmpty()) {
       shrunk = due.get(due.size() - 1).shrunk();
     }
+    Set<String> awaited = new HashSet<>(shrunk);
+    held.forEach(collection -> awaited.addAll(collection.shrunk()));
     boolean isAllInDoubt =
         mayBeReplaced
             || nowUs < firstDoubtedUntilUs
             || conduct.mayHaveEnded(nowUs)
-            || conduct.mayBeTwoProcesses();
+            || conduct.mayBeTwoProcesses()
+|| conduct.hasNoOwnConnection();
     doubted.changeTo(
-        Doubted.of(isAllInDoubt ? series.names() : shrunk), () -> due.forEach(this::publish));
+        Doubted.of(isAllInDoubt ? series.names() : awaited), () -> due.forEach(this::publish));
   }
 
   boolean isForgotten(long nowUs) {

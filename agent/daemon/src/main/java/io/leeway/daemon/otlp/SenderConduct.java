@@ -23,6 +23,7 @@ final class SenderConduct {
   private long newestHeardAtUs;
   private long longestGapUs;
   private int[] lastSeries = {};
+  private boolean hasChangedSeries;
   private long doubtedUntilUs = Long.MIN_VALUE;
   private long reconnectedAtUs = Long.MIN_VALUE;
 
@@ -90,6 +91,16 @@ final class SenderConduct {
     return !othersHeardAtUs.isEmpty() || last.atUs() < doubtedUntilUs;
   }
 
+  /** Whether its connection has turned out to be shared, and so says nothing of its process. */
+  boolean hasNoOwnConnection() {
+    return !config.uniqueResources() && last.connection().isOfIntermediary();
+  }
+
+  /** Whether the latest collection has other series than the one before. */
+  boolean hasChangedSeries() {
+    return hasChangedSeries;
+  }
+
   /**
    * An earlier connection that is still open may be a silent process's, and is awaited as any is.
    * The process of one that has closed would have opened another within {@code max_silence}.
@@ -115,6 +126,7 @@ final class SenderConduct {
     int[] before = lastSeries;
     int[] series = collection.seriesHashes();
     lastSeries = series;
+    hasChangedSeries = !Arrays.equals(before, series);
     boolean areApart =
         before.length > 0
             && series.length > 0
