@@ -41,3 +41,17 @@ The package went from 2,414 lines to only 2,218. About 950 lines of guesses went
   Behind a Collector, a process without start times that returns in time for its next push is still counted beside its stand-in for `max_silence`. The promise of unique resources therefore has to cover restarts.
 - A change of connection was first doubted for `max_silence`. Seed 51 of `ExactReferenceTest` had a twin stand in for a process that was only silent. An old connection that is still open is now awaited as any silent sender is.
 - That test's sender split half of its collections, and half of its histories were of deltas. With those refused it knew 31% of its readings, and must know 40%. It now splits one collection in 25, has no deltas, and knows 55%.
+
+## What was left of 305, 310 and 1311
+
+Each had a case without the sign that mended it.
+
+| case | outcome |
+| --- | --- |
+| 1311, by a proxy that does not name itself | Mended. The stand-in is a second resource on the connection, so that is nobody's own, and it is refused as any proxy's is. |
+| 1311, with `unique_resources` | Mended. A process without start times that is first heard after a newcomer puts the newcomer in doubt. That costs such senders one more period at each start. The doubt is not passed back again, or two healthy processes would never be known: a second return with a used id breaks the promise. |
+| 305 | Narrowed, by the same rule and by more headers. What is left is byte for byte a healthy process. |
+| 310 | Beyond any design: until the late part comes, a healthy sender has sent the same. |
+
+**Holding back a collection whose series have changed,** until the next or for 10 s, was built for 310 (560bf9cb). The collection that stands meanwhile lacks the new series too, so no answer became truer,
+and a first error showed as a rate of 0 for a period longer. Making the sender unknown instead would leave one that gains a series at each push never known. Neither helps if the first part has just the old series.

@@ -1,7 +1,7 @@
 package io.leeway.daemon.otlp;
 
-import java.util.UUID;
 import java.util.HashSet;
+import java.util.UUID;
 import io.leeway.agent.instrument.Histogram;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
@@ -33,19 +33,15 @@ final class Sender implements AutoCloseable {
   private static final long QUIET_US = 500_000;
 
   /**
-   * What an SDK gives an export. A sender begins to split when its series outgrow a batch, so the
-   * rest of a first or a changed collection is awaited for this long, or until the next one.
+   * A collection that has none before it to be compared with is in doubt for this long, which is
+   * what an SDK gives an export.
    */
-  private static final long EXPORT_US = 10_000_000;
+  private static final long FIRST_DOUBT_US = 10_000_000;
 
   /** If more collections than this come between two samples, the windows start again. */
   private static final int MAX_HELD = 16;
 
-  private record Held(Scrape scrape, TimeInterval madeAt, long dueAtUs, Set<String> shrunk) {
-    Held dueBy(long atUs) {
-      return new Held(scrape, madeAt, Math.min(dueAtUs, atUs), shrunk);
-    }
-  }
+  private record Held(Scrape scrape, TimeInterval madeAt, long dueAtUs, Set<String> shrunk) {}
 
   private record Doubted(Set<String> metrics) implements Predicate<String> {
     static @Nullable Doubted of(Set<String> names) {
@@ -133,17 +129,14 @@ final class Sender implements AutoCloseable {
     boolean isInDoubt = isFirst && !config.wholeCollections();
     firstDoubtedUntilUs =
         isInDoubt
-            ? heardAtUs + EXPORT_US
+            ? heardAtUs + FIRST_DOUBT_US
             : Math.min(firstDoubtedUntilUs, heardAtUs + QUIET_US);
     if (clock.adjustTo(collection) || held.size() >= MAX_HELD) {
       restartWindows(Unknown.WINDOW_FILLING, heardAtUs);
     }
     SenderSeries.Changes changes = series.take(collection, maxBytes, scrape, lastReceipt);
     Set<String> awaited = config.wholeCollections() ? Set.of() : changes.shrunk();
-    held.replaceAll(earlier -> earlier.dueBy(heardAtUs));
-    boolean mayBeAPart = !isFirst && !config.wholeCollections() && conduct.hasChangedSeries();
-    long dueAtUs = heardAtUs + (mayBeAPart ? EXPORT_US : QUIET_US);
-    held.add(new Held(scrape.build(), clock.timeOf(collection), dueAtUs, awaited));
+    held.add(new Held(scrape.build(), clock.timeOf(collection), heardAtUs + QUIET_US, awaited));
     return isFirst || mayBeReturning || changes.hasRestarted();
   }
 
@@ -181,8 +174,6 @@ final class Sender implements AutoCloseable {
     if (!due.isEmpty()) {
       shrunk = due.get(due.size() - 1).shrunk();
     }
-    Set<String> awaited = new HashSet<>(shrunk);
-    held.forEach(collection -> awaited.addAll(collection.shrunk()));
     boolean isAllInDoubt =
         mayBeReplaced
             || nowUs < firstDoubtedUntilUs
@@ -190,7 +181,7 @@ final class Sender implements AutoCloseable {
             || conduct.mayBeTwoProcesses()
 || conduct.hasNoOwnConnection();
     doubted.changeTo(
-        Doubted.of(isAllInDoubt ? series.names() : awaited), () -> due.forEach(this::publish));
+        Doubted.of(isAllInDoubt ? series.names() : shrunk), () -> due.forEach(this::publish));
   }
 
   boolean isForgotten(long nowUs) {

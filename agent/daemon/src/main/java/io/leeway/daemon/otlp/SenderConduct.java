@@ -23,7 +23,6 @@ final class SenderConduct {
   private long newestHeardAtUs;
   private long longestGapUs;
   private int[] lastSeries = {};
-  private boolean hasChangedSeries;
   private long doubtedUntilUs = Long.MIN_VALUE;
   private long reconnectedAtUs = Long.MIN_VALUE;
 
@@ -96,11 +95,6 @@ final class SenderConduct {
     return !config.uniqueResources() && last.connection().isOfIntermediary();
   }
 
-  /** Whether the latest collection has other series than the one before. */
-  boolean hasChangedSeries() {
-    return hasChangedSeries;
-  }
-
   /**
    * An earlier connection that is still open may be a silent process's, and is awaited as any is.
    * The process of one that has closed would have opened another within {@code max_silence}.
@@ -126,7 +120,6 @@ final class SenderConduct {
     int[] before = lastSeries;
     int[] series = collection.seriesHashes();
     lastSeries = series;
-    hasChangedSeries = !Arrays.equals(before, series);
     boolean areApart =
         before.length > 0
             && series.length > 0

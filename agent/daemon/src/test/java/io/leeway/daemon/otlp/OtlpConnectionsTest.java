@@ -8,7 +8,6 @@ import io.leeway.protocol.expression.ServerExpression;
 import java.io.IOException;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that give one process and one start time come by several connections, or by one. */
 class OtlpConnectionsTest extends OtlpFixture {
@@ -56,22 +55,35 @@ class OtlpConnectionsTest extends OtlpFixture {
 
   @Test
   void workersBehindAnIntermediaryThatNamesItselfAreNotOneSender() throws IOException {
-    connection(connection).onIntermediarySeen();
-    assertTwoWorkersAreNotOneSender();
+    shared = new Connection();
+    shared.onIntermediarySeen();
+    push500And10InTurn();
+    assertThat(probe.read(DEPTH)).isEqualTo("AMBIGUOUS");
   }
 
   @Test
-  @ExpectedToFail("Bug 305: workers with one resource behind an unnamed proxy pass for one sender")
-  void workersThatShareAConnectionAreNotOneSender() throws IOException {
-    assertTwoWorkersAreNotOneSender();
+  void aProxyThatDoesNotNameItselfIsKnownByASecondResource() throws IOException {
+    shared = new Connection();
+    push500And10InTurn();
+    pushAfter(1, "b", counter(CUMULATIVE, 159, 1));
+    assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
+    pushAfter(1, "a", startedAt(1, gauge(160, "x", 500)));
+    assertThat(probe.read(DEPTH)).isEqualTo("AMBIGUOUS");
+    assertThat(problems()).contains("service.instance.id", "unique_resources");
   }
 
-  private void assertTwoWorkersAreNotOneSender() throws IOException {
+  /** Two workers behind a hidden proxy send these very bytes: see docs/guarantees.md. */
+  @Test
+  void oneResourceWithOneStartOnOneConnectionIsOneProcessHoweverItsGaugeSwings() throws IOException {
+    push500And10InTurn();
+    assertThat(probe.read(DEPTH)).isEqualTo("10.0");
+  }
+
+  private void push500And10InTurn() throws IOException {
     probe.want(DEPTH);
     for (int timeS = 100; timeS < 160; timeS += 2) {
       pushAfter(2, "a", startedAt(1, gauge(timeS, "x", timeS % 4 == 0 ? 500 : 10)));
     }
-    assertThat(probe.read(DEPTH)).isNotIn("500.0", "10.0");
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.leeway.daemon.otlp;
 
+import io.opentelemetry.proto.resource.v1.Resource;
+import java.util.function.LongPredicate;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -35,16 +38,21 @@ abstract class OtlpFixture {
   static final Pattern TIME = Pattern.compile("'timeUnixNano':'(\\d+)'");
   static final String JSON = "application/json";
 
+  private record Owner(Resource sender, long number) {}
+
   final SeriesProbe probe = new SeriesProbe();
   OtlpReceiver receiver = receiverOf(promising(false, false));
 
-  /** The number of the connection that requests come by. */
+  /** The number of the connection that requests come by. Each sender has its own of that number. */
   long connection = 1;
+
+  /** A connection by which all senders' requests come instead, as a proxy's. */
+  @Nullable Connection shared;
 
   /** The agent's wall clock when a request comes, or null if it shows the request's own time. */
   @Nullable Long wallUs;
 
-  private final Map<Long, Connection> connections = new HashMap<>();
+  private final Map<Owner, Connection> connections = new HashMap<>();
   Receipt receipt = new Receipt();
 
   @BeforeEach
@@ -70,13 +78,15 @@ abstract class OtlpFixture {
   }
 
   void closeOtherConnections() {
-    Connection kept = connection(connection);
-    connections.values().stream().filter(other -> other != kept).forEach(Connection::onClose);
-    connections.values().removeIf(other -> other != kept);
+    closeConnections(number -> number != connection);
   }
 
-  Connection connection(long number) {
-    return connections.computeIfAbsent(number, first -> new Connection());
+  void closeConnections(LongPredicate numbers) {
+    for (Owner owner : List.copyOf(connections.keySet())) {
+      if (numbers.test(owner.number())) {
+        connections.remove(owner).onClose();
+      }
+    }
   }
 
   /** Pushes two collections, a second apart, since a sender's first is in doubt for a while. */
@@ -193,8 +203,12 @@ abstract class OtlpFixture {
             .mapToLong(DataPoint::timeNs)
             .max()
             .orElse(0);
+    Connection own =
+        connections.computeIfAbsent(
+            new Owner(request.getResourceMetrics(0).getResource(), connection),
+            first -> new Connection());
     Arrival arrival =
-        new Arrival(nowUs, wallUs == null ? ownTimeNs / 1_000 : wallUs, connection(connection));
+        new Arrival(nowUs, wallUs == null ? ownTimeNs / 1_000 : wallUs, shared == null ? own : shared);
     receipt = requireNonNull(receiver.take(request, arrival));
   }
 }

@@ -114,7 +114,8 @@ class OtlpRefusalsTest extends OtlpFixture {
 
   @Test
   void aCollectorIsAdmittedOnlyByAPromiseAndMayThenBatchCollections() throws IOException {
-    connection(connection).onIntermediarySeen();
+    shared = new Connection();
+    shared.onIntermediarySeen();
     pushABatchOfTwoProcesses();
     assertThat(probe.read(DEPTH)).isEqualTo("AMBIGUOUS");
     assertRefused(4, "unique_resources = true");

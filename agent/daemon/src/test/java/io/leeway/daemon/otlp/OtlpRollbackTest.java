@@ -1,5 +1,6 @@
 package io.leeway.daemon.otlp;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -10,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two processes of one job take turns, and each has a gauge of 100 that it pushes every second. */
 class OtlpRollbackTest extends OtlpFixture {
@@ -123,13 +123,26 @@ class OtlpRollbackTest extends OtlpFixture {
   @Test
   void aProcessWithoutStartsThatRestartsInTimeIsNotAddedToTheOneThatItReplaces()
       throws IOException {
-    assertAQuickRollbackCountsOneProcess(() -> connection(connection++).onClose());
+    assertAQuickRollbackCountsOneProcess(() -> closeConnections(number -> true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestartInTimeIsAlsoSeenThroughAConnectionThatStaysOpen(boolean uniqueResources) throws IOException {
+    startAgainWith(promising(false, uniqueResources));
+    shared = new Connection();
+    assertAQuickRollbackCountsOneProcess(() -> {});
   }
 
   @Test
-  @ExpectedToFail("Bug 1311: a gauge without a start shows nothing of a restart that is in time")
-  void aRestartInTimeIsAlsoSeenThroughAConnectionThatStaysOpen() throws IOException {
-    assertAQuickRollbackCountsOneProcess(() -> {});
+  void twoProcessesWithoutStartsBehindACollectorDoNotKeepEachOtherUnknown() throws IOException {
+    startAgainWith(promising(false, true));
+    shared = new Connection();
+    runAlone("blue", 20, false);
+    for (; timeS < 220; timeS++) {
+      pushAfter(1, timeS % 2 == 0 ? "green" : "blue", depthSince(0));
+      assertThat(probe.read(depth)).isEqualTo(timeS < 123 ? "INPUT_FAILED" : "200.0");
+    }
   }
 
   private void assertAQuickRollbackCountsOneProcess(Runnable onExit) throws IOException {

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What honest senders do that can pass for something else. */
 class OtlpSendersTest extends OtlpFixture {
@@ -194,17 +193,18 @@ class OtlpSendersTest extends OtlpFixture {
     assertThat(probe.read(rate)).isEqualTo("500.0");
   }
 
+  /** Until the second part comes, a healthy sender has sent the same: see docs/guarantees.md. */
   @Test
-  @ExpectedToFail("Bug 310: nothing shows that a series which is not known is still on its way")
-  void aNewSeriesThatIsStillOnItsWayIsNotLeftOut() throws IOException {
+  void aSplitWithOnlyNewSeriesInItsSecondPartIsRefusedAsSoonAsThatArrives() throws IOException {
     ServerExpression rate = rateOf("hits_total", 5);
     probe.want(rate);
     for (int timeS = 100; timeS <= 135; timeS += 5) {
       pushAfter(5, "a", counter(CUMULATIVE, timeS, 100 * timeS));
     }
-    String beforeTheRest = probe.read(rate);
+    assertThat(probe.read(rate)).isEqualTo("100.0");
     pushAfter(3, "a", startedAt(131, with(SECOND_DISK, counter(CUMULATIVE, 135, 500))));
-    assertThat(beforeTheRest).isNotEqualTo("100.0");
+    assertThat(probe.read(rate)).isEqualTo("INPUT_FAILED");
+    assertThat(problems()).contains("come in parts");
   }
 
   @Test
