@@ -1,7 +1,8 @@
 package io.leeway.daemon.otlp;
 
-import org.jspecify.annotations.Nullable;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /** One TCP connection, by which a sender is known. It closes when the sender's process ends. */
 final class Connection {
   private volatile boolean isOpen = true;

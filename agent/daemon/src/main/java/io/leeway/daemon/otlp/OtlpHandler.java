@@ -54,7 +54,9 @@ final class OtlpHandler {
     } else if (!request.getMethod().equals("POST")) {
       return replies.failure(HttpStatus.SC_METHOD_NOT_ALLOWED, "use POST");
     } else if (INTERMEDIARY.matcher(header(request, "User-Agent")).find()
-        || Stream.of(request.getHeaders()).map(Header::getName).anyMatch(PROXY_HEADER.asMatchPredicate())) {
+        || Stream.of(request.getHeaders())
+            .map(Header::getName)
+            .anyMatch(PROXY_HEADER.asMatchPredicate())) {
       connection.onIntermediarySeen();
     }
     Arrival arrival = new Arrival(Clock.SYSTEM.monotonicUs(), Clock.SYSTEM.wallUs(), connection);

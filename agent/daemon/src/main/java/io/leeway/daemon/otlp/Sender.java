@@ -1,7 +1,5 @@
 package io.leeway.daemon.otlp;
 
-import java.util.HashSet;
-import java.util.UUID;
 import io.leeway.agent.instrument.Histogram;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
@@ -13,8 +11,10 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.TimeInterval;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -179,7 +179,7 @@ final class Sender implements AutoCloseable {
             || nowUs < firstDoubtedUntilUs
             || conduct.mayHaveEnded(nowUs)
             || conduct.mayBeTwoProcesses()
-|| conduct.hasNoOwnConnection();
+            || conduct.hasNoOwnConnection();
     doubted.changeTo(
         Doubted.of(isAllInDoubt ? series.names() : shrunk), () -> due.forEach(this::publish));
   }

@@ -74,7 +74,8 @@ class OtlpConnectionsTest extends OtlpFixture {
 
   /** Two workers behind a hidden proxy send these very bytes: see docs/guarantees.md. */
   @Test
-  void oneResourceWithOneStartOnOneConnectionIsOneProcessHoweverItsGaugeSwings() throws IOException {
+  void oneResourceWithOneStartOnOneConnectionIsOneProcessHoweverItsGaugeSwings()
+      throws IOException {
     push500And10InTurn();
     assertThat(probe.read(DEPTH)).isEqualTo("10.0");
   }

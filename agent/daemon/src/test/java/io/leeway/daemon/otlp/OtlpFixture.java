@@ -1,8 +1,5 @@
 package io.leeway.daemon.otlp;
 
-import io.opentelemetry.proto.resource.v1.Resource;
-import java.util.function.LongPredicate;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +13,7 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.time.Clock;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
+import io.opentelemetry.proto.resource.v1.Resource;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,7 +22,9 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
@@ -208,7 +208,8 @@ abstract class OtlpFixture {
             new Owner(request.getResourceMetrics(0).getResource(), connection),
             first -> new Connection());
     Arrival arrival =
-        new Arrival(nowUs, wallUs == null ? ownTimeNs / 1_000 : wallUs, shared == null ? own : shared);
+        new Arrival(
+            nowUs, wallUs == null ? ownTimeNs / 1_000 : wallUs, shared == null ? own : shared);
     receipt = requireNonNull(receiver.take(request, arrival));
   }
 }

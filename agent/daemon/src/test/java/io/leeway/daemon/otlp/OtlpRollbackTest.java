@@ -1,6 +1,5 @@
 package io.leeway.daemon.otlp;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two processes of one job take turns, and each has a gauge of 100 that it pushes every second. */
 class OtlpRollbackTest extends OtlpFixture {
@@ -128,7 +128,8 @@ class OtlpRollbackTest extends OtlpFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aRestartInTimeIsAlsoSeenThroughAConnectionThatStaysOpen(boolean uniqueResources) throws IOException {
+  void aRestartInTimeIsAlsoSeenThroughAConnectionThatStaysOpen(boolean uniqueResources)
+      throws IOException {
     startAgainWith(promising(false, uniqueResources));
     shared = new Connection();
     assertAQuickRollbackCountsOneProcess(() -> {});
