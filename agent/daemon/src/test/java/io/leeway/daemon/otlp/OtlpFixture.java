@@ -84,7 +84,7 @@ abstract class OtlpFixture {
   void closeConnections(LongPredicate numbers) {
     for (Owner owner : List.copyOf(connections.keySet())) {
       if (numbers.test(owner.number())) {
-        connections.remove(owner).onClose();
+        requireNonNull(connections.remove(owner)).onClose();
       }
     }
   }
