@@ -11,7 +11,6 @@ import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.Snapshot;
-import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
@@ -35,7 +34,6 @@ public final class AnswerEndpoints {
   private final CoordinatorGateway gateway;
   private final FreshReads freshReads;
   private final History history;
-  private final ApiClock clock;
 
   record HistoryJson(String query, List<Point> answers) {}
 
@@ -50,12 +48,10 @@ public final class AnswerEndpoints {
 
   private record Refresh(long instantUs, Snapshot latest) {}
 
-  public AnswerEndpoints(
-      CoordinatorGateway gateway, FreshReads freshReads, History history, ApiClock clock) {
+  public AnswerEndpoints(CoordinatorGateway gateway, FreshReads freshReads, History history) {
     this.gateway = gateway;
     this.freshReads = freshReads;
     this.history = history;
-    this.clock = clock;
   }
 
   public void addTo(Routes routes) {
@@ -254,10 +250,8 @@ public final class AnswerEndpoints {
     return answer;
   }
 
-  private Reply reply(ApiRequest request, Answer answer) {
-    if (Snapshot.wasPublished(answer) && clock.nowUs() >= answer.expiresUs()) {
-      throw ApiException.unavailable("the answer expired before it could be sent");
-    }
-    return request.onLoop(() -> Reply.json(AnswerJson.of(answer)));
+  private static Reply reply(ApiRequest request, Answer answer) {
+    Reply reply = request.onLoop(() -> Reply.json(AnswerJson.of(answer)));
+    return Snapshot.wasPublished(answer) ? reply.expiringAt(answer.expiresUs()) : reply;
   }
 }
