@@ -8,6 +8,7 @@ import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.ListOfRuns;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.coordinator.frame.PeerMoves;
 import io.leeway.coordinator.frame.Refresh;
@@ -51,6 +52,10 @@ record PeerFrameRouter(
       rounds.onPartial(peer, comparable ? partial : partial.withdrawn(), now);
     } else if (frame instanceof UnservedZones unserved) {
       rounds.onUnservedZones(unserved, now);
+    } else if (frame instanceof ListOfRuns list) {
+      if (replica.sharesHistory(peers.historyOf(peer))) {
+        rounds.onListOfRuns(list, now);
+      }
     } else if (frame instanceof Feedback feedback) {
       rounds.onFeedback(feedback);
     } else if (frame instanceof Subscription subscription) {

@@ -8,15 +8,11 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
-import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally;
-import io.leeway.model.membership.RunState;
-import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.membership.UndescribedRuns;
-import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Unknown;
@@ -157,36 +153,9 @@ public final class ZoneEvidence {
     return latest.instantUs();
   }
 
-  /**
-   * Between beats the session may have the next roster, whose new records then belong on the list
-   * too.
-   */
-  UndescribedRuns undescribedIn(Zone inRoster) {
-    Zone inSession = zone();
-    if (inSession.version() == inRoster.version()) {
-      return latest.undescribed();
-    }
-    List<UndescribedRun> recordedSince = new ArrayList<>();
-    for (Member member : inSession.members()) {
-      int position = inRoster.positionOf(member.id());
-      if (position < 0 || !inRoster.member(position).equals(member)) {
-        recordedSince.add(asCompared(member, inSession.positionOf(member.id())));
-      }
-    }
-    return latest.undescribed().and(UndescribedRuns.of(recordedSince));
-  }
-
-  /**
-   * Returns a member of the session as an undescribed run, with the sides on which it is outside.
-   */
-  private UndescribedRun asCompared(Member member, int position) {
-    UndescribedRun run = new UndescribedRun(member, RunState.JOINING);
-    for (RangeCheck check : latest.ranges()) {
-      Outliers outliers = check.outliers().and(check.inMoves());
-      run.above().set(outliers.metric(), outliers.above().get(position));
-      run.below().set(outliers.metric(), outliers.below().get(position));
-    }
-    return run;
+  /** Returns the runs that the relay hears, and that a roster's version of the zone lacks. */
+  public UndescribedRuns undescribedIn(Zone inRoster) {
+    return HeardBeyondRoster.of(latest, zone(), inRoster);
   }
 
   /** Returns the latest comparison of the sources with their assumed ranges, metric by metric. */

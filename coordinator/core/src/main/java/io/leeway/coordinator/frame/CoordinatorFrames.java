@@ -16,6 +16,7 @@ public final class CoordinatorFrames {
           .with(26, StatisticsReply.class, StatisticsReply::read)
           .with(31, DarkZones.class, DarkZones::read)
           .with(32, UnservedZones.class, UnservedZones::read)
+          .with(59, ListOfRuns.class, ListOfRuns::read)
           .with(60, Subscription.class, Subscription::read)
           .with(61, Feedback.class, Feedback::read)
           .with(62, AnswerCounts.class, AnswerCounts::read)

@@ -9,11 +9,14 @@ import io.leeway.coordinator.evaluation.AnswerDeadline;
 import io.leeway.coordinator.evaluation.QueryEvaluator;
 import io.leeway.coordinator.evaluation.RoundQueries;
 import io.leeway.coordinator.evidence.Claims;
+import io.leeway.coordinator.evidence.HeardBeyondRoster;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.ListOfRuns;
 import io.leeway.coordinator.frame.UnservedZones;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -148,6 +151,9 @@ final class Round {
     boolean isOfRoster = isBeat() ? claims.matches(roster()) : relaySession.canSpeakOf(roster());
     if (isOfRoster && (own.evidence(zone) != null || !merger.covers(zone))) {
       own.add(claims, nowUs);
+    } else if (!isOfRoster && claims.digest().first()) {
+      Zone inRoster = roster().versionOf(claims.zone());
+      shareList(zone, HeardBeyondRoster.of(claims.digest(), claims.zone(), inRoster));
     }
     if (own.evidence(zone) != null || merger.covers(zone)) {
       zoneTimeouts.cancel(zone);
@@ -162,7 +168,10 @@ final class Round {
     }
     partial.zones().stream()
         .filter(covered -> merger.counts(sender) || !merger.covers(covered.zone()))
-        .forEach(covered -> learnList(covered, isSettledOn(partial.rosterVersion())));
+        .forEach(
+            covered ->
+                learnList(
+                    covered.zone(), covered.undescribed(), isSettledOn(partial.rosterVersion())));
     evaluator.onPartial();
     partial.entries().forEach(entry -> evaluator.onSummary(entry.term()));
   }
@@ -176,13 +185,26 @@ final class Round {
   /**
    * A list leaves out the runs that its relay's roster describes, and that roster may be postponed.
    */
-  private void learnList(Partial.Covered covered, boolean isRosterCertain) {
-    UndescribedRuns list =
-        isRosterCertain ? covered.undescribed() : covered.undescribed().asAddition();
-    if (darkZones.get(covered.zone())) {
-      context.zoneLists().learnLate(covered.zone(), instantUs, list, timetable());
+  private void learnList(int zone, UndescribedRuns given, boolean isRosterCertain) {
+    UndescribedRuns list = isRosterCertain ? given : given.asAddition();
+    if (darkZones.get(zone)) {
+      context.zoneLists().learnLate(zone, instantUs, list, timetable());
     } else {
-      context.zoneLists().learn(covered.zone(), instantUs, list, timetable());
+      context.zoneLists().learn(zone, instantUs, list, timetable());
+    }
+  }
+
+  void onListOfRuns(ListOfRuns list) {
+    if (!merger.covers(list.zone())) {
+      learnList(list.zone(), list.runs(), /* isRosterCertain= */ false);
+    }
+  }
+
+  private void shareList(int zone, UndescribedRuns runs) {
+    if (!runs.isEmpty()) {
+      ListOfRuns list = new ListOfRuns(instantUs, zone, runs);
+      context.sendToPeers(list);
+      onListOfRuns(list);
     }
   }
 
@@ -337,9 +359,16 @@ final class Round {
   private void onConfirmed(Roster latest) {
     if (latest.version() != roster().version()) {
       registry.admit(latest);
+      LocalAggregator before = own;
       own = own.movedTo(latest);
       evaluator.onMoved(own);
       recount(null);
+      for (Zone zone : before.roster().zones()) {
+        ZoneEvidence dropped = before.evidence(zone.number());
+        if (dropped != null && own.evidence(zone.number()) == null) {
+          shareList(zone.number(), dropped.undescribedIn(latest.versionOf(zone)));
+        }
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.ListOfRuns;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.frame.UnservedZones;
 import io.leeway.coordinator.membership.ZoneLists;
@@ -86,6 +87,13 @@ public final class Rounds {
     Round round = open(partial.instantUs(), now);
     if (round != null) {
       round.onPartial(sender, partial);
+    }
+  }
+
+  public void onListOfRuns(ListOfRuns list, TimeFix now) {
+    Round round = open(list.instantUs(), now);
+    if (round != null) {
+      round.onListOfRuns(list);
     }
   }
 

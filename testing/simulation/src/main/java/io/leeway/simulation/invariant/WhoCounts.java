@@ -75,7 +75,7 @@ final class WhoCounts {
       List<Member> members = TrueValue.withMetric(term, roster).toList();
       List<Member> counted =
           members.stream().filter(member -> listsAll && !missing.contains(member.id())).toList();
-      fleet.requiredAt(instantUs, beatUs, zonesOf(counted, roster)).stream()
+      fleet.requiredAt(instantUs, beatUs, zonesOf(counted, roster), silentZonesOf(answer)).stream()
           .filter(
               runs ->
                   runs.stream()
@@ -137,6 +137,13 @@ final class WhoCounts {
     return roster.zones().stream()
         .filter(zone -> members.stream().anyMatch(member -> zone.positionOf(member.id()) >= 0))
         .map(Zone::name)
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<String> silentZonesOf(Answer answer) {
+    return answer.result().coverage().missing().parts().stream()
+        .filter(part -> part.reason() == Reason.ZONE_SILENT)
+        .map(part -> part.zone().name())
         .collect(Collectors.toSet());
   }
 

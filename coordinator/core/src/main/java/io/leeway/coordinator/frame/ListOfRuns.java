@@ -1,0 +1,24 @@
+package io.leeway.coordinator.frame;
+
+import io.leeway.link.Frame;
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
+/**
+ * The undescribed runs of a digest that no partial can carry, because its relay had another roster
+ * than the beat's. The zone is then silent, but those that its relay hears are still missed.
+ */
+public record ListOfRuns(long instantUs, int zone, UndescribedRuns runs) implements Frame {
+  @Override
+  public void write(WireWriter out) {
+    runs.write(out.signed(instantUs).unsigned(zone));
+  }
+
+  static ListOfRuns read(WireReader in) {
+    ListOfRuns list = new ListOfRuns(in.signed(), in.index(), UndescribedRuns.read(in));
+    WireReader.require(list.zone < Roster.MAX_ZONES, "an unknown zone");
+    return list;
+  }
+}
