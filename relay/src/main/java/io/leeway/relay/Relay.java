@@ -398,13 +398,18 @@ public final class Relay implements StateMachine, Link.Listener {
       return;
     }
     source.detectDuplicate(move.incarnation(), nowUs, assigned.timetable());
-    if (!source.isTrusted(move.incarnation(), nowUs) || !source.limits().mayMove(move, nowUs)) {
+    if (!source.isCurrent(move.incarnation()) || !source.limits().mayMove(move, nowUs)) {
       return;
     }
     List<String> gauges = requireNonNull(source.incarnation()).gauges();
     if (move.gauge() < gauges.size()) {
       source.lastHeard().onMove(gauges, move);
+      runs.onMove(gauges, move);
       recall(source);
+    }
+    if (!source.isTrusted(move.incarnation(), nowUs)) {
+      // A move that does not count has still shown whether a range is to be assumed.
+      return;
     }
     // Agents keep their rules through a failover, when moves are of no use until a plan comes.
     if (!move.isAlarm() && (moves == null || !moves.isPlanned())) {
@@ -418,7 +423,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   /** Has the session compare what a source last told with the ranges that are assumed of it. */
   private void recall(SourceState source) {
-    if (session != null) {
+    if (session != null && source.position() >= 0) {
       session.checker().onHeard(source.position(), source.lastHeard());
     }
   }

@@ -1,5 +1,6 @@
 package io.leeway.relay.membership;
 
+import io.leeway.protocol.datagram.Move;
 import io.leeway.link.Assignment;
 import io.leeway.link.OverheardRuns;
 import io.leeway.link.RunRecords;
@@ -116,6 +117,15 @@ public final class HeardRuns {
     }
     run.values.onReport(said);
     return ofId.hasUnservedTwin(run, nowUs, timetable);
+  }
+
+  /** Keeps a value that a run which may be listed has sent between beats. */
+  public void onMove(List<String> gauges, Move move) {
+    RunsOfId ofId = unsettled.isEmpty() ? null : byId.get(move.source());
+    Run run = ofId == null ? null : ofId.find(move.incarnation());
+    if (run != null && unsettled.contains(ofId)) {
+      run.values.onMove(gauges, move);
+    }
   }
 
   private void onHeard(RunsOfId ofId, Run run, boolean leaving, long sentAtUs, long nowUs) {

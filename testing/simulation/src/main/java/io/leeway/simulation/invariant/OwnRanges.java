@@ -108,8 +108,14 @@ final class OwnRanges implements Invariant {
       return false;
     }
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
-      // A silent zone's last list stays in force, and may have runs that have since been succeeded.
-      long listedUs = part.reason() == Reason.ZONE_SILENT ? Long.MIN_VALUE : instantUs;
+      // A list stays in force while its zone is silent or a new relay only adds to it, and it may
+      // have runs that have since been succeeded.
+      long listedUs =
+          part.reason() == Reason.ZONE_SILENT
+              ? Long.MIN_VALUE
+              : part.zone().isOfUnenrolled()
+                  ? instantUs
+                  : truth.hearing().lastWholeListUs(part.zone().name(), instantUs);
       return assumed.hi()
           <= limitsOfRuns(id, metric, listedUs)
               .reduce(limitOf(part.id(member), sum, instantUs), Math::max);
@@ -126,10 +132,20 @@ final class OwnRanges implements Invariant {
       // it.
       return true;
     }
+    if (part.zone().isOfUnenrolled()
+        && truth.catalogHistory().enrolments().stream()
+            .anyMatch(enrolment -> wasRunHeardAbove(id, declaredIn(enrolment, metric)))) {
+      // The list that is in force may have been made under an earlier declaration.
+      return true;
+    }
     return narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_ABOVE, instantUs)
-        || truth.fleet().runsOf(id).stream().anyMatch(run -> run.wasHeardAboveItsLimit(metric))
+        || wasRunHeardAbove(id, metric)
         || truth.catalogHistory().enrolments().stream()
             .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment, instantUs));
+  }
+
+  private boolean wasRunHeardAbove(String id, Metric metric) {
+    return truth.fleet().runsOf(id).stream().anyMatch(run -> run.wasHeardAboveItsLimit(metric));
   }
 
   /** A run with inputs that lacks the gauge or a label may have any number of series instead. */

@@ -1,5 +1,6 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.protocol.datagram.Move;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
 import io.leeway.protocol.datagram.Report;
@@ -67,11 +68,18 @@ public final class Biography {
   }
 
   /**
-   * Returns whether a relay has had a reading above the run's own limit. Successors inherit that.
+   * Returns whether a relay has had a value above the run's own limit. Successors inherit that.
    */
   public boolean wasHeardAboveItsLimit(Metric metric) {
     return highest.getOrDefault(metric.name(), Double.NEGATIVE_INFINITY)
         > metric.assumedRange(run.config().limits()).hi();
+  }
+
+  void noteMove(Move move) {
+    List<String> gauges = run.config().gauges();
+    if (move.gauge() < gauges.size() && !Double.isNaN(move.value())) {
+      highest.merge(gauges.get(move.gauge()), move.value(), Math::max);
+    }
   }
 
   void noteReadings(Report report) {

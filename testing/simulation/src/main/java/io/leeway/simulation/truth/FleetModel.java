@@ -1,5 +1,6 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.protocol.datagram.Move;
 import static io.leeway.simulation.truth.Biography.NEVER;
 
 import io.leeway.agent.SourceConfig;
@@ -124,6 +125,8 @@ public final class FleetModel implements Wiretap {
       }
       if (message instanceof Report report && byIncarnation.containsKey(report.incarnation())) {
         byIncarnation.get(report.incarnation()).noteReadings(report);
+      } else if (message instanceof Move move && byIncarnation.containsKey(move.incarnation())) {
+        byIncarnation.get(move.incarnation()).noteMove(move);
       }
       Biography leaver = leaverIn(message);
       if (leaver != null && wasServing(RelayLife.of(relay), nowUs)) {

@@ -1,5 +1,8 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.link.evidence.Digest;
+import io.leeway.simulation.world.RelayHost;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Order;
@@ -55,6 +58,9 @@ public final class ReceptionLog implements Wiretap {
   /** The refreshes that each coordinator has asked of its peers, or been asked for. */
   private final Map<Host, Set<Refresh>> refreshes = new HashMap<>();
 
+  /** By zone, the instants of the lists that replaced all earlier ones. */
+  private final Map<String, TreeSet<Long>> wholeListsUs = new HashMap<>();
+
   ReceptionLog(Timeline timeline) {
     this.timeline = timeline;
   }
@@ -72,6 +78,10 @@ public final class ReceptionLog implements Wiretap {
           .computeIfAbsent(order.source(), id -> new HashMap<>())
           .computeIfAbsent(to, host -> new TreeMap<>(Map.of(Long.MIN_VALUE, DEFAULT_BEAT_US)))
           .merge(timeline.nowUs(), order.timetable().beatUs(), Math::max);
+    } else if (from instanceof RelayHost relay
+        && message instanceof Digest digest
+        && digest.undescribed().extent() == UndescribedRuns.Extent.WHOLE) {
+      wholeListsUs.computeIfAbsent(relay.zone(), zone -> new TreeSet<>()).add(digest.instantUs());
     } else if (message instanceof Refresh refresh) {
       refreshes.computeIfAbsent(from, host -> new HashSet<>()).add(refresh);
       if (timeline.nowUs() < refresh.instantUs() + AnswerTimes.EXTRA_INSTANT_US) {
@@ -102,6 +112,12 @@ public final class ReceptionLog implements Wiretap {
     return beatsToldUs.getOrDefault(source, Map.of()).values().stream()
         .flatMap(told -> told.tailMap(told.lowerKey(instantUs)).values().stream())
         .reduce(DEFAULT_BEAT_US, Math::max);
+  }
+
+  /** Returns the last instant, up to this one, for which a zone gave a whole list of its runs. */
+  public long lastWholeListUs(String zone, long instantUs) {
+    Long lastUs = wholeListsUs.getOrDefault(zone, new TreeSet<>()).floor(instantUs);
+    return lastUs == null ? Long.MIN_VALUE : lastUs;
   }
 
   public boolean heardSince(String source, long instantUs) {

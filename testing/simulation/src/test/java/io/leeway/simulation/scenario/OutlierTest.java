@@ -147,6 +147,22 @@ class OutlierTest {
     assertThat(upperEnds("all", 2)).containsOnly(Double.POSITIVE_INFINITY);
   }
 
+  @Test
+  void aSpikeThatOnlyATwinSendsBetweenBeatsOpensTheRange() {
+    SourceHost first = scene.startRun("a3", "a", 1, 100);
+    scene.run(8 * BEAT_US);
+    SourceHost twin = scene.startRun("a3", "a", 1, 100);
+    scene.run(4 * BEAT_US);
+    scene.runPastBeat(SECOND_US);
+
+    scene.set("a3", 60_000);
+    scene.run(100_000);
+    first.kill();
+    twin.kill();
+
+    assertThat(upperEnds("a", 3)).containsOnly(Double.POSITIVE_INFINITY);
+  }
+
   private void expect(String id, String site) {
     Member member = new Member(id, new TreeMap<>(Map.of("site", site)));
     scene.submit(new FleetChange.Expect(List.of(member)));
