@@ -1,6 +1,5 @@
 package io.leeway.relay.membership;
 
-import io.leeway.protocol.datagram.Move;
 import io.leeway.link.Assignment;
 import io.leeway.link.OverheardRuns;
 import io.leeway.link.RunRecords;
@@ -13,6 +12,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.time.RunTimes;

@@ -1,8 +1,8 @@
 package io.leeway.simulation.truth;
 
-import io.leeway.protocol.datagram.Move;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.simulation.world.AgentRun;
 import io.leeway.simulation.world.RelayHost;
@@ -67,9 +67,7 @@ public final class Biography {
     return run.config().labels();
   }
 
-  /**
-   * Returns whether a relay has had a value above the run's own limit. Successors inherit that.
-   */
+  /** Returns whether a relay has had a value above the run's own limit. Successors inherit that. */
   public boolean wasHeardAboveItsLimit(Metric metric) {
     return highest.getOrDefault(metric.name(), Double.NEGATIVE_INFINITY)
         > metric.assumedRange(run.config().limits()).hi();

@@ -1,6 +1,5 @@
 package io.leeway.simulation.truth;
 
-import io.leeway.protocol.datagram.Move;
 import static io.leeway.simulation.truth.Biography.NEVER;
 
 import io.leeway.agent.SourceConfig;
@@ -8,6 +7,7 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.link.evidence.Digest;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.Timetable;

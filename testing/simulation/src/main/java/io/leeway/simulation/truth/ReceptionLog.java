@@ -1,9 +1,8 @@
 package io.leeway.simulation.truth;
 
-import io.leeway.model.membership.UndescribedRuns;
-import io.leeway.link.evidence.Digest;
-import io.leeway.simulation.world.RelayHost;
 import io.leeway.coordinator.frame.Refresh;
+import io.leeway.link.evidence.Digest;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Reading;
@@ -13,6 +12,7 @@ import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.Wiretap;
