@@ -12,6 +12,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.time.RunTimes;
@@ -116,6 +117,15 @@ public final class HeardRuns {
     }
     run.values.onReport(said);
     return ofId.hasUnservedTwin(run, nowUs, timetable);
+  }
+
+  /** Keeps a value that a run which may be listed has sent between beats. */
+  public void onMove(List<String> gauges, Move move) {
+    RunsOfId ofId = unsettled.isEmpty() ? null : byId.get(move.source());
+    Run run = ofId == null ? null : ofId.find(move.incarnation());
+    if (run != null && unsettled.contains(ofId)) {
+      run.values.onMove(gauges, move);
+    }
   }
 
   private void onHeard(RunsOfId ofId, Run run, boolean leaving, long sentAtUs, long nowUs) {
