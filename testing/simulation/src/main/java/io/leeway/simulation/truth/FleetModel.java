@@ -150,10 +150,14 @@ public final class FleetModel implements Wiretap {
    * @param evidentZones the zones whose digests the answer is known to have used
    * @param silentZones the zones that the answer says it has not heard from
    */
-  public List<List<Biography>> requiredAt(long instantUs, long beatUs, Set<String> evidentZones, Set<String> silentZones) {
+  public List<List<Biography>> requiredAt(
+      long instantUs, long beatUs, Set<String> evidentZones, Set<String> silentZones) {
     return byId.values().stream()
         .flatMap(List::stream)
-        .filter(run -> wasReady(run, instantUs) || wasHeard(run, instantUs, beatUs, evidentZones, silentZones))
+        .filter(
+            run ->
+                wasReady(run, instantUs)
+                    || wasHeard(run, instantUs, beatUs, evidentZones, silentZones))
         .map(run -> withSuccessors(run, instantUs))
         .filter(runs -> runs.stream().noneMatch(one -> one.run.isLeaving()))
         .toList();
@@ -221,14 +225,19 @@ public final class FleetModel implements Wiretap {
    * A relay is reachable whenever the answer used its digest. It is also while no fault is at work,
    * unless the answer gives its zone as silent, which a long link is enough for.
    */
-  private boolean wasHeard(Biography run, long instantUs, long beatUs, Set<String> evidentZones, Set<String> silentZones) {
+  private boolean wasHeard(
+      Biography run,
+      long instantUs,
+      long beatUs,
+      Set<String> evidentZones,
+      Set<String> silentZones) {
     return !mayBeRetiredSince(run, run.run.startedUs())
         && run.greetedUs.entrySet().stream()
             .filter(greeting -> greeting.getValue() < beatUs)
             .anyMatch(
                 greeting ->
                     (wasServing(greeting.getKey(), greeting.getValue())
- && !silentZones.contains(greeting.getKey().host().zone())
+                            && !silentZones.contains(greeting.getKey().host().zone())
                             && disturbances.wereHostsHealthy(greeting.getValue(), timeline.nowUs()))
                         || (run.run.endedUs() == NEVER
                             && evidentZones.contains(greeting.getKey().host().zone())
