@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import java.util.stream.IntStream;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.keyed.KeyedSummary;
@@ -71,6 +72,22 @@ public final class Evaluation {
   public static Evaluation unavailable(Reason reason) {
     Value none = new Value(Labels.NONE, Result.unavailable(reason), null);
     return new Evaluation(List.of(none), null, new BitSet());
+  }
+
+  /**
+   * Returns the evaluation of a formula that needs a term without members. It still names the
+   * members that its other terms miss, since a group may be listed only because of them.
+   */
+  public static Evaluation lackingATerm(
+      Query query, List<TermResult> terms, int members, Reason reason) {
+    List<Operand> operands =
+        IntStream.range(0, terms.size())
+            .mapToObj(index -> Operand.of(terms.get(index), query.expression(), index))
+            .toList();
+    Coverage coverage = Coverage.ofTerms(operands, members, query.tolerance());
+    return coverage.isComplete()
+        ? unavailable(reason)
+        : unavailable(reason).map(result -> result.withCoverage(coverage));
   }
 
   /** Its one value. The query must have no groups of series. */

@@ -55,6 +55,20 @@ class ApplicantsTest {
         .allMatch(answer -> isBounded(answer) && answer.members() == 9);
   }
 
+  @Test
+  void aGroupThatOnlyAJoiningServerMakesNamesItThoughAnotherTermHasNoMembers() {
+    ScenarioCluster scene = new ScenarioCluster();
+    scene.put("share", "sum(load) by (run) / sum(load{id=\"b1\"}) by (run) within 1%");
+    scene.run(3 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 300_000);
+    scene.startRun("a3", "a", 1);
+
+    assertThat(answersTo("share", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.groups().size() == 2)
+        .allMatch(answer -> answer.missingSources().equals(List.of("a3")));
+  }
+
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
   void theFirstAnswersAfterAnOutageLeaveOutNoServerThatStartedDuringIt(

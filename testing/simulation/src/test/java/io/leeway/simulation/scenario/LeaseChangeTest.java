@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.coordinator.answer.AlertState;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +57,18 @@ class LeaseChangeTest {
     assertThat(scene.run(12 * SECOND_US))
         .anyMatch(one -> one.answer().status() == Status.BOUNDED)
         .allMatch(one -> one.atUs() > expiresUs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_100_000, 2_400_000, 2_500_000, 2_900_000})
+  void anAlertThatChangesWithTheLeaseIsNeverGivenOutAfterItExpires(long leaseUs) {
+    scene.put("high", "sum(load) by (id) > 105 within 0.1%");
+    scene.run(8 * SECOND_US);
+    scene.submit(new Command.Configure(new Settings(new Timetable(leaseUs), 0)));
+
+    assertThat(scene.run(20 * SECOND_US))
+        .anyMatch(one -> one.answer().result().alert() == AlertState.FIRING)
+        .allMatch(one -> one.atUs() < one.answer().expiresUs());
   }
 
   /** The lease is shorter than the silence, and the beat comes before the last answer expires. */
