@@ -120,6 +120,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [reading-what-prometheus-reads](reading-what-prometheus-reads.md) | A slow page costs freshness and not `up`, and what an exporter lacks while it reports a failure is unknown. |
 | [otlp-without-guesses](otlp-without-guesses.md) | An OTLP sender is one process that sends whole cumulative collections. Anything else is refused. |
 | [host-and-log-without-guesses](host-and-log-without-guesses.md) | A log counts only after a verified tail, a bridge's uplink stands for it, and leaked sockets are listed seldom. |
+| [failures-from-before-the-start](failures-from-before-the-start.md) | A collector that has never worked leaves unknown what it could own, and `connections` is the kernel's own count. |
 | [pauses-and-pushed-inputs](pauses-and-pushed-inputs.md) | StatsD is sampled when its socket is empty, and neither a pause nor a dropped datagram counts as silence. |
 | [rates](rates.md) | Each series' rise is taken first, and the rises are then added. |
 | [client-expiry](client-expiry.md) | A client judges expiry by an upper bound on the coordinator's clock. |
@@ -377,7 +378,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1042](bug-1042-statsd-merges.md) | StatsD took different metrics for one. |
 | [1043](bug-1043-negative-amount.md) | A negative amount made a Micrometer counter's whole total a rise. |
 | [1044](bug-1044-missing-collection.md) | A missing collection of OTLP deltas was counted as zero. *Superseded by otlp-without-guesses.* |
-| [1045](bug-1045-closed-connections.md) | `connections` counts those that their peers have closed. *Partly open. Continued in host-and-log-without-guesses.* |
+| [1045](bug-1045-closed-connections.md) | `connections` counts those that their peers have closed. *Superseded by failures-from-before-the-start.* |
 | [1046](bug-1046-first-rate-of-a-moment.md) | A first rate could be that of a moment. |
 | [1050](bug-1050-previous-value-of-a-gauge.md) | An expression of a gauge and a series used the gauge's previous value. |
 | [1051](bug-1051-tag-named-bucket.md) | A timer's tag named `bucket` gave wrong bounded quantiles. |

@@ -1,6 +1,6 @@
 # Bug 1045: `connections` counts those that their peers have closed
 
-Partly open. Continued in [host-and-log-without-guesses](host-and-log-without-guesses.md).
+Superseded by [failures-from-before-the-start](failures-from-before-the-start.md).
 
 **How it shows.** Found by a tester of the agent's inputs, with real processes. With 500 sockets in `CLOSE_WAIT` and 4 established, `connections` was bounded at 504. `HostInputTest.aConnectionThatItsPeerHasClosedIsNotEstablished` shows it.
 

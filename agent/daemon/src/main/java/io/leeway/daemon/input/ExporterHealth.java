@@ -12,49 +12,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an exporter says of its own failures. By convention it still serves a page then, with a flag
  * such as {@code nginx_up 0}, and without the series that it could not get. While a flag shows a
- * failure, what the page has had and now lacks is unknown, and not gone.
+ * failure, what the page has had and now lacks is unknown, and not gone. If the flag has never
+ * shown success, nothing tells what the page should have, so all that it could own is unknown.
  */
 final class ExporterHealth {
-  private static final String COLLECTOR = "collector";
   private static final int MAX_NAME_CHARACTERS = 2_000_000;
-
-  /** A flag with such a name is about collecting, whatever labels it has. */
-  private static final Pattern ABOUT_COLLECTING =
-      Pattern.compile("^([^_]+_)?up$|scrape|collect|exporter|probe|_device_error$");
-
-  private record Flag(String name, Labels labels) {
-    /** Whether it is about collecting, and not about some link, as {@code node_network_up} is. */
-    boolean isAboutCollecting() {
-      return ABOUT_COLLECTING.matcher(name).find()
-          || !labels.get(COLLECTOR).isEmpty()
-          || (name.endsWith("_up") && labels.equals(Labels.NONE));
-    }
-
-    /** Whether it is about all that the exporter reads. */
-    boolean isAboutTheTarget() {
-      return name.endsWith("_up") && labels.get(COLLECTOR).isEmpty() && isAboutCollecting();
-    }
-
-    /** Another flag of success, such as {@code backup_success}, covers only {@code backup_*}. */
-    boolean covers(String metric) {
-      return metric.regionMatches(0, name, 0, name.lastIndexOf('_') + 1) || isAboutCollecting();
-    }
-  }
 
   /** What a metric last had. The series are listed only if a query needed them. */
   private record Had(int lines, List<Labels> series) {
     static final Had SOMETHING = new Had(1, List.of());
   }
 
-  /** The metrics that begin as a failed exporter's own do, and that its page lacks. */
+  /** The metrics that a failed collector could own, and that the page lacks. */
   private record Unseen(MetricNames own, Set<String> present) implements Predicate<String> {
     @Override
     public boolean test(String metric) {
@@ -62,36 +40,34 @@ final class ExporterHealth {
     }
   }
 
+  /** Some metrics lack the series of devices or servers that have failed, which have the labels. */
+  record FailedParts(MetricNames metrics, Labels labels) {
+    static final FailedParts NONE = new FailedParts(new MetricNames(List.of()), Labels.NONE);
+  }
+
   private final Map<String, Had> had = new HashMap<>();
-  private final List<String> expected;
+  private final MetricNames expected;
   private long nameCharacters;
 
   /** The flags on the last page that have shown success. */
-  private Set<Flag> haveWorked = Set.of();
+  private Set<FailureFlag> haveWorked = Set.of();
 
-  private List<Flag> failures = List.of();
+  private List<FailureFlag> failures = List.of();
   private @Nullable Unseen unseen;
+  private FailedParts failedParts = FailedParts.NONE;
 
   /** The metrics that the config names in full are awaited from any collector that fails. */
   ExporterHealth(MetricNames expected) {
-    this.expected = expected.wholeNames();
-  }
-
-  static boolean mayBeFlag(String metric) {
-    return metric.equals(PageParser.UP)
-        || metric.endsWith("_up")
-        || metric.endsWith("_success")
-        || metric.endsWith("_scrape_error")
-        || metric.endsWith("_device_error");
+    this.expected = expected;
   }
 
   /** Builds a page's scrape, in which the metrics that a failure may have cut are withheld. */
   Scrape judge(Scrape.Builder builder, ToIntFunction<String> linesOf) {
     Scrape page = builder.build();
-    List<Flag> failing = failingFlags(page);
+    List<FailureFlag> failing = failingFlags(page);
     failures = failing.stream().filter(this::isFailure).toList();
     if (!failing.isEmpty()) {
-      expected.stream()
+      expected.wholeNames().stream()
           .filter(metric -> linesOf.applyAsInt(metric) == 0)
           .forEach(builder::withhold);
     }
@@ -105,7 +81,18 @@ final class ExporterHealth {
           }
           return lines == 0 ? Had.SOMETHING : new Had(lines, page.family(metric).series());
         });
-    unseen = unseenIn(page);
+    List<FailureFlag> neverWorked =
+        failing.stream().filter(it -> it.isAboutCollecting() && !haveWorked.contains(it)).toList();
+    page.metrics()
+        .forEach(
+            (metric, family) -> {
+              if (mayHaveMore(metric, family)
+                  && neverWorked.stream().anyMatch(flag -> flag.mayHaveCutShort(metric))) {
+                builder.withhold(metric);
+              }
+            });
+    unseen = unseenIn(page, neverWorked);
+    failedParts = failedPartsOf(page, neverWorked);
     return failing.isEmpty() ? page : builder.build();
   }
 
@@ -115,6 +102,10 @@ final class ExporterHealth {
    */
   @Nullable Predicate<String> unseen() {
     return unseen;
+  }
+
+  FailedParts failedParts() {
+    return failedParts;
   }
 
   Optional<String> problem() {
@@ -128,24 +119,24 @@ final class ExporterHealth {
   }
 
   /**
-   * A collector that has never worked is no failure. The node exporter has several on any host, for
+   * A collector that has never worked has cut nothing that the page had. The node exporter has several on any host, for
    * hardware that is not there.
    */
-  private boolean isFailure(Flag failing) {
+  private boolean isFailure(FailureFlag failing) {
     return haveWorked.contains(failing)
         || failing.isAboutTheTarget()
         || failing.labels().equals(Labels.NONE);
   }
 
   /** Returns the flags that show no success, and notes those that do. */
-  private List<Flag> failingFlags(Scrape page) {
-    Set<Flag> worked = new HashSet<>();
-    List<Flag> failed = new ArrayList<>();
+  private List<FailureFlag> failingFlags(Scrape page) {
+    Set<FailureFlag> worked = new HashSet<>();
+    List<FailureFlag> failed = new ArrayList<>();
     page.metrics()
         .forEach(
             (name, family) -> {
-              for (int i = 0; i < family.series().size() && mayBeFlag(name); i++) {
-                Flag flag = new Flag(name, family.series().get(i));
+              for (int i = 0; i < family.series().size() && FailureFlag.mayBe(name); i++) {
+                FailureFlag flag = new FailureFlag(name, family.series().get(i));
                 boolean works = (family.values()[i] == 0) == name.endsWith("_error");
                 if (works || haveWorked.contains(flag)) {
                   worked.add(flag);
@@ -176,14 +167,52 @@ final class ExporterHealth {
         || (now.problem() == null && !new HashSet<>(now.series()).containsAll(before.series()));
   }
 
-  private @Nullable Unseen unseenIn(Scrape page) {
-    boolean hasForgottenSome = nameCharacters > MAX_NAME_CHARACTERS;
+  /** A metric whose series has no labels is whole, and so are the flags themselves. */
+  private static boolean mayHaveMore(String metric, Family family) {
+    return family.series().stream().anyMatch(labels -> !labels.equals(Labels.NONE))
+        && !(FailureFlag.mayBe(metric)
+            && new FailureFlag(metric, family.series().get(0)).isAboutCollecting());
+  }
+
+  private FailedParts failedPartsOf(Scrape page, List<FailureFlag> neverWorked) {
+    Set<String> metrics = new TreeSet<>();
+    Map<String, String> shared = null;
+    for (FailureFlag flag : neverWorked) {
+      Map<String, String> part = flag.part();
+      if (!part.isEmpty()) {
+        page.metrics().keySet().stream()
+            .filter(new MetricNames(flag.mayOwn(expected)))
+            .filter(metric -> lacksPart(page.family(metric), part))
+            .forEach(metrics::add);
+        shared = shared == null ? part : shared;
+        shared.entrySet().retainAll(part.entrySet());
+      }
+    }
+    return shared == null || metrics.isEmpty()
+        ? FailedParts.NONE
+        : new FailedParts(new MetricNames(List.copyOf(metrics)), Labels.of(shared));
+  }
+
+  /** Whether each of the metric's series has a label which says that it is of another part. */
+  private static boolean lacksPart(Family family, Map<String, String> part) {
+    return !family.series().isEmpty()
+        && family.series().stream().allMatch(labels -> isOfAnother(labels, part));
+  }
+
+  private static boolean isOfAnother(Labels series, Map<String, String> part) {
+    return part.keySet().stream()
+        .anyMatch(label -> !series.get(label).isEmpty() && !series.get(label).equals(part.get(label)));
+  }
+
+  private @Nullable Unseen unseenIn(Scrape page, List<FailureFlag> neverWorked) {
+    boolean hasForgottenSome = nameCharacters > MAX_NAME_CHARACTERS && !failures.isEmpty();
     List<String> own =
-        failures.stream()
-            .filter(flag -> hasForgottenSome || flag.isAboutTheTarget())
-            .map(flag -> hasForgottenSome ? "*" : flag.name().replaceFirst("_.*", "_*"))
-            .distinct()
-            .toList();
+        hasForgottenSome
+            ? MetricNames.ANY.patterns()
+            : Stream.concat(neverWorked.stream(), failures.stream().filter(FailureFlag::isAboutTheTarget))
+                .flatMap(flag -> flag.mayOwn(expected).stream())
+                .distinct()
+                .toList();
     return own.isEmpty() ? null : new Unseen(new MetricNames(own), page.metrics().keySet());
   }
 }

@@ -39,7 +39,6 @@ public final class HostInput implements Input {
   private final Path proc;
   private final Path sys;
   private final List<String> namedInterfaces;
-  private final HalfClosedSockets halfClosed;
   private final Rate busy;
   private final Rate idle;
   private final Rate sent;
@@ -52,7 +51,6 @@ public final class HostInput implements Input {
    *     them would count a packet again for each bond, bridge or VLAN that it crosses.
    */
   public HostInput(Path proc, Path sys, List<String> interfaces, Sampling sampling) {
-    this.halfClosed = new HalfClosedSockets(proc, sampling.interval().dividedBy(4));
     this.proc = proc;
     this.sys = sys;
     this.settings = List.of(proc, sys, interfaces, sampling);
@@ -118,8 +116,7 @@ public final class HostInput implements Input {
 
   private void readConnections(InputSample sample) throws IOException {
     List<List<String>> namesAndValues = rows("net/snmp", "Tcp:");
-    double open = sum(namesAndValues.get(1), namesAndValues.get(0).indexOf("CurrEstab"));
-    sample.put(CONNECTIONS, open - halfClosed.among(open, sample));
+    sample.put(CONNECTIONS, sum(namesAndValues.get(1), namesAndValues.get(0).indexOf("CurrEstab")));
   }
 
   private void readTraffic(InputSample sample) throws IOException {

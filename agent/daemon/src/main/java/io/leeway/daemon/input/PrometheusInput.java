@@ -12,6 +12,7 @@ import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.daemon.input.ExporterHealth.FailedParts;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
@@ -34,7 +35,7 @@ public final class PrometheusInput implements Input {
   private record Choice(String gauge, SeriesName selector, @Nullable Rate rate) {}
 
   /** The page's own feed is added once the page has been read. */
-  private record Feeds(SeriesStore store, Feed up, UnknownMetrics unseen) {}
+  private record Feeds(SeriesStore store, Feed up, UnknownMetrics unseen, UnknownMetrics failedParts) {}
 
   private final List<?> settings;
   private final Endpoint endpoint;
@@ -121,7 +122,7 @@ public final class PrometheusInput implements Input {
     Feed up = store.addFeed(feedConfig.withOnly(UP::equals));
     // A read that has not ended has not failed, so the last verdict stands until it does.
     up.standFor(sampling.maxAge().plus(endpoint.timeout()));
-    feeds = new Feeds(store, up, new UnknownMetrics(store, feedConfig.labels()));
+    feeds = new Feeds(store, up, new UnknownMetrics(store, feedConfig.labels()), new UnknownMetrics(store, feedConfig.labels()));
     feeds.unseen().changeTo(expected.and(metric -> !metric.equals(UP)), () -> {});
   }
 
@@ -135,6 +136,7 @@ public final class PrometheusInput implements Input {
     Optional.ofNullable(pageFeed).ifPresent(Feed::close);
     requireNonNull(feeds).up().close();
     feeds.unseen().close();
+    feeds.failedParts().close();
   }
 
   @Override
@@ -182,7 +184,10 @@ public final class PrometheusInput implements Input {
   public void publish(InputSample sample) {
     Feed up = requireNonNull(feeds).up();
     if (sample.hasSeries()) {
-      feeds.unseen().changeTo(health.unseen(), () -> publishPage(sample));
+      UnknownMetrics unseen = feeds.unseen();
+      FailedParts parts = health.failedParts();
+      feeds.failedParts().changeTo(parts.equals(FailedParts.NONE) ? null : parts.metrics(), parts.labels(),
+          () -> unseen.changeTo(health.unseen(), () -> publishPage(sample)));
     } else {
       Optional.ofNullable(pageFeed).ifPresent(Feed::fail);
     }
@@ -236,7 +241,7 @@ public final class PrometheusInput implements Input {
   }
 
   private boolean wants(String metric) {
-    return ExporterHealth.mayBeFlag(metric)
+    return FailureFlag.mayBe(metric)
         || requireNonNull(feeds).up().wants(metric)
         || choices.stream().anyMatch(choice -> choice.selector().name().equals(metric));
   }

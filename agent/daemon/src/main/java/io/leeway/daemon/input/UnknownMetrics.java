@@ -17,6 +17,7 @@ public final class UnknownMetrics implements AutoCloseable {
   private final SeriesStore store;
   private final FeedConfig config;
   private @Nullable Predicate<String> metrics;
+  private Labels seriesLabels = Labels.NONE;
   private @Nullable Feed feed;
 
   /** A selector that the input's labels rule out is not affected. */
@@ -31,13 +32,20 @@ public final class UnknownMetrics implements AutoCloseable {
    * @param next a test that never changes, or null for no metrics. An equal one costs nothing.
    */
   public void changeTo(@Nullable Predicate<String> next, Runnable publish) {
-    if (Objects.equals(next, metrics)) {
+    changeTo(next, Labels.NONE, publish);
+  }
+
+  /** Makes the metrics unknown only to the selectors that may find a series with these labels. */
+  void changeTo(@Nullable Predicate<String> next, Labels nextLabels, Runnable publish) {
+    if (Objects.equals(next, metrics) && nextLabels.equals(seriesLabels)) {
       publish.run();
       return;
     }
     try (Feed unused = feed) {
       metrics = next;
-      feed = next == null ? null : store.addFeed(config.withOnly(next));
+      seriesLabels = nextLabels;
+      Labels all = Labels.of(seriesLabels.from(config.labels()).toMap());
+      feed = next == null ? null : store.addFeed(config.withLabels(all).withOnly(next));
       if (feed != null) {
         feed.fail();
       }

@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.daemon.FakeEndpoint;
+import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.SeriesSelector;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exporters that have never answered, or that say they have failed. */
 class ExporterHealthTest {
@@ -86,11 +87,66 @@ class ExporterHealthTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1424: a collector that has never worked looks like absent hardware")
   void anAgentThatStartsWhileACollectorFailsAwaitsItsMetrics() {
     reader.series.want("node_filesystem_avail_bytes");
     read("node_scrape_collector_success{collector='filesystem'} 0");
     assertThat(valuesOf("node_filesystem_avail_bytes")).containsExactly("INPUT_FAILED");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      value = {
+        "node_scrape_collector_success{collector='mdadm'} 0, node_md_disks, node_xfs_reads",
+        "node_scrape_collector_success{collector='nfs'} 0, node_nfs_requests, node_nfsd_threads",
+        "node_scrape_collector_success{collector='meminfo'} 0, node_memory_bytes, other",
+        "mysql_exporter_collector_success{collector='collect.slave_status'} 0, mysql_lag, other",
+        "node_filesystem_device_error{device='b'} 1, node_filesystem_files, node_xfs_reads",
+        "probe_success 0, probe_ssl_earliest_cert_expiry, other"
+      })
+  void aCollectorThatHasNeverWorkedCostsOnlyWhatItCouldOwn(String flag, String own, String alien) {
+    reader.series.want(own, alien, "node_cpu_seconds");
+    read(flag, "node_cpu_seconds{cpu='0'} 7");
+    assertThat(valuesOf(own, alien, "node_cpu_seconds"))
+        .containsExactly("INPUT_FAILED", "", "[cpu, 0]=7.0");
+  }
+
+  @Test
+  void aCollectorThatStopsMidwayDoesNotGiveAPartForTheWhole() {
+    reader.series.want("node_hwmon_celsius", "node_nf_conntrack_entries");
+    read(
+        "node_scrape_collector_success{collector='hwmon'} 0",
+        "node_scrape_collector_success{collector='conntrack'} 0",
+        "node_hwmon_celsius{chip='a'} 40",
+        "node_nf_conntrack_entries 9");
+    assertThat(valuesOf("node_hwmon_celsius", "node_nf_conntrack_entries"))
+        .containsExactly("INPUT_FAILED", "9.0");
+  }
+
+  @Test
+  void aTextFileThatHasNeverBeenReadMayHoldAnyMetric() {
+    reader.series.want("backup_age", "job_age", "node_cpu_seconds");
+    read("node_textfile_scrape_error 1", "job_age{job='a'} 1", "node_cpu_seconds{cpu='0'} 7");
+    assertThat(valuesOf("backup_age", "job_age", "node_cpu_seconds"))
+        .containsExactly("INPUT_FAILED", "INPUT_FAILED", "[cpu, 0]=7.0");
+  }
+
+  @Test
+  void aDeviceThatHasNeverBeenReadIsUnknownToTheSelectorsThatMayFindIt() {
+    String files = "node_filesystem_files";
+    String readOnly = "node_filesystem_readonly";
+    SeriesSelector ofA = SeriesSelector.of(files, new LabelMatcher("device", LabelMatcher.Kind.EQUAL, "a"));
+    reader.series.want(SeriesSelector.of(files), SeriesSelector.of(readOnly), ofA);
+    read(
+        "node_filesystem_device_error{device='a'} 0",
+        "node_filesystem_device_error{device='b',device_error='timeout'} 1",
+        "node_filesystem_files{device='a'} 5",
+        "node_filesystem_readonly{device='b'} 1");
+    assertThat(valuesOf(files, readOnly)).containsExactly("INPUT_FAILED", "[device, b]=1.0");
+    assertThat(reader.series.read(ofA)).isEqualTo("[device, a]=5.0");
+
+    read("node_filesystem_device_error{device='a'} 0", "node_filesystem_files{device='a'} 5");
+    assertThat(valuesOf(files, readOnly)).containsExactly("[device, a]=5.0", "");
   }
 
   @Test

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HostInputTest {
   @TempDir Path proc;
@@ -35,12 +34,6 @@ class HostInputTest {
     assertThat(sample.get("ingress_mbps")).isCloseTo(8, within(1e-9));
     assertThat(sample.get("connections")).isEqualTo(42);
     assertThat(sample.get("cpu_pct")).isEqualTo(25);
-  }
-
-  @Test
-  void aConnectionThatItsPeerHasClosedIsNotEstablished() throws IOException {
-    listSockets(2, 40);
-    assertThat(secondSample(List.of("eth0")).get("connections")).isEqualTo(2);
   }
 
   @Test
@@ -162,37 +155,14 @@ class HostInputTest {
   }
 
   @Test
-  void nothingIsTakenFromAKernelThatLeavesHalfClosedSocketsOut() throws IOException {
-    listSockets(42, 40);
-    assertThat(secondSample(List.of("eth0")).get("connections")).isEqualTo(42);
-  }
-
-  @Test
-  @ExpectedToFail("Bug 1045: sockets are listed only now and then, since that takes 30 ms or more")
-  void aConnectionThatItsPeerHasJustClosedIsNotEstablished() throws IOException {
-    SeriesProbe slow =
-        new SeriesProbe() {
-          @Override
-          public long monotonicUs() {
-            return nowUs += 30_000;
-          }
-        };
-    Reader reader = new Reader(new HostInput(proc, sys, List.of("eth0"), Sampling.DEFAULT), slow);
+  void connectionsAreTheKernelsCountAtEachReading() throws IOException {
+    Reader reader = new Reader(new HostInput(proc, sys, List.of("eth0"), Sampling.DEFAULT));
     writeProc(100);
-    listSockets(42, 0);
-    reader.next();
-    listSockets(2, 40);
-    assertThat(reader.next().get("connections")).isIn(2.0, Double.NaN);
-  }
-
-  /** Each half-closed socket is listed twice, as the kernel may do while sockets change. */
-  private void listSockets(int established, int halfClosed) throws IOException {
-    StringBuilder table = new StringBuilder("  sl  local_address rem_address   st\n");
-    for (int port = 0; port < established + halfClosed; port++) {
-      String row = "   0: 0100007F:0050 0100007F:%04X ".formatted(port);
-      table.append(port < established ? row + "01\n" : (row + "08\n").repeat(2));
+    Files.writeString(proc.resolve("net/tcp"), "   0: 0100007F:0050 0100007F:0001 08\n");
+    for (int count : new int[] {1, 42, 2, 500}) {
+      Files.writeString(proc.resolve("net/snmp"), "Tcp: CurrEstab\nTcp: " + count + "\n");
+      assertThat(reader.next().get("connections")).isEqualTo(count);
     }
-    Files.writeString(Files.createDirectories(proc.resolve("net")).resolve("tcp"), table);
   }
 
   private void stack(String... fromTheTop) throws IOException {

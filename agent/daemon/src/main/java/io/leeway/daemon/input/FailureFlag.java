@@ -1,0 +1,113 @@
+package io.leeway.daemon.input;
+
+import io.leeway.agent.series.Labels;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** A series by which an exporter says that it has failed, and the metrics that it speaks for. */
+record FailureFlag(String name, Labels labels) {
+  private static final String COLLECTOR = "collector";
+  private static final String DEVICE_ERROR = "_device_error";
+  private static final String NODE_COLLECTORS = "node_scrape_collector_success";
+  private static final String TEXT_FILES = "textfile";
+
+  /** A flag with such a name is about collecting, whatever labels it has. */
+  private static final Pattern ABOUT_COLLECTING =
+      Pattern.compile("^([^_]+_)?up$|scrape|collect|exporter|probe|_device_error$");
+
+  /** The node exporter's collectors whose metrics all begin with {@code node_COLLECTOR_}. */
+  private static final Pattern REGULAR_NODE_COLLECTORS =
+      Pattern.compile(
+          "arp|bcache|bonding|btrfs|dmi|drbd|drm|edac|entropy|fibrechannel|filefd|filesystem|hwmon"
+              + "|infiniband|ipvs|kernel_hung|ksmd|logind|netstat|nfs|nfsd|ntp|nvme|os|pressure"
+              + "|rapl|schedstat|selinux|sockstat|softnet|systemd|timex|watchdog|wifi|xfs|zfs");
+
+  private static final Map<String, List<String>> IRREGULAR_NODE_COLLECTORS =
+      Map.of(
+          "conntrack", List.of("node_nf_conntrack_*"),
+          "cpufreq", List.of("node_cpu_frequency_*", "node_cpu_scaling_*"),
+          "diskstats", List.of("node_disk_*"),
+          "mdadm", List.of("node_md_*"),
+          "powersupplyclass", List.of("node_power_supply_*"),
+          "tapestats", List.of("node_tape_*"),
+          "thermal_zone", List.of("node_thermal_zone_*", "node_cooling_device_*"));
+
+  static boolean mayBe(String metric) {
+    return metric.equals(PageParser.UP)
+        || metric.endsWith("_up")
+        || metric.endsWith("_success")
+        || metric.endsWith("_scrape_error")
+        || metric.endsWith(DEVICE_ERROR);
+  }
+
+  /** Whether it is about collecting, and not about some link, as {@code node_network_up} is. */
+  boolean isAboutCollecting() {
+    return ABOUT_COLLECTING.matcher(name).find()
+        || !collector().isEmpty()
+        || (name.endsWith("_up") && labels.equals(Labels.NONE));
+  }
+
+  /** Whether it is about all that the exporter reads. */
+  boolean isAboutTheTarget() {
+    return name.endsWith("_up") && collector().isEmpty() && isAboutCollecting();
+  }
+
+  /** Whether it is about the collector of text files, which may hold metrics of any name. */
+  boolean isAboutTextFiles() {
+    return name.contains(TEXT_FILES) || collector().equals(TEXT_FILES);
+  }
+
+  /** Another flag of success, such as {@code backup_success}, covers only {@code backup_*}. */
+  boolean covers(String metric) {
+    return metric.regionMatches(0, name, 0, name.lastIndexOf('_') + 1) || isAboutCollecting();
+  }
+
+  /** Returns the patterns of every metric that it could have kept off the page. */
+  List<String> mayOwn(MetricNames expected) {
+    if (isAboutTextFiles()) {
+      return expected.patterns();
+    }
+    boolean isKnownCollector =
+        name.equals(NODE_COLLECTORS)
+            && (REGULAR_NODE_COLLECTORS.matcher(collector()).matches()
+                || IRREGULAR_NODE_COLLECTORS.containsKey(collector()));
+    if (isKnownCollector) {
+      return namedAfterCollector();
+    }
+    return List.of(name.endsWith(DEVICE_ERROR) ? name.replace(DEVICE_ERROR, "_*") : prefix() + "*");
+  }
+
+  /** Whether a metric that is on the page comes from its collector, which may have stopped midway. */
+  boolean mayHaveCutShort(String metric) {
+    if (isAboutTextFiles()) {
+      return !new MetricNames(List.of(prefix() + "*", "go_*", "process_*", "promhttp_*"))
+          .test(metric);
+    }
+    return !collector().isEmpty() && new MetricNames(namedAfterCollector()).test(metric);
+  }
+
+  /** Returns the labels of the one device or server that it is about, if it is about one. */
+  Map<String, String> part() {
+    Map<String, String> part = new HashMap<>(labels.toMap());
+    part.keySet().removeIf(label -> label.endsWith("error"));
+    return collector().isEmpty() ? part : Map.of();
+  }
+
+  private List<String> namedAfterCollector() {
+    List<String> regular = List.of(prefix() + collector() + "_*");
+    return name.equals(NODE_COLLECTORS)
+        ? IRREGULAR_NODE_COLLECTORS.getOrDefault(collector(), regular)
+        : regular;
+  }
+
+  private String prefix() {
+    int end = name.indexOf('_');
+    return (end < 0 ? name : name.substring(0, end)) + "_";
+  }
+
+  private String collector() {
+    return labels.get(COLLECTOR);
+  }
+}

@@ -1,0 +1,19 @@
+# A collector that has never worked leaves unknown what it could own
+
+**The problem.** An agent that started while the node exporter's `filesystem` collector was failing took the server to have no filesystems, which ended a page on a full disk (1424).
+The page gives no sign that tells this from absent hardware: a real node exporter 1.5.0 on a healthy virtual machine reported 15 failed collectors.
+
+| option | result |
+| --- | --- |
+| Take such a collector to have nothing. | That was the fault. |
+| Keep on disk what each page has had. | It does not cover a new disk, or a collector that failed before the agent was installed. |
+| Every `node_*` that is not on the page is unknown. | It is true, but a mixed fleet would never be bounded on `node_xfs_*`, whose collector works and finds nothing. |
+| **Only the names that the collector could own are unknown.** | Those are listed for the node exporter's collectors. Any other could own all that begin as its exporter's do, so a gap in the list costs only width. |
+
+The same fault had three more forms. A collector may fail midway, so its metrics with labels are not whole. A text file may hold any name.
+And a flag may be about one device, whose series alone are missing. An exporter that is not root often has such a mount, so a selector whose labels rule the device out stays bounded.
+
+The price is that a query on `node_zfs_*` is no longer bounded over hosts without ZFS, unless that collector is turned off there or the query's labels leave them out.
+
+**`connections` (1045)** took the sockets in `CLOSE_WAIT` of an old listing from the kernel's fresh count, and so was neither figure. Linux has no count of `ESTABLISHED` alone,
+and [a listing is dear and is not of one instant](bug-1045-closed-connections.md). The gauge is now the kernel's count, as in SNMP and the node exporter, and the listing is deleted.
