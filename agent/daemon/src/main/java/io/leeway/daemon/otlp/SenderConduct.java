@@ -90,6 +90,11 @@ final class SenderConduct {
     return !othersHeardAtUs.isEmpty() || last.atUs() < doubtedUntilUs;
   }
 
+  /** Whether its connection has turned out to be shared, and so says nothing of its process. */
+  boolean hasNoOwnConnection() {
+    return !config.uniqueResources() && last.connection().isOfIntermediary();
+  }
+
   /**
    * An earlier connection that is still open may be a silent process's, and is awaited as any is.
    * The process of one that has closed would have opened another within {@code max_silence}.
