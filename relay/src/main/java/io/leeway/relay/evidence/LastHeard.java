@@ -55,17 +55,16 @@ public final class LastHeard {
    * describe.
    */
   public UndescribedRun compare(Member member, RunState state, List<Metric> metrics) {
-    BitSet above = new BitSet();
-    BitSet below = new BitSet();
-    for (int metric = 0; metric < metrics.size(); metric++) {
-      Held held = byGauge.get(metrics.get(metric).name());
+    UndescribedRun run = new UndescribedRun(member, state);
+    for (Metric metric : metrics) {
+      Held held = byGauge.get(metric.name());
       if (held != null) {
-        Range assumed = member.assumedRange(metrics.get(metric));
-        above.set(metric, held.range().hi() > assumed.hi());
-        below.set(metric, held.range().lo() < assumed.lo());
+        Range assumed = member.assumedRange(metric);
+        run.noteCompared(
+            metric, held.range().lo() < assumed.lo(), held.range().hi() > assumed.hi());
       }
     }
-    return new UndescribedRun(member, state, above, below);
+    return run;
   }
 
   Map<String, Held> byGauge() {

@@ -1,5 +1,8 @@
 package io.leeway.model.membership;
 
+import io.leeway.protocol.datagram.Names;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
@@ -12,39 +15,48 @@ import java.util.BitSet;
  * A run that a relay has heard and its roster does not describe. It is a missing member of the
  * queries that select it.
  *
- * @param above the metrics in which it was last heard above its range
- * @param below the metrics in which it was last heard below its range
+ * @param heardIn by gauge, the range with which its last value was compared, opened on a side where
+ *     it was outside. A list can outlast the declaration under which it was made
  */
-public record UndescribedRun(Member member, RunState state, BitSet above, BitSet below) {
-  /** Creates one that has not been heard outside any range. */
+public record UndescribedRun(Member member, RunState state, SortedMap<String, Range> heardIn) {
+  /** Creates one of which no value has been heard. */
   public UndescribedRun(Member member, RunState state) {
-    this(member, state, new BitSet(), new BitSet());
+    this(member, state, new TreeMap<>());
   }
 
-  /**
-   * Returns where its value is taken to be: in its range, but for a side on which it was outside.
-   */
-  public Range assumedRange(Metric metric, int index) {
+  /** Notes how its last value of a metric compared with its range. */
+  public void noteCompared(Metric metric, boolean isBelow, boolean isAbove) {
     Range own = member.assumedRange(metric);
-    return new Range(
-        below.get(index) ? Range.ALL.lo() : own.lo(), above.get(index) ? Range.ALL.hi() : own.hi());
+    heardIn.put(
+        metric.name(),
+        new Range(isBelow ? Range.ALL.lo() : own.lo(), isAbove ? Range.ALL.hi() : own.hi()));
+  }
+
+  /** Returns where its value is taken to be: in its range, or wherever it was last heard. */
+  public Range assumedRange(Metric metric) {
+    Range own = member.assumedRange(metric);
+    return own.hull(heardIn.getOrDefault(metric.name(), own));
   }
 
   UndescribedRun describedAs(Member other) {
-    return new UndescribedRun(other, state, above, below);
+    return new UndescribedRun(other, state, heardIn);
   }
 
   void write(WireWriter out) {
     member.write(out);
-    out.choice(state).bits(above).bits(below);
+    out.choice(state)
+        .list(heardIn.entrySet(), (one, to) -> to.text(one.getKey()).range(one.getValue()));
   }
 
   static UndescribedRun read(WireReader in) {
-    UndescribedRun run =
-        new UndescribedRun(Member.read(in), in.choice(RunState.values()), in.bits(), in.bits());
-    WireReader.require(
-        Math.max(run.above.length(), run.below.length()) <= Roster.MAX_METRICS,
-        "an unknown metric");
+    UndescribedRun run = new UndescribedRun(Member.read(in), in.choice(RunState.values()));
+    int gauges = in.length();
+    WireReader.require(gauges <= Roster.MAX_METRICS, "an unknown metric");
+    for (int left = gauges; left > 0; left--) {
+      String name = in.text();
+      WireReader.require(name.length() <= Names.MAX_LENGTH, "an unknown metric");
+      run.heardIn.put(name, in.range());
+    }
     return run;
   }
 }

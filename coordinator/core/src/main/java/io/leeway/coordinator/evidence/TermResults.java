@@ -210,7 +210,7 @@ final class TermResults {
                 term.assumedRange(
                     metrics,
                     metrics.stream()
-                        .map(metric -> run.assumedRange(metric, roster.metricIndex(metric.name())))
+                        .map(run::assumedRange)
                         .toList(),
                     run.member()))
         .reduce(Range::hull)

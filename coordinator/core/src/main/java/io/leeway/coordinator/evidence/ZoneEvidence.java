@@ -183,8 +183,10 @@ public final class ZoneEvidence {
     UndescribedRun run = new UndescribedRun(member, RunState.JOINING);
     for (RangeCheck check : latest.ranges()) {
       Outliers outliers = check.outliers().and(check.inMoves());
-      run.above().set(outliers.metric(), outliers.above().get(position));
-      run.below().set(outliers.metric(), outliers.below().get(position));
+      run.noteCompared(
+          relaySession.metrics().get(outliers.metric()),
+          outliers.below().get(position),
+          outliers.above().get(position));
     }
     return run;
   }

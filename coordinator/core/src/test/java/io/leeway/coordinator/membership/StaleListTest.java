@@ -22,9 +22,7 @@ class StaleListTest {
     UndescribedRun refused =
         new UndescribedRun(
             server.withMetrics(MemberMetrics.of(List.of("load"))),
-            RunState.ID_TAKEN,
-            new BitSet(),
-            new BitSet());
+            RunState.ID_TAKEN);
     Roster roster = Roster.EMPTY.withZone(1, 0, "a", List.of(server));
 
     UndescribedMembers members =

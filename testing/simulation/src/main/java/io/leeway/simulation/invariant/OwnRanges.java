@@ -117,7 +117,8 @@ final class OwnRanges implements Invariant {
                   ? instantUs
                   : truth.hearing().lastWholeListUs(part.zone().name(), instantUs);
       return assumed.hi()
-          <= limitsOfRuns(id, metric, listedUs)
+          <= declarationsOfLists(part, id, metric)
+              .flatMap(declared -> limitsOfRuns(id, declared, listedUs))
               .reduce(limitOf(part.id(member), sum, instantUs), Math::max);
     } else if (limitsOfRuns(id, metric, instantUs)
         .anyMatch(
@@ -142,6 +143,17 @@ final class OwnRanges implements Invariant {
         || wasRunHeardAbove(id, metric)
         || truth.catalogHistory().enrolments().stream()
             .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment, instantUs));
+  }
+
+  /** A server with a run that no record describes may be listed under an earlier declaration. */
+  private Stream<Metric> declarationsOfLists(Part part, String id, Metric metric) {
+    boolean mayBeListed = part.zone().isOfUnenrolled() || truth.fleet().runsOf(id).size() > 1;
+    return Stream.concat(
+            Stream.of(metric),
+            truth.catalogHistory().enrolments().stream()
+                .filter(enrolment -> mayBeListed)
+                .map(enrolment -> declaredIn(enrolment, metric)))
+        .distinct();
   }
 
   private boolean wasRunHeardAbove(String id, Metric metric) {

@@ -163,6 +163,23 @@ class OutlierTest {
     assertThat(upperEnds("a", 3)).containsOnly(Double.POSITIVE_INFINITY);
   }
 
+  @Test
+  void aListedRunIsNotAssumedToBeInsideARangeThatIsNarrowedWhileItsZoneIsSilent() {
+    scene.startRun("shared", "b", 1, 100);
+    scene.run(4 * BEAT_US);
+    scene.startRun("shared", "a", 1, 900);
+    scene.run(4 * BEAT_US);
+    scene.world.relays().stream().filter(relay -> relay.zone().equals("a")).forEach(Host::kill);
+    scene.put("both", "max(load{instance=\"shared\"}) within 1%");
+    scene.run(2 * BEAT_US);
+    scene.set("shared", 100);
+
+    scene.submit(new Command.DeclareMetric(new Metric("load", "", 0, 500, 0.1)));
+    scene.run(3 * BEAT_US);
+
+    assertThat(upperEnds("both", 2)).allMatch(hi -> hi >= 900);
+  }
+
   private void expect(String id, String site) {
     Member member = new Member(id, new TreeMap<>(Map.of("site", site)));
     scene.submit(new FleetChange.Expect(List.of(member)));
