@@ -7,7 +7,6 @@ import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.number.Range;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

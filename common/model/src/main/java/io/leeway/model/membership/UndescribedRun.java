@@ -1,15 +1,14 @@
 package io.leeway.model.membership;
 
-import io.leeway.protocol.datagram.Names;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * A run that a relay has heard and its roster does not describe. It is a missing member of the

@@ -208,11 +208,7 @@ final class TermResults {
         .map(
             run ->
                 term.assumedRange(
-                    metrics,
-                    metrics.stream()
-                        .map(run::assumedRange)
-                        .toList(),
-                    run.member()))
+                    metrics, metrics.stream().map(run::assumedRange).toList(), run.member()))
         .reduce(Range::hull)
         .orElseThrow();
   }

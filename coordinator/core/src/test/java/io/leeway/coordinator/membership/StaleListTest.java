@@ -9,7 +9,6 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,8 +20,7 @@ class StaleListTest {
     Member server = new Member("s", new TreeMap<>(Map.of("site", "a")));
     UndescribedRun refused =
         new UndescribedRun(
-            server.withMetrics(MemberMetrics.of(List.of("load"))),
-            RunState.ID_TAKEN);
+            server.withMetrics(MemberMetrics.of(List.of("load"))), RunState.ID_TAKEN);
     Roster roster = Roster.EMPTY.withZone(1, 0, "a", List.of(server));
 
     UndescribedMembers members =
