@@ -1,12 +1,12 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.metric.Metric;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
@@ -17,7 +17,8 @@ public final class HeardBeyondRoster {
   private HeardBeyondRoster() {}
 
   /** The session may have a later roster, whose new records then belong on the list too. */
-  public static UndescribedRuns of(Digest digest, List<Metric> metrics, Zone inSession, Zone inRoster) {
+  public static UndescribedRuns of(
+      Digest digest, List<Metric> metrics, Zone inSession, Zone inRoster) {
     if (inSession.version() == inRoster.version()) {
       return digest.undescribed();
     }
@@ -34,7 +35,8 @@ public final class HeardBeyondRoster {
   /**
    * Returns a member of the session as an undescribed run, with the sides on which it is outside.
    */
-  private static UndescribedRun asCompared(Digest digest, List<Metric> metrics, Member member, int position) {
+  private static UndescribedRun asCompared(
+      Digest digest, List<Metric> metrics, Member member, int position) {
     UndescribedRun run = new UndescribedRun(member, RunState.JOINING);
     for (RangeCheck check : digest.ranges()) {
       Outliers outliers = check.outliers().and(check.inMoves());

@@ -153,7 +153,10 @@ final class Round {
       own.add(claims, nowUs);
     } else if (!isOfRoster && claims.digest().first()) {
       Zone inRoster = roster().versionOf(claims.zone());
-      shareList(zone, HeardBeyondRoster.of(claims.digest(), claims.session().metrics(), claims.zone(), inRoster));
+      shareList(
+          zone,
+          HeardBeyondRoster.of(
+              claims.digest(), claims.session().metrics(), claims.zone(), inRoster));
     }
     if (own.evidence(zone) != null || merger.covers(zone)) {
       zoneTimeouts.cancel(zone);
