@@ -13,9 +13,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,8 +119,8 @@ final class ExporterHealth {
   }
 
   /**
-   * A collector that has never worked has cut nothing that the page had. The node exporter has several on any host, for
-   * hardware that is not there.
+   * A collector that has never worked has cut nothing that the page had. The node exporter has
+   * several on any host, for hardware that is not there.
    */
   private boolean isFailure(FailureFlag failing) {
     return haveWorked.contains(failing)
@@ -201,7 +201,8 @@ final class ExporterHealth {
 
   private static boolean isOfAnother(Labels series, Map<String, String> part) {
     return part.keySet().stream()
-        .anyMatch(label -> !series.get(label).isEmpty() && !series.get(label).equals(part.get(label)));
+        .anyMatch(
+            label -> !series.get(label).isEmpty() && !series.get(label).equals(part.get(label)));
   }
 
   private @Nullable Unseen unseenIn(Scrape page, List<FailureFlag> neverWorked) {
@@ -209,7 +210,8 @@ final class ExporterHealth {
     List<String> own =
         hasForgottenSome
             ? MetricNames.ANY.patterns()
-            : Stream.concat(neverWorked.stream(), failures.stream().filter(FailureFlag::isAboutTheTarget))
+            : Stream.concat(
+                    neverWorked.stream(), failures.stream().filter(FailureFlag::isAboutTheTarget))
                 .flatMap(flag -> flag.mayOwn(expected).stream())
                 .distinct()
                 .toList();

@@ -79,7 +79,9 @@ record FailureFlag(String name, Labels labels) {
     return List.of(name.endsWith(DEVICE_ERROR) ? name.replace(DEVICE_ERROR, "_*") : prefix() + "*");
   }
 
-  /** Whether a metric that is on the page comes from its collector, which may have stopped midway. */
+  /**
+   * Whether a metric that is on the page comes from its collector, which may have stopped midway.
+   */
   boolean mayHaveCutShort(String metric) {
     if (isAboutTextFiles()) {
       return !new MetricNames(List.of(prefix() + "*", "go_*", "process_*", "promhttp_*"))

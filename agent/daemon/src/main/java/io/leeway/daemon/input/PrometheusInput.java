@@ -35,7 +35,8 @@ public final class PrometheusInput implements Input {
   private record Choice(String gauge, SeriesName selector, @Nullable Rate rate) {}
 
   /** The page's own feed is added once the page has been read. */
-  private record Feeds(SeriesStore store, Feed up, UnknownMetrics unseen, UnknownMetrics failedParts) {}
+  private record Feeds(
+      SeriesStore store, Feed up, UnknownMetrics unseen, UnknownMetrics failedParts) {}
 
   private final List<?> settings;
   private final Endpoint endpoint;
@@ -122,7 +123,12 @@ public final class PrometheusInput implements Input {
     Feed up = store.addFeed(feedConfig.withOnly(UP::equals));
     // A read that has not ended has not failed, so the last verdict stands until it does.
     up.standFor(sampling.maxAge().plus(endpoint.timeout()));
-    feeds = new Feeds(store, up, new UnknownMetrics(store, feedConfig.labels()), new UnknownMetrics(store, feedConfig.labels()));
+    feeds =
+        new Feeds(
+            store,
+            up,
+            new UnknownMetrics(store, feedConfig.labels()),
+            new UnknownMetrics(store, feedConfig.labels()));
     feeds.unseen().changeTo(expected.and(metric -> !metric.equals(UP)), () -> {});
   }
 
@@ -186,8 +192,12 @@ public final class PrometheusInput implements Input {
     if (sample.hasSeries()) {
       UnknownMetrics unseen = feeds.unseen();
       FailedParts parts = health.failedParts();
-      feeds.failedParts().changeTo(parts.equals(FailedParts.NONE) ? null : parts.metrics(), parts.labels(),
-          () -> unseen.changeTo(health.unseen(), () -> publishPage(sample)));
+      feeds
+          .failedParts()
+          .changeTo(
+              parts.equals(FailedParts.NONE) ? null : parts.metrics(),
+              parts.labels(),
+              () -> unseen.changeTo(health.unseen(), () -> publishPage(sample)));
     } else {
       Optional.ofNullable(pageFeed).ifPresent(Feed::fail);
     }

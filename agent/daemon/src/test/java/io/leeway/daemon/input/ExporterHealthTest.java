@@ -135,7 +135,8 @@ class ExporterHealthTest {
   void aDeviceThatHasNeverBeenReadIsUnknownToTheSelectorsThatMayFindIt() {
     String files = "node_filesystem_files";
     String readOnly = "node_filesystem_readonly";
-    SeriesSelector ofA = SeriesSelector.of(files, new LabelMatcher("device", LabelMatcher.Kind.EQUAL, "a"));
+    SeriesSelector ofA =
+        SeriesSelector.of(files, new LabelMatcher("device", LabelMatcher.Kind.EQUAL, "a"));
     reader.series.want(SeriesSelector.of(files), SeriesSelector.of(readOnly), ofA);
     read(
         "node_filesystem_device_error{device='a'} 0",

@@ -3,7 +3,6 @@ package io.leeway.daemon.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.leeway.agent.series.SeriesProbe;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
