@@ -6,6 +6,7 @@ import io.leeway.link.evidence.RangeCheck;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
@@ -16,7 +17,8 @@ public final class HeardBeyondRoster {
   private HeardBeyondRoster() {}
 
   /** The session may have a later roster, whose new records then belong on the list too. */
-  public static UndescribedRuns of(Digest digest, Zone inSession, Zone inRoster) {
+  public static UndescribedRuns of(
+      Digest digest, List<Metric> metrics, Zone inSession, Zone inRoster) {
     if (inSession.version() == inRoster.version()) {
       return digest.undescribed();
     }
@@ -24,7 +26,7 @@ public final class HeardBeyondRoster {
     for (Member member : inSession.members()) {
       int position = inRoster.positionOf(member.id());
       if (position < 0 || !inRoster.member(position).equals(member)) {
-        recordedSince.add(asCompared(digest, member, inSession.positionOf(member.id())));
+        recordedSince.add(asCompared(digest, metrics, member, inSession.positionOf(member.id())));
       }
     }
     return digest.undescribed().and(UndescribedRuns.of(recordedSince));
@@ -33,12 +35,15 @@ public final class HeardBeyondRoster {
   /**
    * Returns a member of the session as an undescribed run, with the sides on which it is outside.
    */
-  private static UndescribedRun asCompared(Digest digest, Member member, int position) {
+  private static UndescribedRun asCompared(
+      Digest digest, List<Metric> metrics, Member member, int position) {
     UndescribedRun run = new UndescribedRun(member, RunState.JOINING);
     for (RangeCheck check : digest.ranges()) {
       Outliers outliers = check.outliers().and(check.inMoves());
-      run.above().set(outliers.metric(), outliers.above().get(position));
-      run.below().set(outliers.metric(), outliers.below().get(position));
+      run.noteCompared(
+          metrics.get(outliers.metric()),
+          outliers.below().get(position),
+          outliers.above().get(position));
     }
     return run;
   }
