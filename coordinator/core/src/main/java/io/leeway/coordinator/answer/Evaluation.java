@@ -1,6 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import java.util.stream.IntStream;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.keyed.KeyedSummary;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A query's values for one group of its members, at one instant. */

@@ -511,7 +511,8 @@ public final class Certifier {
                   || (wasSought && term.testsLabelOfSeries(answeredBy));
           if (isNoZero && (!wasSought || expression.uses().get(index).need() == Need.REQUIRED)) {
             boolean isOfExporters = wasSought && !answeredBy.anyoneHas(term.term().metric());
-            return Evaluation.lackingATerm(asked, terms, members, isOfExporters ? Reason.NO_SERIES : Reason.NO_MEMBERS);
+            return Evaluation.lackingATerm(
+                asked, terms, members, isOfExporters ? Reason.NO_SERIES : Reason.NO_MEMBERS);
           }
         }
         isDiluted |=

@@ -1,11 +1,11 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.coordinator.answer.AlertState;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
