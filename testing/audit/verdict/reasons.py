@@ -27,6 +27,8 @@ def _is_possible(r, members):
         case "too_wide":
             intervals = [r.said, *r.said.get("ranking", ())]
             return not missing and any(_is_too_wide(r.query, each) for each in intervals)
+        case "source_late":
+            return not missing and r.said.get("within_bound", False)
         case "value_unknown":
             return missing > 0 and all(map(r.may_be_unknown, named))
         case "zone_silent":

@@ -15,10 +15,11 @@ record CollectionDeadlines(long firstDigestAtUs, long giveUpAtUs) {
    * @param startAtUs when the collection starts: at the instant, or when it is polled if later
    * @param expectedAtUs when the reports are expected to begin
    * @param slotsEndAtUs when the last source's slot ends
+   * @param roundTripUs to the zone's owner
    */
-  static CollectionDeadlines of(long startAtUs, long expectedAtUs, long slotsEndAtUs) {
+  static CollectionDeadlines of(long startAtUs, long expectedAtUs, long slotsEndAtUs, long roundTripUs) {
     long giveUpAtUs =
-        Math.max(startAtUs + ReportTimes.GIVE_UP_US, slotsEndAtUs + ReportTimes.SHORTEST_ASKING_US);
+        Math.max(startAtUs + ReportTimes.giveUpUs(roundTripUs), slotsEndAtUs + ReportTimes.SHORTEST_ASKING_US);
     long firstDigestAtUs = Math.max(startAtUs, expectedAtUs) + ReportTimes.FIRST_DIGEST_US;
     return new CollectionDeadlines(
         Math.min(firstDigestAtUs, giveUpAtUs - ReportTimes.RETRY_US), giveUpAtUs);

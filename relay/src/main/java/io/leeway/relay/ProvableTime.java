@@ -36,6 +36,14 @@ final class ProvableTime {
     return now == null || sync.believesWall() ? now : asProvable(now);
   }
 
+  /** Returns the time of a recent arrival, or the time now if the host may have slept since. */
+  @Nullable TimeFix at(long arrivedAtUs) {
+    TimeFix now = read();
+    return now == null || arrivedAtUs >= now.monotonicUs() || arrivedAtUs <= sync.awakeSinceUs()
+        ? now
+        : new TimeFix(arrivedAtUs, now.at(arrivedAtUs));
+  }
+
   /** Notes that an agent has been told the time. */
   void onTold(TimeFix now, Timetable timetable) {
     told.add(now, timetable.answerLifetimeUs());
@@ -52,7 +60,7 @@ final class ProvableTime {
       atUs = Math.max(atUs, toldAtUs) - ClockTimes.UNSEEN_LAG_US;
     } else if (dating != null) {
       long latenessUs = Math.max(0, now.time().latestUs() - dating.sent().latestUs());
-      atUs -= ClockTimes.UNSEEN_LAG_US - latenessUs;
+      atUs -= ClockTimes.UNSEEN_LAG_US + dating.steadyUs() - latenessUs;
     }
     // No arrival can check a declared clock more finely than this, so the rest is assumed of it.
     long assumedUs =

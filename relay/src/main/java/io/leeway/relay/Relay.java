@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.time.ReportTimes;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -100,7 +101,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.time = new ClockSync(clock, config.clockError());
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
     this.provable = new ProvableTime(time, uplink);
-    this.collectors = new ReportCollectors(clock, provable::begunAtUs, port);
+    this.collectors = new ReportCollectors(clock, provable::begunAtUs, uplink::roundTripUs, port);
     this.standbyCheck = new StandbyCheck(port);
     this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
@@ -115,6 +116,11 @@ public final class Relay implements StateMachine, Link.Listener {
 
   /** Takes a datagram, and the salt of the key that sealed it. */
   public void onDatagram(InetSocketAddress from, Datagram datagram, long salt) {
+    onDatagram(from, datagram, salt, clock.monotonicUs());
+  }
+
+  /** Takes a datagram that had arrived by an earlier reading of the monotonic clock. */
+  public void onDatagram(InetSocketAddress from, Datagram datagram, long salt, long arrivedAtUs) {
     SourceState sender = sourceTable.find(datagram.source());
     if (sender != null && !sender.limits().mayBeHeard(clock.monotonicUs())) {
       return;
@@ -132,7 +138,7 @@ public final class Relay implements StateMachine, Link.Listener {
     } else if (assignment != null && datagram instanceof Hello) {
       standbyCheck.onHello(clock.monotonicUs(), assignment.timetable());
     }
-    TimeFix now = provable.read();
+    TimeFix now = provable.at(arrivedAtUs);
     // A relay that has lost its owner may have been replaced by one that will not find the agent.
     boolean isStranded = !assignedOnThisLink && sender != null && sourceTable.isNews(sender);
     if (assignment != null && (!assignment.active() || isStranded) && datagram.beginsReport()) {
@@ -344,11 +350,14 @@ public final class Relay implements StateMachine, Link.Listener {
       source.twins().markTwinned(nowUs, assigned.timetable());
     }
     source.noteReady(runs.isReady(source.id(), report.incarnation(), nowUs));
-    boolean collected = collectors.onReport(source, said, now, stalls.stalledUs(nowUs));
-    boolean credible = said.isCredible(now.time());
-    boolean lags = source.keepsLagging(report.dating(), now.time());
+    long stalledUs = stalls.stalledUs(nowUs);
+    boolean collected = collectors.onReport(source, said, now, stalledUs);
+    boolean credible = source.mayCount(report, now.time(), assigned.timetable());
+    // The time that a report waited here would make the agent unsure of the time, if it were echoed.
+    boolean waited =
+        stalledUs > ReportTimes.SITE_ROUND_TRIP_US && source.takeExcuse(report.instantUs());
+    boolean lags = !waited && (source.keepsLagging(report.dating(), now.time()) || !credible);
     if (!collected
-        || !credible
         || lags
         || report.wantsTime()
         || report.orderId() != source.orderId(assigned)) {
@@ -362,7 +371,7 @@ public final class Relay implements StateMachine, Link.Listener {
       recall(source);
     }
     if (!credible) {
-      collectors.askToDateAgain(source, report.instantUs(), uplink.roundTripUs());
+      collectors.askToDateAgain(source, report.instantUs());
     }
     if (expressions != null && source.position() >= 0) {
       expressions.onReport(source.position(), report, nowUs);
@@ -522,7 +531,9 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   /** An order that is lost is sent again when the next report does not confirm it. */
-  private void order(SourceState source, Assignment assigned, TimeFix now) {
+  private void order(SourceState source, Assignment assigned, TimeFix earlier) {
+    long nowUs = clock.monotonicUs();
+    TimeFix now = nowUs == earlier.monotonicUs() ? earlier : new TimeFix(nowUs, earlier.at(nowUs));
     InetSocketAddress address = source.address();
     Order order = source.order(slots(assigned), assigned, now);
     if (address != null && order != null) {

@@ -1,5 +1,8 @@
 package io.leeway.relay;
 
+import java.util.function.LongSupplier;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Poll;
@@ -65,12 +68,19 @@ final class ReportCollector {
 
   private final long instantUs;
   private final long atUs;
+  private final LongSupplier roundTripUs;
   private final Map<SourceState, SourceReport> reports = new LinkedHashMap<>();
+
+  /** The sources whose reports came after their leases had run out. */
+  private final Set<SourceState> late = new HashSet<>();
 
   /** By position, the sources that have not reported and are still waited for. */
   private final BitSet awaited = new BitSet();
 
-  /** By position, the sources whose reports came within their leases, and must be dated again. */
+  /** By position, those that are no longer waited for, but whose reports would still be of use. */
+  private final BitSet givenUp = new BitSet();
+
+  /** By position, the sources whose reports have come, and must be dated again. */
   private final BitSet setAside = new BitSet();
 
   private State state = State.DETACHED;
@@ -97,8 +107,10 @@ final class ReportCollector {
    * Starts detached.
    *
    * @param atUs when the instant had certainly passed, on the monotonic clock
+   * @param roundTripUs to the zone's owner
    */
-  ReportCollector(long instantUs, long atUs) {
+  ReportCollector(long instantUs, long atUs, LongSupplier roundTripUs) {
+    this.roundTripUs = roundTripUs;
     this.instantUs = instantUs;
     this.atUs = atUs;
     this.filed = new InstantReports(instantUs, List.of(), List.of());
@@ -162,18 +174,22 @@ final class ReportCollector {
     }
   }
 
-  /** A poll after the leases have ended gets what was collected, since no new report can count. */
+  /** A poll after the leases have ended gets what was collected, since its answers are overdue. */
   void onLatePoll(Session current, Poll poll, long nowUs) {
     expect(current, poll.sources(), 0, nowUs);
     digests().request(poll.wanted());
+    givenUp.or(awaited);
     awaited.clear();
     transitionToAsking(nowUs);
     digestAtUs = nowUs;
   }
 
-  /** Takes a source's first report for this instant. */
-  void onReport(SourceState source, SourceReport report, long nowUs) {
+  /** Takes a source's first report for this instant, and whether its lease had run out. */
+  void onReport(SourceState source, SourceReport report, boolean isLate, long nowUs) {
     reports.put(source, report);
+    if (isLate) {
+      late.add(source);
+    }
     int position = source.position();
     if (state == State.DETACHED || position < 0 || !filed.expected().get(position)) {
       return;
@@ -191,10 +207,10 @@ final class ReportCollector {
     digestAtUs = Math.min(digestAtUs, digestDueAtUs(nowUs));
   }
 
-  /** The source has reported in time, and is awaited while a round trip checks its clock. */
-  void onReportSetAside(SourceState source, long giveUpAfterUs, long nowUs) {
+  /** The source has reported, and is awaited while its clock is checked. */
+  void onReportSetAside(SourceState source, long nowUs) {
     int position = source.position();
-    giveUpDatingAtUs = atUs + giveUpAfterUs;
+    giveUpDatingAtUs = atUs + ReportTimes.giveUpDatingUs(roundTripUs.getAsLong());
     if (state != State.DETACHED
         && position >= 0
         && filed.expected().get(position)
@@ -202,14 +218,6 @@ final class ReportCollector {
       setAside.set(position);
       awaited.set(position);
       askAtUs = Math.min(askAtUs, Math.max(nowUs, slotsEndAtUs) + ReportTimes.RETRY_US);
-    }
-  }
-
-  /** The source has reported, but after its lease ended, so the report does not count. */
-  void onLapsedReport(SourceState source) {
-    if (state != State.DETACHED && source.position() >= 0) {
-      awaited.clear(source.position());
-      digestAtUs = Math.min(digestAtUs, nextBatchAtUs);
     }
   }
 
@@ -272,11 +280,12 @@ final class ReportCollector {
               instantUs, current.assignment().sources(), current.assignment().metrics());
       digests = new InstantDigests(filed, current);
       awaited.clear();
+      givenUp.clear();
       setAside.clear();
       retryLimiter = new RetryLimiter();
       nextBatchAtUs = nowUs;
     }
-    deadlines = CollectionDeadlines.of(Math.max(nowUs, atUs), atUs + lateByUs, slotsEndAtUs);
+    deadlines = CollectionDeadlines.of(Math.max(nowUs, atUs), atUs + lateByUs, slotsEndAtUs, roundTripUs.getAsLong());
     filed.expected().or(sources);
     for (int position : sources.stream().toArray()) {
       if (hasReportFrom(sourceAt(position))) {
@@ -317,22 +326,27 @@ final class ReportCollector {
 
   private void transitionToAsking(long askedAtUs) {
     state = State.ASKING;
-    askAtUs = awaited.isEmpty() ? NEVER : askedAtUs + ReportTimes.RETRY_US;
+    long nextAtUs = askedAtUs + ReportTimes.retryUs(askedAtUs - slotsEndAtUs);
+    if (!awaited.isEmpty()) {
+      boolean isLast = askedAtUs < deadlines.giveUpAtUs() && deadlines.giveUpAtUs() < nextAtUs;
+      askAtUs = isLast ? deadlines.giveUpAtUs() : nextAtUs;
+    } else {
+      askAtUs = givenUp.isEmpty() || nextAtUs > atUs + ReportTimes.LAST_REQUEST_US ? NEVER : nextAtUs;
+    }
   }
 
-  /** Stops waiting for sources whose leases have ended, and for all once it is time to give up. */
+  /** Stops waiting once it is time to give up, but for reports that are being dated again. */
   private void dropExpired(long nowUs) {
-    for (int position : awaited.stream().toArray()) {
-      boolean isBeingDated = setAside.get(position) && nowUs < giveUpDatingAtUs;
-      if (!isBeingDated
-          && (nowUs >= deadlines.giveUpAtUs() || !sourceAt(position).isAwaited(nowUs))) {
-        awaited.clear(position);
-      }
+    if (nowUs >= deadlines.giveUpAtUs()) {
+      givenUp.or(awaited);
+      awaited.and(nowUs < giveUpDatingAtUs ? setAside : new BitSet());
     }
   }
 
   private void askAwaitedAgain(Requester requester) {
-    askAgain(retryLimiter.choose(awaited, filed.expected().cardinality()), requester);
+    BitSet overdue = (BitSet) awaited.clone();
+    overdue.or(givenUp);
+    askAgain(retryLimiter.choose(overdue, filed.expected().cardinality()), requester);
   }
 
   private void askAgain(BitSet positions, Requester requester) {
@@ -379,8 +393,12 @@ final class ReportCollector {
   private void file(int position, long nowUs) {
     SourceState source = sourceAt(position);
     awaited.clear(position);
+    givenUp.clear(position);
     if (!filed.isPresent(position) && !source.isTwinned(nowUs)) {
       filed.add(position, requireNonNull(reports.get(source)));
+      if (late.contains(source)) {
+        filed.markLate(position);
+      }
     }
   }
 
@@ -412,7 +430,7 @@ final class ReportCollector {
             .withUndescribed(undescribed));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;
-    if (complete) {
+    if (complete && givenUp.isEmpty()) {
       askAtUs = NEVER;
     }
   }

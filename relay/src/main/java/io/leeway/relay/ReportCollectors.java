@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import java.util.function.LongSupplier;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
@@ -40,6 +41,7 @@ final class ReportCollectors implements ReportCollector.Requester {
 
   private final Clock clock;
   private final ToLongBiFunction<Report, TimeFix> begunAtUs;
+  private final LongSupplier roundTripUs;
   private final DatagramPort port;
   private final NavigableMap<Long, ReportCollector> byInstant = new TreeMap<>();
 
@@ -50,8 +52,9 @@ final class ReportCollectors implements ReportCollector.Requester {
 
   private long lagUs;
 
-  /** Takes {@link ProvableTime#begunAtUs}. */
-  ReportCollectors(Clock clock, ToLongBiFunction<Report, TimeFix> begunAtUs, DatagramPort port) {
+  /** Takes {@link ProvableTime#begunAtUs}, and the round trip to the zone's owner. */
+  ReportCollectors(Clock clock, ToLongBiFunction<Report, TimeFix> begunAtUs, LongSupplier roundTripUs, DatagramPort port) {
+    this.roundTripUs = roundTripUs;
     this.clock = clock;
     this.begunAtUs = begunAtUs;
     this.port = port;
@@ -79,6 +82,7 @@ final class ReportCollectors implements ReportCollector.Requester {
   /**
    * Returns false if the report's instant is not being collected: its agent's timing is wrong.
    *
+   * @param now when the report arrived
    * @param stalledUs how long the report can have waited in the socket of a stalled relay
    */
   boolean onReport(SourceState source, SourceReport sourceReport, TimeFix now, long stalledUs) {
@@ -97,11 +101,10 @@ final class ReportCollectors implements ReportCollector.Requester {
     if (collector == null) {
       return false;
     }
-    if (!source.renew(report, now, stalledUs, timetable)) {
-      collector.onLapsedReport(source);
-    } else if (!collector.hasReportFrom(source) && sourceReport.isCredible(now.time())) {
+    boolean isLate = !source.renew(report, now, stalledUs, timetable);
+    if (!collector.hasReportFrom(source) && source.mayCount(report, now.time(), timetable)) {
       collector.onReadingsBegun(begunAtUs.applyAsLong(report, now));
-      collector.onReport(source, sourceReport, now.monotonicUs());
+      collector.onReport(source, sourceReport, isLate, clock.monotonicUs());
     }
     return true;
   }
@@ -111,20 +114,14 @@ final class ReportCollectors implements ReportCollector.Requester {
     return byInstant.descendingMap().values().stream().map(one -> one.readingsOf(source));
   }
 
-  /**
-   * Asks again for a report that was set aside for its time, unless another has counted.
-   *
-   * @param roundTripUs to the zone's owner
-   */
-  void askToDateAgain(SourceState source, long instantUs, long roundTripUs) {
+  /** Asks again for a report that was set aside for its time, unless another has counted. */
+  void askToDateAgain(SourceState source, long instantUs) {
     ReportCollector collector = byInstant.get(instantUs);
     if (collector == null || collector.hasReportFrom(source)) {
       return;
     }
     long nowUs = clock.monotonicUs();
-    if (source.lease().holdsAt(instantUs, timetable)) {
-      collector.onReportSetAside(source, ReportTimes.giveUpDatingUs(roundTripUs), nowUs);
-    }
+    collector.onReportSetAside(source, nowUs);
     if (source.limits().mayAskAgain(nowUs)) {
       ask(source, instantUs);
     }
@@ -221,6 +218,6 @@ final class ReportCollectors implements ReportCollector.Requester {
 
   private ReportCollector collectorFor(long instantUs, TimeFix now) {
     return byInstant.computeIfAbsent(
-        instantUs, at -> new ReportCollector(at, now.monotonicAfter(at)));
+        instantUs, at -> new ReportCollector(at, now.monotonicAfter(at), roundTripUs));
   }
 }

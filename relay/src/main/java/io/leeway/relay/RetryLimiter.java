@@ -6,8 +6,9 @@ import java.util.BitSet;
  * Chooses which of one instant's overdue sources to ask again.
  *
  * <p>If most of a zone is overdue, either its machines are short of time and requests would delay
- * them further, or its reports were lost together. So only a sample is asked. If the next report to
- * arrive is from the sample, asking helps, and from then on all are asked.
+ * them further, or its reports were lost together. So only a sample is asked, as it is after a round
+ * of requests that nobody answered. If the next report to arrive is from the sample, asking helps,
+ * and all are asked.
  */
 final class RetryLimiter {
   private static final int SAMPLE_SIZE = 8;
@@ -17,11 +18,14 @@ final class RetryLimiter {
 
   private int nextPosition;
   private boolean askingHelps;
+  private boolean isUnanswered;
 
   /** Each sample goes on from the last, so that dead sources cannot fill them all. */
   BitSet choose(BitSet overdue, int expected) {
     sample.clear();
-    if (askingHelps || overdue.cardinality() <= Math.max(SAMPLE_SIZE, expected / 2)) {
+    boolean asksAll = !isUnanswered && (askingHelps || overdue.cardinality() <= expected / 2);
+    isUnanswered = true;
+    if (asksAll || overdue.cardinality() <= SAMPLE_SIZE) {
       return overdue;
     }
     for (int taken = 0; taken < SAMPLE_SIZE; taken++) {
@@ -37,6 +41,7 @@ final class RetryLimiter {
   boolean onReport(int position) {
     boolean answersSample = sample.get(position);
     sample.clear();
+    isUnanswered = false;
     askingHelps |= answersSample;
     return answersSample;
   }

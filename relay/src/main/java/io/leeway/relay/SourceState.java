@@ -74,6 +74,7 @@ final class SourceState {
   private long awaitedUntilUs = NEVER;
 
   private int lateReports;
+  private long excusedForUs = NEVER;
   private boolean canEcho;
   private boolean leaving;
   private boolean ready;
@@ -250,11 +251,22 @@ final class SourceState {
     return heardAtUs;
   }
 
-  /** Renews the lease, and returns whether the report may count. */
+  /** Renews the lease, and returns whether the report came in time. */
   boolean renew(Report report, TimeFix now, long stalledUs, Timetable timetable) {
     noteLeaving(report.leaving());
     await(now.monotonicUs(), timetable);
     return lease.renew(report, now, stalledUs, timetable);
+  }
+
+  /**
+   * Returns whether a report that has just renewed the lease may be taken to be of its instant.
+   * Steady readings make up for a clock that may lag, but say nothing of a lease that rests on it.
+   */
+  boolean mayCount(Report report, TimeInterval arrival, Timetable timetable) {
+    Dating dating = report.dating();
+    return dating == null
+        || dating.isCredible(arrival)
+        || (dating.coversInstant(arrival) && !lease.restsOnStampsAt(report.instantUs(), timetable));
   }
 
   /** Counts a report, and returns whether so many in a row were late that its clock may lag. */
@@ -262,6 +274,13 @@ final class SourceState {
     boolean late = dating != null && dating.isLateBy(ClockTimes.SLIGHT_LAG_US, arrival);
     lateReports = late ? (lateReports + 1) % LATE_REPORTS_IN_A_ROW : 0;
     return late && lateReports == 0;
+  }
+
+  /** Returns true once for each instant: a stall of the relay explains one late report, not two. */
+  boolean takeExcuse(long instantUs) {
+    boolean isFirst = excusedForUs != instantUs;
+    excusedForUs = instantUs;
+    return isFirst;
   }
 
   SourceLimits limits() {

@@ -42,7 +42,7 @@ class KeptReadingsTest {
   private static final TimeFix NOW = new TimeFix(1_000, new TimeInterval(1_000, 1_000));
 
   private final ReportCollectors collectors =
-      new ReportCollectors(new Stopped(), (report, now) -> 0, (address, datagram) -> {});
+      new ReportCollectors(new Stopped(), (report, now) -> 0, () -> 0, (address, datagram) -> {});
   private final SourceTable sourceTable = new SourceTable();
   private final ReadingsEncoder encoder = new ReadingsEncoder();
   private final List<Readings> kept = new ArrayList<>();

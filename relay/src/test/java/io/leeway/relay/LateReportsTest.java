@@ -28,7 +28,7 @@ class LateReportsTest {
   private static final long MS = 1_000;
 
   private final SourceTable sourceTable = new SourceTable();
-  private final ReportCollector collector = new ReportCollector(0, 0);
+  private final ReportCollector collector = new ReportCollector(0, 0, () -> 0);
   private final List<SourceState> asked = new ArrayList<>();
   private final ReportCollector.Requester requester =
       new ReportCollector.Requester() {
@@ -157,7 +157,7 @@ class LateReportsTest {
               new Member(report.source(), new TreeMap<>()),
               0,
               List.of(),
-              ReadingsDecoder.Readings.NONE),
+              ReadingsDecoder.Readings.NONE), false,
           nowUs);
     }
   }

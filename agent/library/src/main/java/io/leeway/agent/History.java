@@ -131,6 +131,15 @@ final class History {
     return null;
   }
 
+  /** Returns how long the value that was held at a time had been held, or less. */
+  long steadyUs(long atUs) {
+    Slot slot = newest();
+    while (slot != null && slot.firstUs() >= atUs) {
+      slot = before(slot);
+    }
+    return slot == null ? 0 : Math.max(0, atUs - slot.lastUs() - 1);
+  }
+
   /** The value last set; NaN if there is none, or it is older than {@code maxAgeUs}. */
   double latest(long nowUs, long maxAgeUs) {
     Slot slot = newest();

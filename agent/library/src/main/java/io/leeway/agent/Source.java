@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -439,9 +440,12 @@ public final class Source implements StateMachine {
             time.awakeSinceUs());
     long spikesSinceUs = instantUs == lastBeatUs ? previousBeatUs : NEVER;
     List<Reading> readings = new ArrayList<>(filters.size());
+    long steadyUs = Long.MAX_VALUE;
     for (Filter filter : filters) {
       readings.add(filter.read(fromUs, untilUs, spikesSinceUs));
+      steadyUs = Math.min(steadyUs, filter.gauge().history().steadyUs(fromUs));
     }
+    EncodedReadings ofSeries = expressions.read(fromUs, untilUs);
     reportedForUs = instantUs;
     reportedAtUs = clock.monotonicUs();
     Report report =
@@ -454,8 +458,8 @@ public final class Source implements StateMachine {
             wantsTime,
             leaving,
             readings,
-            expressions.read(fromUs, untilUs),
-            time.date(instantUs, now));
+            ofSeries,
+            time.date(instantUs, now).steadyFor(ofSeries == null ? steadyUs : 0));
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
   }
 

@@ -92,7 +92,7 @@ public final class ScriptedRelay {
         0,
         instantUs,
         first,
-        new Presence(present, new BitSet(), new BitSet(), true),
+        new Presence(present, new BitSet(), new BitSet(), new BitSet(), true),
         List.of(),
         new Digest.Changes(layout.plans(), factors, Update.encode(List.of(updates)), true, groups),
         covered);

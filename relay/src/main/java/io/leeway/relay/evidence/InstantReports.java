@@ -22,6 +22,7 @@ public final class InstantReports {
   private final @Nullable SourceReport[] reports;
   private final BitSet expected = new BitSet();
   private final BitSet present = new BitSet();
+  private final BitSet late = new BitSet();
   private final List<RangeCheck> ranges;
   private boolean isDigested;
 
@@ -50,6 +51,11 @@ public final class InstantReports {
     }
   }
 
+  /** Notes that a source's report came after its lease had run out. */
+  public void markLate(int source) {
+    late.set(source);
+  }
+
   public long instantUs() {
     return instantUs;
   }
@@ -75,7 +81,7 @@ public final class InstantReports {
         source = expected.nextClearBit(source + 1)) {
       unasked.set(source, !sources.get(source).isVacant());
     }
-    return new Presence(present(), twins, unasked, complete);
+    return new Presence(present(), (BitSet) late.clone(), twins, unasked, complete);
   }
 
   /** Returns whether a digest has been made of the instant. */

@@ -8,10 +8,10 @@ import io.leeway.protocol.time.Timetable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A source's lease. One that runs out must be shown to clients, even if a late report could fill
- * the gap. So the source is not vouched for again until the beat is over. The next beat comes after
- * every answer from before the silence has expired, so no client can go from one to the other
- * without a break. {@link io.leeway.catalog.state.LeaseChange} keeps that true if the beats move.
+ * A source's lease. One that runs out must be shown to clients, even if a late report fills the
+ * gap. So the source is marked as late, and its answers widened, until the beat is over. The next
+ * beat comes after every answer from before the silence has expired, so no client can go from one
+ * to the other without a break. {@link io.leeway.catalog.state.LeaseChange} keeps that true if the beats move.
  *
  * <p>Only the time that a report waits inside a stalled relay is forgiven. The lease has run out
  * all the same if its agent's stamps show that two successive reports were sent more than a lease
@@ -53,7 +53,7 @@ public final class Lease {
   private @Nullable Stamp stamp;
 
   /**
-   * Renews it with a report, and returns whether that report may count.
+   * Renews it with a report, and returns whether that report came in time.
    *
    * @param stalledUs how long the report can have waited in the socket of a stalled relay
    */
@@ -85,6 +85,11 @@ public final class Lease {
   public boolean holdsAt(long instantUs, Timetable timetable) {
     long beatUs = timetable.beatAtOrBefore(instantUs);
     return beatUs > missedBeatUs;
+  }
+
+  /** Returns whether it holds at an instant only on the word of the agent's own stamps. */
+  public boolean restsOnStampsAt(long instantUs, Timetable timetable) {
+    return forgivenBeatUs >= timetable.beatAtOrBefore(instantUs);
   }
 
   /**

@@ -22,12 +22,6 @@ public record SourceReport(
     long fingerprint,
     List<String> gauges,
     ReadingsDecoder.Readings expressions) {
-  /** Returns whether its readings may be taken to be of its instant, given when it arrived. */
-  public boolean isCredible(TimeInterval arrival) {
-    Dating dating = report.dating();
-    return dating == null || dating.isCredible(arrival);
-  }
-
   /** Returns its reading of a gauge, which is unknown if the agent has no such gauge. */
   Reading gauge(String name) {
     int index = gauges.indexOf(name);

@@ -10,11 +10,12 @@ import java.util.List;
 /**
  * Which of a zone's sources have reported for an instant, by their positions.
  *
+ * @param late those of the present whose leases had run out, so that no answer may be bounded
  * @param twins the sources that are left out because two agents claim them
  * @param unasked the sources that no poll has asked for yet; none at a beat
  * @param complete whether no more reports are expected from those that were asked
  */
-public record Presence(BitSet present, BitSet twins, BitSet unasked, boolean complete) {
+public record Presence(BitSet present, BitSet late, BitSet twins, BitSet unasked, boolean complete) {
 
   /** Returns whether each of these sources has reported or is no longer waited for. */
   public boolean hasSettled(Positions sources) {
@@ -22,13 +23,13 @@ public record Presence(BitSet present, BitSet twins, BitSet unasked, boolean com
   }
 
   void write(WireWriter out) {
-    List.of(present, twins, unasked).forEach(sources -> Runs.write(sources, out));
+    List.of(present, late, twins, unasked).forEach(sources -> Runs.write(sources, out));
     out.flag(complete);
   }
 
   static Presence read(WireReader in) {
     int limit = Zone.MAX_SLOTS;
     return new Presence(
-        Runs.read(in, limit), Runs.read(in, limit), Runs.read(in, limit), in.flag());
+        Runs.read(in, limit), Runs.read(in, limit), Runs.read(in, limit), Runs.read(in, limit), in.flag());
   }
 }

@@ -35,8 +35,11 @@ public final class ReportTimes {
   /** Reports that arrive after the first digest are passed on in batches this far apart. */
   public static final long SUPPLEMENT_US = 40_000;
 
-  /** The relay stops asking in time for the news of a missing source to arrive when it is due. */
+  /** The farthest relay stops asking then, for the news of a missing source to arrive when due. */
   public static final long GIVE_UP_US = AnswerTimes.LOCAL_DUE_US - LONGEST_ONE_WAY_US;
+
+  /** A missing report is asked for until then, since it can still narrow the beat's answers. */
+  public static final long LAST_REQUEST_US = Timetable.PREVIOUS_EXPIRY_US;
 
   /** A zone whose slots are late in a wide spread is still asked for this long after them. */
   public static final long SHORTEST_ASKING_US = 130_000;
@@ -56,6 +59,21 @@ public final class ReportTimes {
   public static final long DROPPED_WINDOW_US = 10 * EXPRESSION_ORDER_US;
 
   private ReportTimes() {}
+
+  /** Returns the time between two requests, which is longer once the sources' leases have ended. */
+  public static long retryUs(long sinceSlotsUs) {
+    return sinceSlotsUs < GRACE_US ? RETRY_US : 2 * RETRY_US;
+  }
+
+  /**
+   * Returns how long a digest waits for a report. A late report is still evidence, so that is for as
+   * long as the news of its absence can be in the answers when they are due.
+   */
+  public static long giveUpUs(long roundTripToOwnerUs) {
+    return Math.max(
+        GIVE_UP_US,
+        Math.min(AnswerTimes.LOCAL_DUE_US - RETRY_US, giveUpDatingUs(roundTripToOwnerUs)));
+  }
 
   /**
    * A source whose report is being dated again is not silent. A relay waits for it for as long as

@@ -4,6 +4,9 @@ import io.leeway.protocol.expression.Unknown;
 
 /** Why an answer is not bounded. Where several apply, the last in this order is given. */
 public enum Reason {
+  /** A member's lease ran out, but its report has come since and the answer meets its bound. */
+  SOURCE_LATE,
+
   /**
    * Every member reported, but not sharply enough: clocks are too uncertain, a probe failed, or
    * histograms have different buckets.

@@ -181,6 +181,13 @@ public record Result(
         alertDecision);
   }
 
+  /** Returns the same result, which shows that a lease ran out unless it shows something worse. */
+  public Result withLateMember() {
+    return status != Status.BOUNDED
+        ? this
+        : new Result(Status.WIDENED, range, allowedWidth, coverage, Reason.SOURCE_LATE, reported, withinBound, actOn, peak, bucket, ranking, alertDecision);
+  }
+
   Result withBucket(@Nullable Range edges) {
     return new Result(
         status,

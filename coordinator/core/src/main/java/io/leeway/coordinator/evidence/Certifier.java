@@ -285,7 +285,7 @@ public final class Certifier {
           Evaluation borrowing =
               withMovers.evaluateWithLoans(standing.query(), group, merged, meter);
           withMovers.withLoans.put(group, borrowing);
-          parts.add(partOf(group, borrowing));
+          parts.add(withMovers.partOf(group, borrowing));
         } else if (guests.count() > 0) {
           parts.add(partOf(group, withMovers.evaluate(standing.query(), group, guests, meter)));
           hasGuests = true;
@@ -388,7 +388,19 @@ public final class Certifier {
       int excluded = countExcluded(group);
       Evaluation evaluation =
           excluded == 0 ? measured : measured.map(result -> result.withExcluded(excluded));
+      if (hasLateMember(group) || lendersTo(group).stream().anyMatch(this::hasLateMember)) {
+        evaluation = evaluation.map(Result::withLateMember);
+      }
       return new AnswerAssembler.Part(group.labels(), evaluation, group::alertDeciders);
+    }
+
+    private boolean hasLateMember(Group group) {
+      for (ResolvedTerm term : group.terms()) {
+        if (merger.hasLateMember(term, answeredBy)) {
+          return true;
+        }
+      }
+      return false;
     }
 
     private int countExcluded(Group group) {

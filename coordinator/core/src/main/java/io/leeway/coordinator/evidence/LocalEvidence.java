@@ -197,7 +197,12 @@ public final class LocalEvidence {
     boolean anyChanged = false;
     for (int zone : renewedZones.stream().toArray()) {
       List<Outliers> found = outliers.describe(heard(zone), roster.zones().get(zone));
-      Covered described = new Covered(zone, heard(zone).silent(), found, listOf(zone));
+      BitSet late = heard(zone).late();
+      if (covered.containsKey(zone)) {
+        // A summary that was made of an earlier relay's digest may still stand.
+        late.or(covered.get(zone).late());
+      }
+      Covered described = new Covered(zone, heard(zone).silent(), late, found, listOf(zone));
       anyChanged |= !described.equals(covered.put(zone, described));
     }
     renewedZones.clear();

@@ -22,22 +22,22 @@ public record Partial(
     implements Frame {
 
   /**
-   * A zone, the positions of its silent sources, its outliers for each metric that has any, and its
+   * A zone, the positions of its silent and its late sources, its outliers for each metric that has any, and its
    * undescribed runs.
    */
   public record Covered(
-      int zone, BitSet silent, List<Outliers> outliers, UndescribedRuns undescribed) {
+      int zone, BitSet silent, BitSet late, List<Outliers> outliers, UndescribedRuns undescribed) {
     public Covered(int zone, BitSet silent, List<Outliers> outliers) {
-      this(zone, silent, outliers, UndescribedRuns.NONE);
+      this(zone, silent, new BitSet(), outliers, UndescribedRuns.NONE);
     }
 
     void write(WireWriter out) {
-      out.unsigned(zone).bits(silent).list(outliers, Outliers::write);
+      out.unsigned(zone).bits(silent).bits(late).list(outliers, Outliers::write);
       undescribed.write(out);
     }
 
     static Covered read(WireReader in) {
-      return new Covered(in.index(), in.bits(), in.list(Outliers::read), UndescribedRuns.read(in));
+      return new Covered(in.index(), in.bits(), in.bits(), in.list(Outliers::read), UndescribedRuns.read(in));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
@@ -45,6 +46,11 @@ public final class PartialMerger {
 
   /** The same, as an array: with 16 coordinators, that saves a seventh of the time to answer. */
   private PeerPartial[] countedPartials = {};
+
+  /** By counted zone, the sources that reported after their leases had run out, if any did. */
+  private final Map<Integer, BitSet> lateByZone = new HashMap<>();
+
+  private final BitSet lateZones = new BitSet();
 
   /** Call {@link #choose} afterwards. An amendment to something never received is useless. */
   public void add(String sender, Partial partial) {
@@ -92,7 +98,30 @@ public final class PartialMerger {
     }
     counted = chosen;
     countedPartials = chosen.values().toArray(PeerPartial[]::new);
+    findLateSources();
     return !chosen.equals(expected);
+  }
+
+  private void findLateSources() {
+    lateByZone.clear();
+    lateZones.clear();
+    for (PeerPartial peerPartial : countedPartials) {
+      for (Covered covered : peerPartial.covered) {
+        if (!covered.late().isEmpty()) {
+          lateByZone.put(covered.zone(), covered.late());
+          lateZones.set(covered.zone());
+        }
+      }
+    }
+  }
+
+  /** Returns whether a member of a term reported only after its lease had run out. */
+  boolean hasLateMember(ResolvedTerm term, Roster roster) {
+    return !lateZones.isEmpty()
+        && term.resolveMembers(roster).slicesIn(lateZones).stream()
+            .anyMatch(
+                slice ->
+                    slice.positions().anyIn(requireNonNull(lateByZone.get(slice.zone().number()))));
   }
 
   boolean countsOnly(Roster roster) {

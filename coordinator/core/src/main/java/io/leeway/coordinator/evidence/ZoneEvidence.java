@@ -112,6 +112,11 @@ public final class ZoneEvidence {
     return silent;
   }
 
+  /** Returns the sources that reported after their leases had run out. */
+  BitSet late() {
+    return (BitSet) latest.presence().late().clone();
+  }
+
   void add(Claims claims) {
     latest = claims.digest();
     latestHasValues = claims.hasValues();

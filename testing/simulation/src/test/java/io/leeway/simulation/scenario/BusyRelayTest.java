@@ -1,5 +1,9 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.simulation.world.Wiretap;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.wire.MessageCodec;
+import org.junit.jupiter.api.BeforeEach;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +26,12 @@ class BusyRelayTest {
   private final ScenarioCluster scene = new ScenarioCluster();
   private final SourceHost server = scene.source("a1");
   private final List<Told> told = new ArrayList<>();
+
+  @BeforeEach
+  void watchTheServersNeighbour() {
+    scene.put("a2", "max(load{id=\"a2\"}) within 1");
+    scene.run(2 * BEAT_US);
+  }
 
   /** Of several pauses, some end with the relay's timers and some with its socket. */
   @ParameterizedTest
@@ -52,7 +62,7 @@ class BusyRelayTest {
   }
 
   @Test
-  void aServerThatSentItsReportTooLateIsSilent() {
+  void aServerThatSentItsReportTooLateIsLate() {
     Runnable resumeRelays = pauseRelaysBeforeABeat();
     Runnable resumeServer = server.pause();
     run(350_000);
@@ -60,12 +70,12 @@ class BusyRelayTest {
     run(50_000);
     resumeRelays.run();
 
-    assertOnlyTheServerIsSilentForABeat();
+    assertOnlyTheServerIsLateForABeat();
   }
 
   /** By its own clocks it sent the report in time, and the report then waited in the relay. */
   @Test
-  void aServerWhoseClocksStoodStillPastItsLeaseIsSilent() {
+  void aServerWhoseClocksStoodStillPastItsLeaseIsLate() {
     Runnable resumeRelays = pauseRelaysBeforeABeat();
     Runnable resumeServer = server.pause();
     Runnable thaw = server.clock().freeze();
@@ -75,7 +85,7 @@ class BusyRelayTest {
     run(100_000);
     resumeRelays.run();
 
-    assertOnlyTheServerIsSilentForABeat();
+    assertOnlyTheServerIsLateForABeat();
   }
 
   @Test
@@ -89,13 +99,13 @@ class BusyRelayTest {
     run(150_000);
     resume.run();
 
-    assertOnlyTheServerIsSilentForABeat();
+    assertOnlyTheServerIsLateForABeat();
   }
 
   /** The relays' pause ends before the server is back, or after it. */
   @ParameterizedTest
   @ValueSource(longs = {270_000, 400_000, 520_000})
-  void aServerThatIsCutOffPastItsLeaseIsSilentThoughItsRelayStalls(long pauseUs) {
+  void aServerThatIsCutOffPastItsLeaseIsLateThoughItsRelayStalls(long pauseUs) {
     Runnable resume = pauseRelaysBeforeABeat();
     scene.world.timeline().after(pauseUs, resume);
     Runnable mend =
@@ -103,10 +113,43 @@ class BusyRelayTest {
     run(330_000);
     mend.run();
 
-    assertOnlyTheServerIsSilent();
+    assertOnlyTheServerIsLate();
     // A relay that has not heard it since does not wait for it before the next beat's first digest.
     run(BEAT_US);
     assertRecovers();
+  }
+
+  @Test
+  void aServerThatHasBeenToldAsMissingIsStillAskedAndNarrowsThatBeatsAnswer() {
+    scene.runPastBeat(BEAT_US - 10_000);
+    Runnable mend =
+        scene.world.network().impair((from, to) -> from == server || to == server, Conditions.CUT);
+
+    assertThat(answersTo("a", scene.run(900_000))).extracting(Answer::reason).containsOnly(Reason.SOURCE_SILENT);
+
+    mend.run();
+
+    assertThat(answersTo("a", scene.run(150_000))).extracting(Answer::reason).containsOnly(Reason.SOURCE_LATE);
+  }
+
+  @Test
+  void aSteadyReportThatIsReadLateIsNotSentAgain() {
+    Runnable resume = pauseRelaysBeforeABeat();
+    List<MessageCodec.Message> reports = new ArrayList<>();
+    scene.world.network().tap(new Wiretap() {
+      @Override
+      public void onSent(Host from, Host to, MessageCodec.Message message) {
+        if (from == server && message instanceof Report) {
+          reports.add(message);
+        }
+      }
+    });
+    run(150_000);
+    resume.run();
+    run(BEAT_US / 2);
+
+    assertThat(reports).hasSize(1);
+    assertAllAreBounded();
   }
 
   private Runnable pauseRelaysBeforeABeat() {
@@ -127,19 +170,21 @@ class BusyRelayTest {
     assertThat(answersTo("a", told)).extracting(Answer::status).containsOnly(Status.BOUNDED);
   }
 
-  private void assertOnlyTheServerIsSilentForABeat() {
-    assertOnlyTheServerIsSilent();
+  private void assertOnlyTheServerIsLateForABeat() {
+    assertOnlyTheServerIsLate();
     assertRecovers();
   }
 
-  private void assertOnlyTheServerIsSilent() {
+  private void assertOnlyTheServerIsLate() {
     long beatUs = scene.nowUs() - scene.nowUs() % BEAT_US;
     told.addAll(scene.runPastBeat(-1));
 
     assertThat(answersTo("a", told))
         .filteredOn(answer -> answer.timestampUs() == beatUs)
         .isNotEmpty()
-        .allMatch(answer -> answer.reason() == Reason.SOURCE_SILENT && answer.missing() == 1);
+        .allMatch(answer -> answer.status() == Status.WIDENED && answer.reason() == Reason.SOURCE_LATE)
+        .allMatch(answer -> answer.missing() == 0 && answer.result().withinBound());
+    assertThat(answersTo("a2", told)).extracting(Answer::status).containsOnly(Status.BOUNDED);
   }
 
   private void assertRecovers() {

@@ -188,7 +188,7 @@ class HostileRelayTest {
         like.sentAtUs(),
         instantUs,
         true,
-        new Presence(none, none, none, true),
+        new Presence(none, new BitSet(), none, none, true),
         List.of(),
         nothing,
         none);

@@ -61,6 +61,11 @@ const REASONS = {
     advice:
       "Start its agent, with the id that the inventory gives, or take it out of the inventory.",
   },
+  source_late: {
+    title: "Source late",
+    meaning: "A server's lease ran out, but its report has come and the answer meets its bound.",
+    advice: "If this is frequent, look for stalls on the servers or in their network.",
+  },
   source_silent: {
     title: "Source silent",
     meaning:
