@@ -46,7 +46,7 @@ final class SourceState {
           member,
           member.fingerprint(),
           gauges,
-          new AgentExpressions(hello.version() < Versions.CURRENT));
+          new AgentExpressions(hello.version() < Versions.OLDEST_AGENT_WITH_SERIES));
     }
 
     Incarnation withoutExpressions() {

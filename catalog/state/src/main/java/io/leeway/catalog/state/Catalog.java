@@ -430,7 +430,7 @@ public final class Catalog {
 
   /** What {@link CatalogLog#compact} keeps in place of the entries so far. */
   public byte[] toSnapshot() {
-    WireWriter out = new WireWriter().octet(Versions.CURRENT).unsigned(revision);
+    WireWriter out = new WireWriter().octet(Versions.STORED).unsigned(revision);
     settings.write(out);
     rosters.write(out, scanner);
     placement.write(out);
@@ -451,7 +451,7 @@ public final class Catalog {
   }
 
   private static Catalog read(WireReader in, RosterScanner scanner) {
-    in.requireVersion(Versions.CURRENT);
+    in.requireVersion(Versions.STORED, Versions.STORED);
     Catalog catalog =
         new Catalog(
             in.unsigned(),

@@ -36,7 +36,7 @@ final class Conversion {
 
   /** Takes a snapshot and returns true, unless the snapshot is for today's catalog. */
   boolean takeSnapshot(byte[] snapshot) {
-    boolean isOld = snapshot.length > 0 && Byte.toUnsignedInt(snapshot[0]) < Versions.CURRENT;
+    boolean isOld = snapshot.length > 0 && Byte.toUnsignedInt(snapshot[0]) < Versions.STORED;
     old = isOld ? OldCatalog.fromSnapshot(snapshot) : null;
     isPastCut = !isOld;
     return isOld;
@@ -45,7 +45,7 @@ final class Conversion {
   /** Takes an entry and returns true, unless the entry is for today's catalog. */
   boolean takeEntry(byte[] entry) {
     int version = LogEntry.versionOf(entry);
-    if (version >= Versions.CURRENT) {
+    if (version >= Versions.STORED) {
       isPastCut = true;
       return false;
     } else if (isPastCut) {
@@ -68,7 +68,7 @@ final class Conversion {
     old = null;
     LOG.info(
         "Converted the catalog to protocol version {}, with {} queries and {} sources",
-        Versions.CURRENT,
+        Versions.STORED,
         catalog.queries().size(),
         catalog.rosters().sources());
     return catalog;

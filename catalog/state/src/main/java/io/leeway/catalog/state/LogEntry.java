@@ -21,13 +21,13 @@ record LogEntry(long ticket, long stampUs, List<Request> requests) {
     }
 
     void write(WireWriter out) {
-      key.writeCheck(out.text(key.id()).octet(Versions.CURRENT));
+      key.writeCheck(out.text(key.id()).octet(Versions.STORED));
       Command.WIRE.write(command, out);
     }
 
     static Request read(WireReader in) {
       String key = in.text();
-      in.requireVersion(Versions.CURRENT);
+      in.requireVersion(Versions.STORED, Versions.STORED);
       return new Request(WriteKey.readCheck(key, in), Command.WIRE.read(in));
     }
   }

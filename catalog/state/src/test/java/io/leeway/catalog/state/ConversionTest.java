@@ -173,12 +173,12 @@ class ConversionTest {
             .signed(0)
             .unsigned(1)
             .text("")
-            .octet(Versions.CURRENT + 1)
+            .octet(Versions.STORED + 1)
             .toBytes();
 
     assertThatThrownBy(() -> new Node().replica.onEntry(1, entry))
         .hasMessageContaining("upgrade this process");
-    assertThatThrownBy(() -> new Node().replica.onSnapshot(1, new byte[] {Versions.CURRENT + 1}))
+    assertThatThrownBy(() -> new Node().replica.onSnapshot(1, new byte[] {Versions.STORED + 1}))
         .hasMessageContaining("upgrade this process");
   }
 

@@ -1,5 +1,7 @@
 package io.leeway.link.evidence;
 
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
@@ -46,19 +48,25 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing) {
   }
 
   /** Returns the filters of a subject's cells. Both ends of a link work them out here. */
-  KeyedSummary filterAround(List<KeyedValue> centres, Subject subject) {
-    int members = subject.sources().size();
-    KeyedValue[] filters = new KeyedValue[centres.size()];
-    for (int cell = 0; cell < filters.length; cell++) {
-      KeyedValue centre = centres.get(cell);
-      filters[cell] = slackOf(centre.key()).filterAround(centre, subject);
+  void writeFilters(Rows centres, int number, Subject subject, Rows filters) {
+    for (int cell = centres.start(number); cell < centres.end(number); cell++) {
+      Slack slack = named.isEmpty() ? others : slackOf(centres.keyOf(cell));
+      slack.addFilter(centres, cell, subject, filters);
     }
     Slack.Band band = others.band();
-    KeyedValue rest =
-        band == null
-            ? null
-            : new KeyedValue(Key.NONE, band.filter().lo(), band.filter().hi(), 0, members);
-    return new KeyedSummary(List.of(filters), rest);
+    if (band == null) {
+      filters.close(number);
+    } else {
+      filters.close(number, band.filter().lo(), band.filter().hi(), subject.sources().size());
+    }
+  }
+
+  KeyedSummary filterAround(List<KeyedValue> centres, Subject subject) {
+    Rows rows = new Rows(new KeyTable());
+    Rows filters = new Rows(rows.keys());
+    new KeyedSummary(centres, null).copyTo(rows, 0);
+    writeFilters(rows, 0, subject, filters);
+    return KeyedSummary.of(filters, 0);
   }
 
   /**

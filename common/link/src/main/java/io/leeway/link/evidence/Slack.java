@@ -1,5 +1,6 @@
 package io.leeway.link.evidence;
 
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
@@ -24,18 +25,19 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
    * result up.
    */
   public record Band(Range centres, Range filter) {
-    private Range filterOf(Range centre, Range close) {
-      if (centres.contains(centre)) {
-        return filter;
+    /** Adds the filter of a cell of a max or a min, given the ends that it would have alone. */
+    private void addFilter(
+        Rows cells, int cell, double lo, double hi, int members, Rows filters) {
+      int key = filters.keys().numberOf(cells.keys(), cells.key(cell));
+      if (cells.hi(cell) > centres.hi()) {
+        filters.add(
+            key, Math.max(lo, Math.min(hi, centres.hi())), Math.max(hi, filter.hi()), 1, members);
+      } else if (cells.lo(cell) < centres.lo()) {
+        filters.add(
+            key, Math.min(lo, filter.lo()), Math.min(hi, Math.max(lo, centres.lo())), 1, members);
+      } else {
+        filters.add(key, filter.lo(), filter.hi(), 1, members);
       }
-      boolean isAbove = centre.hi() > centres.hi();
-      return isAbove
-          ? new Range(
-              Math.max(close.lo(), Math.min(close.hi(), centres.hi())),
-              Math.max(close.hi(), filter.hi()))
-          : new Range(
-              Math.min(close.lo(), filter.lo()),
-              Math.min(close.hi(), Math.max(close.lo(), centres.lo())));
     }
 
     private static @Nullable Band and(@Nullable Band one, @Nullable Band other) {
@@ -74,45 +76,47 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
   }
 
   /**
-   * Returns a cell's filter. It does not take over any doubt that the centre had at its own
+   * Adds a cell's filter. It does not take over any doubt that the centre had at its own
    * instant, or the answer would stay wide after the doubt had passed. Only an exact filter says
    * how many of the servers have the key.
    */
-  KeyedValue filterAround(KeyedValue centre, Subject subject) {
+  void addFilter(Rows centres, int cell, Subject subject, Rows filters) {
+    int key = filters.keys().numberOf(centres.keys(), centres.key(cell));
     int members = subject.sources().size();
-    Range value = centre.range();
-    if (centre.possibly() == 0 || value.isOpen()) {
-      return KeyedValue.absent(centre.key());
+    int holders = centres.possibly(cell);
+    double centreLo = centres.lo(cell);
+    double centreHi = centres.hi(cell);
+    if (holders == 0 || Double.isInfinite(centreLo) || Double.isInfinite(centreHi)) {
+      filters.add(key, 0, 0, 0, 0);
+      return;
     }
-    if (band != null && subject.combination().adds()) {
-      // A key of a sum that is far behind needs only a ceiling, and may come and go.
-      Range filter =
-          value.lo() < band.filter.lo()
-              ? closeAround(value)
-              : new Range(band.filter.lo(), closeAround(value).hi());
-      return new KeyedValue(centre.key(), filter.lo(), filter.hi(), 0, members);
-    }
-    Range filter = band == null ? closeAround(value) : band.filterOf(value, closeAround(value));
-    return equals(NONE)
-        ? new KeyedValue(
-            centre.key(), filter.lo(), filter.hi(), centre.possibly(), centre.possibly())
-        : new KeyedValue(centre.key(), filter.lo(), filter.hi(), 1, members);
-  }
-
-  private Range closeAround(Range centre) {
-    double middle = centre.middle();
+    double middle = centres.middle(cell);
     double reach = halfWidth.at(middle);
-    Range filter = new Range(middle - reach, middle + reach);
-    return isNarrow(centre) ? filter.hull(centre) : filter;
+    boolean isNarrow = isNarrow(centreLo, centreHi);
+    double lo = isNarrow ? Math.min(middle - reach, centreLo) : middle - reach;
+    double hi = isNarrow ? Math.max(middle + reach, centreHi) : middle + reach;
+    if (band == null) {
+      boolean isExact = halfWidth.equals(HalfWidth.NONE);
+      filters.add(key, lo, hi, isExact ? holders : 1, isExact ? holders : members);
+    } else if (subject.combination().adds()) {
+      // A key of a sum that is far behind needs only a ceiling, and may come and go.
+      filters.add(key, centreLo < band.filter.lo() ? lo : band.filter.lo(), hi, 0, members);
+    } else {
+      band.addFilter(centres, cell, lo, hi, members, filters);
+    }
   }
 
   /** Returns whether a value has some width, which may all come of rounding. */
   static boolean isRounded(KeyedValue value) {
-    return value.lo() < value.hi() && isNarrow(value.range());
+    return isRounded(value.lo(), value.hi());
   }
 
-  private static boolean isNarrow(Range value) {
-    return value.hi() - value.lo() <= ROUNDING * Math.abs(value.middle());
+  static boolean isRounded(double lo, double hi) {
+    return lo < hi && isNarrow(lo, hi);
+  }
+
+  private static boolean isNarrow(double lo, double hi) {
+    return hi - lo <= ROUNDING * Math.abs(lo / 2 + hi / 2);
   }
 
   void write(WireWriter out) {

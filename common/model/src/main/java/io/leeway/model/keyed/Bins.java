@@ -2,87 +2,64 @@ package io.leeway.model.keyed;
 
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.stream.IntStream;
 
 /**
  * Sorts values into the bins of a {@link Distribution}. Inside a listing's window the bins are the
  * steps of a {@link FloatGrid}, as in DDSketch (Masson, Rim and Lee, 2019). There is one more on
  * either side of the window, so a value that stays on its side changes no count.
  *
- * <p>A bin's key names its edges, so summaries that have different bins can be merged.
+ * <p>A bin's key is its two edges, so rows that have different bins can be merged.
  */
 final class Bins {
-  private final Listing listing;
-  private Map<Range, Key> keys = Map.of();
-
-  Bins(Listing listing) {
-    this.listing = listing;
-  }
-
-  /** Returns a count of one, under the key of a bin that holds the value. */
-  KeyedValue countOf(KeyedValue value) {
-    if (keys.isEmpty()) {
-      keys = new HashMap<>();
-    }
-    Key bin = keys.computeIfAbsent(binOf(value), Bins::keyOf);
-    return new KeyedValue(bin, 1, 1, value.surely(), value.possibly());
-  }
+  private final double[] edges = new double[2];
 
   /** Returns the edges that a key names. A relay made the key, so it may be anything. */
   static Range rangeOf(Key bin) {
-    try {
-      Range range = new Range(edgeOf(bin.values().get(0)), edgeOf(bin.values().get(1)));
-      return range.lo() <= range.hi() ? range : Range.ALL;
-    } catch (NumberFormatException | IndexOutOfBoundsException e) {
-      return Range.ALL;
-    }
+    Range range = bin.edges() == 2 ? new Range(bin.edge(0), bin.edge(1)) : Range.ALL;
+    return range.lo() <= range.hi() ? range : Range.ALL;
   }
 
-  /** Returns the same counts, with each two neighbours under the key of a bin that holds both. */
-  static List<KeyedValue> joinInPairs(List<KeyedValue> counts) {
-    record Counted(Range bin, KeyedValue count) {}
-    List<Counted> inOrder =
-        counts.stream()
-            .map(count -> new Counted(rangeOf(count.key()), count))
-            .sorted(Comparator.comparingDouble(one -> one.bin().lo()))
-            .toList();
-    List<KeyedValue> joined = new ArrayList<>(counts.size());
-    for (int first = 0; first < inOrder.size(); first += 2) {
-      List<Counted> pair = inOrder.subList(first, Math.min(first + 2, inOrder.size()));
-      Key both = keyOf(pair.get(0).bin().hull(pair.get(pair.size() - 1).bin()));
-      pair.forEach(one -> joined.add(one.count().withKey(both)));
-    }
-    return joined;
-  }
-
-  private Range binOf(KeyedValue value) {
+  /** Returns the key of a bin that holds a value. */
+  int binOf(double lo, double hi, Listing listing, KeyTable keys) {
     Range window = listing.window();
-    Range limits = listing.limits().contains(value.range()) ? listing.limits() : Range.ALL;
-    if (value.hi() < window.lo()) {
-      return new Range(limits.lo(), window.lo());
-    } else if (value.lo() > window.hi()) {
-      return new Range(window.hi(), limits.hi());
+    boolean isInLimits = listing.limits().lo() <= lo && hi <= listing.limits().hi();
+    Range limits = isInLimits ? listing.limits() : Range.ALL;
+    if (hi < window.lo()) {
+      return keyOf(limits.lo(), window.lo(), keys);
+    } else if (lo > window.hi()) {
+      return keyOf(window.hi(), limits.hi(), keys);
     }
-    FloatGrid grid = new FloatGrid(listing.bits());
-    return new Range(grid.valueAt(grid.floor(value.lo())), grid.valueAt(grid.ceiling(value.hi())));
+    FloatGrid grid = FloatGrid.of(listing.bits());
+    return keyOf(grid.valueAt(grid.floor(lo)), grid.valueAt(grid.ceiling(hi)), keys);
   }
 
-  private static Key keyOf(Range bin) {
-    return Key.of(spell(bin.lo()), spell(bin.hi()));
+  /** Counts each two neighbouring bins in one that holds both. */
+  void joinInPairs(Totals totals) {
+    Rows counts = new Rows(totals.keys(), 1, totals.size());
+    totals.writeAll(counts, 0);
+    totals.clear(totals.keys(), totals.combination());
+    int[] cells = IntStream.range(counts.start(0), counts.end(0)).toArray();
+    IntArrays.stableSort(
+        cells,
+        (one, other) ->
+            Double.compare(rangeOf(counts.keyOf(one)).lo(), rangeOf(counts.keyOf(other)).lo()));
+    for (int index = 0; index < cells.length; index++) {
+      int cell = cells[index];
+      int neighbour = cells[Math.min(index ^ 1, cells.length - 1)];
+      Range both = rangeOf(counts.keyOf(cell)).hull(rangeOf(counts.keyOf(neighbour)));
+      int key = keyOf(both.lo(), both.hi(), totals.keys());
+      totals.add(key, counts.lo(cell), counts.hi(cell), counts.surely(cell), counts.possibly(cell));
+    }
   }
 
-  /** The bits are reversed, so that the zeros at the end of a coarse edge take no room. */
-  private static String spell(double edge) {
-    return Long.toUnsignedString(Long.reverse(Double.doubleToLongBits(edge)), Character.MAX_RADIX);
-  }
-
-  private static double edgeOf(String text) {
-    return Double.longBitsToDouble(Long.reverse(Long.parseUnsignedLong(text, Character.MAX_RADIX)));
+  private int keyOf(double lo, double hi, KeyTable keys) {
+    edges[0] = lo;
+    edges[1] = hi;
+    return keys.withEdges(KeyTable.NONE, edges);
   }
 }

@@ -39,7 +39,7 @@ public enum Combination {
   }
 
   /** What one server's value contributes. */
-  KeyedValue partOf(String server, KeyedValue value, Bins bins) {
+  KeyedValue partOf(String server, KeyedValue value, BinKeys bins) {
     return switch (this) {
       case SUM, MAX, MIN -> value;
       case HIGHEST, LOWEST -> value.withKey(prefixed(server, value.key()));
@@ -47,13 +47,17 @@ public enum Combination {
     };
   }
 
+  /** Returns a number that is lower for a value that is more worth listing. */
+  double placeOf(double lo, double hi) {
+    return direction() < 0 ? lo : -hi;
+  }
+
   /** The least that the combination of two values can be, given the least of each. */
   double lower(double one, double other) {
-    return switch (this) {
-      case SUM, DISTRIBUTION -> Range.sumAtMost(one, other);
-      case MAX, HIGHEST -> Math.max(one, other);
-      case MIN, LOWEST -> Math.min(one, other);
-    };
+    if (adds()) {
+      return Range.sumAtMost(one, other);
+    }
+    return direction() > 0 ? Math.max(one, other) : Math.min(one, other);
   }
 
   /** The greatest that it can be, given the greatest of each. */

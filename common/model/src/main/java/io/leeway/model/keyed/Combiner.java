@@ -80,7 +80,7 @@ public final class Combiner {
   private static final int WEIGHT_OF_A_CELL = 128;
 
   private final Combination combination;
-  private final Bins bins;
+  private final BinKeys bins;
   private final List<Running> inOrder = new ArrayList<>(1);
 
   /** Most questions have one key, so this index is made only when a second comes. */
@@ -100,7 +100,7 @@ public final class Combiner {
   /** A {@link Distribution} counts servers' values in the bins of this listing. */
   public Combiner(Combination combination, Listing ofBins) {
     this.combination = combination;
-    this.bins = new Bins(ofBins);
+    this.bins = new BinKeys(ofBins);
   }
 
   /**
@@ -185,7 +185,7 @@ public final class Combiner {
         && weight > Math.min(mostWeight, KeyedSummary.MAX_WEIGHT)
         && inOrder.size() > 1
         && unlisted.possibly == 0) {
-      List<KeyedValue> counts = Bins.joinInPairs(everything());
+      List<KeyedValue> counts = BinKeys.joinInPairs(everything());
       inOrder.clear();
       byKey = null;
       weight = 0;

@@ -1,43 +1,83 @@
 package io.leeway.model.keyed;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import static java.util.Objects.requireNonNullElse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An expression's values over some servers, combined key by key.
+ * An expression's values over some servers, combined key by key. It is an unchanging copy of one
+ * row of {@link Rows}, with keys in place of their numbers, so anyone may keep it.
  *
- * @param listed each key once, in no order
- * @param unlisted what any other key may be, if a server has it; null if no server has another. Its
- *     own key means nothing
+ * <p>Its cells below {@link #size} list each key once, in no order. The cell {@link #rest} says
+ * what any other key may be.
  */
-public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unlisted) {
+public final class KeyedSummary {
   /** No server has any key. */
-  public static final KeyedSummary EMPTY = new KeyedSummary(List.of(), null);
+  public static final KeyedSummary EMPTY = new KeyedSummary(0);
 
-  /** The most bytes that a summary takes, roughly: 10,000 keys. The rest are unlisted. */
-  static final int MAX_WEIGHT = 200_000;
+  /** The most bytes that a row takes on the wire, roughly: 10,000 keys. The rest are unlisted. */
+  public static final int MAX_WEIGHT = 200_000;
 
   private static final int VALUE_WEIGHT = 8;
   private static final KeyedValue NO_OTHER_KEY = KeyedValue.absent(Key.NONE);
 
-  public KeyedSummary {
+  /** So many keys are quicker to search than to index. */
+  private static final int FEW_KEYS = 8;
+
+  private final Key[] keys;
+
+  /** For each cell: its two ends, its sure holders and its possible holders. */
+  private final double[] cells;
+
+  private volatile @Nullable Map<Key, Integer> cellByKey;
+
+  private KeyedSummary(int size) {
+    this.keys = new Key[size];
+    this.cells = new double[4 * (size + 1)];
+  }
+
+  /** Takes what any other key may be, or null if no server has another. */
+  public KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unlisted) {
+    this(listed.size());
+    for (int cell = 0; cell < keys.length; cell++) {
+      KeyedValue value = listed.get(cell);
+      keys[cell] = value.key();
+      set(cell, value.lo(), value.hi(), value.surely(), value.possibly());
+    }
     if (unlisted != null && unlisted.surely() > 0) {
       throw new IllegalArgumentException("no key that is unlisted is certain");
+    } else if (unlisted != null && unlisted.possibly() > 0) {
+      set(rest(), unlisted.lo(), unlisted.hi(), 0, unlisted.possibly());
     }
   }
 
   public static KeyedSummary of(KeyedValue only) {
     return new KeyedSummary(List.of(only), null);
+  }
+
+  public static KeyedSummary of(Rows rows, int row) {
+    KeyedSummary copy = new KeyedSummary(rows.size(row));
+    for (int cell = 0, from = rows.start(row); cell < copy.size(); cell++, from++) {
+      copy.keys[cell] = rows.keyOf(from);
+      copy.set(cell, rows.lo(from), rows.hi(from), rows.surely(from), rows.possibly(from));
+    }
+    int rest = rows.rest(row);
+    copy.set(copy.rest(), rows.lo(rest), rows.hi(rest), 0, rows.possibly(rest));
+    return copy;
   }
 
   /** Returns whether one summary has room for all these values. */
@@ -49,8 +89,103 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
     return weight <= MAX_WEIGHT;
   }
 
+  /** Returns about how many bytes a row would take on the wire, with its keys spelt out. */
+  public static long weightOf(Rows rows, int row) {
+    long weight = 0;
+    for (int cell = rows.start(row); cell < rows.end(row); cell++) {
+      weight += weightOf(rows.keyOf(cell));
+    }
+    return weight;
+  }
+
   static int weightOf(Key key) {
     return VALUE_WEIGHT + key.length();
+  }
+
+  public void copyTo(Rows into, int row) {
+    for (int cell = 0; cell < size(); cell++) {
+      into.add(into.keys().numberOf(key(cell)), lo(cell), hi(cell), surely(cell), possibly(cell));
+    }
+    into.close(row, lo(rest()), hi(rest()), possibly(rest()));
+  }
+
+  public int size() {
+    return keys.length;
+  }
+
+  public int rest() {
+    return keys.length;
+  }
+
+  /** Returns whether a server may have a key that is not listed. */
+  public boolean hasRest() {
+    return possibly(rest()) > 0;
+  }
+
+  public Key key(int cell) {
+    return keys[cell];
+  }
+
+  public double lo(int cell) {
+    return cells[4 * cell];
+  }
+
+  public double hi(int cell) {
+    return cells[4 * cell + 1];
+  }
+
+  public int surely(int cell) {
+    return (int) cells[4 * cell + 2];
+  }
+
+  public int possibly(int cell) {
+    return (int) cells[4 * cell + 3];
+  }
+
+  public Range range(int cell) {
+    return new Range(lo(cell), hi(cell));
+  }
+
+  public double middle(int cell) {
+    return lo(cell) / 2 + hi(cell) / 2;
+  }
+
+  /** Returns a key's cell, which is the rest if it is not listed. The first call makes an index. */
+  public int find(Key key) {
+    if (size() > FEW_KEYS) {
+      return index().getOrDefault(key, rest());
+    }
+    int cell = 0;
+    while (cell < size() && !keys[cell].equals(key)) {
+      cell++;
+    }
+    return cell;
+  }
+
+  /** Returns what it says of a key, listed or not. It is null if no server has the key. */
+  public @Nullable KeyedValue get(Key key) {
+    int cell = find(key);
+    return possibly(cell) == 0 ? null : value(cell);
+  }
+
+  /** Returns a view that makes an object of each cell that is read, which a beat cannot afford. */
+  public List<KeyedValue> listed() {
+    return new AbstractList<>() {
+      @Override
+      public KeyedValue get(int cell) {
+        return value(Objects.checkIndex(cell, keys.length));
+      }
+
+      @Override
+      public int size() {
+        return keys.length;
+      }
+    };
+  }
+
+  /** Returns the rest, whose own key means nothing, or null if no server has another key. */
+  public @Nullable KeyedValue unlisted() {
+    return hasRest() ? value(rest()) : null;
   }
 
   /** The summary of both, which must be of different servers. */
@@ -68,40 +203,30 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
     return combiner.summary(listing);
   }
 
-  /** Returns what it says of a key, listed or not. It is null if no server has the key. */
-  public @Nullable KeyedValue get(Key key) {
-    for (KeyedValue value : listed) {
-      if (value.key().equals(key)) {
-        return value.possibly() == 0 ? null : value;
-      }
-    }
-    return unlisted;
-  }
-
   /** Returns a new map of the listed values, in their order. */
   public Map<Key, KeyedValue> byKey() {
-    Map<Key, KeyedValue> byKey = new LinkedHashMap<>(2 * listed.size());
-    listed.forEach(value -> byKey.put(value.key(), value));
+    Map<Key, KeyedValue> byKey = new LinkedHashMap<>(2 * listed().size());
+    listed().forEach(value -> byKey.put(value.key(), value));
     return byKey;
   }
 
   /** Returns whether this summary is true of some servers whenever the other is. */
   public boolean contains(KeyedSummary other) {
-    KeyedValue rest = requireNonNullElse(unlisted, NO_OTHER_KEY);
-    KeyedValue otherRest = requireNonNullElse(other.unlisted, NO_OTHER_KEY);
+    KeyedValue rest = requireNonNullElse(unlisted(), NO_OTHER_KEY);
+    KeyedValue otherRest = requireNonNullElse(other.unlisted(), NO_OTHER_KEY);
     if (!rest.contains(otherRest)) {
       return false;
-    } else if (listed.size() == 1
-        && other.listed.size() == 1
-        && listed.get(0).key().equals(other.listed.get(0).key())) {
-      return listed.get(0).contains(other.listed.get(0));
+    } else if (listed().size() == 1
+        && other.listed().size() == 1
+        && listed().get(0).key().equals(other.listed().get(0).key())) {
+      return listed().get(0).contains(other.listed().get(0));
     }
     Map<Key, KeyedValue> unmatched = byKey();
-    if (unmatched.size() < listed.size()) {
+    if (unmatched.size() < listed().size()) {
       // A key that is listed twice would be combined twice.
       return false;
     }
-    for (KeyedValue value : other.listed) {
+    for (KeyedValue value : other.listed()) {
       if (!requireNonNullElse(unmatched.remove(value.key()), rest).contains(value)) {
         return false;
       }
@@ -111,8 +236,8 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
 
   /** Rounds outwards, as {@link KeyedValueCodec#write} does. */
   public void write(int leastBits, int mostBits, Dictionary<Key> keys, WireWriter out) {
-    KeyedValueCodec.write(listed, leastBits, mostBits, keys, out);
-    out.optional(unlisted, (rest, to) -> to.range(rest.range()).unsigned(rest.possibly()));
+    KeyedValueCodec.write(listed(), leastBits, mostBits, keys, out);
+    out.optional(unlisted(), (rest, to) -> to.range(rest.range()).unsigned(rest.possibly()));
   }
 
   public static KeyedSummary read(WireReader in, List<Key> keysByNumber) {
@@ -121,5 +246,46 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
     return new KeyedSummary(
         listed,
         in.optional(from -> new KeyedValue(Key.NONE, in.float64(), in.float64(), 0, in.index())));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof KeyedSummary that
+        && Arrays.equals(cells, that.cells)
+        && Arrays.equals(keys, that.keys);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Arrays.hashCode(keys) + Arrays.hashCode(cells);
+  }
+
+  @Override
+  public String toString() {
+    return listed() + (hasRest() ? " and " + unlisted() : "");
+  }
+
+  private KeyedValue value(int cell) {
+    Key key = cell == rest() ? Key.NONE : keys[cell];
+    return new KeyedValue(key, lo(cell), hi(cell), surely(cell), possibly(cell));
+  }
+
+  private void set(int cell, double lo, double hi, int surely, int possibly) {
+    cells[4 * cell] = lo;
+    cells[4 * cell + 1] = hi;
+    cells[4 * cell + 2] = surely;
+    cells[4 * cell + 3] = possibly;
+  }
+
+  private Map<Key, Integer> index() {
+    Map<Key, Integer> index = cellByKey;
+    if (index == null) {
+      index = new HashMap<>(2 * size());
+      for (int cell = 0; cell < size(); cell++) {
+        index.putIfAbsent(keys[cell], cell);
+      }
+      cellByKey = index;
+    }
+    return index;
   }
 }

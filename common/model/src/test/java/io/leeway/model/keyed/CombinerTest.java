@@ -1,5 +1,7 @@
 package io.leeway.model.keyed;
 
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,11 +41,12 @@ class CombinerTest {
 
     /** Of a random tree of relays and coordinators, each of which lists what it likes. */
     KeyedSummary summarise(int depth) {
-      Combiner combiner = new Combiner(combination, anyBins());
+      KeyTable keys = new KeyTable();
+ RowCombiner combiner = begin(keys, combination, random.nextBoolean() ? anyBins() : Listing.of(2));
       for (int part = random.nextInt(4); part > 0; part--) {
         if (depth == 0 || random.nextInt(4) == 0) {
           String server = "s" + servers++;
-          combiner.add(server, report(server));
+          combiner.addServer(keys.numberOf(Key.of(server)), rowOf(report(server)), 0);
         } else {
           combiner.add(summarise(depth - 1));
         }
@@ -132,9 +135,9 @@ class CombinerTest {
 
   @Example
   void theHighestAreListedBesidesThoseThatAreWanted() {
-    Combiner sum = new Combiner(Combination.SUM);
+    RowCombiner sum = begin(new KeyTable(), Combination.SUM, Listing.ALL);
     for (int number : List.of(3, 8, 1, 9, 5, 7, 2, 6, 4)) {
-      sum.add("s", List.of(KeyedValue.of(Key.of("k" + number), number, number)));
+      sum.add(KeyedSummary.of(KeyedValue.of(Key.of("k" + number), number, number)));
     }
 
     KeyedSummary summary =
@@ -146,11 +149,11 @@ class CombinerTest {
 
   @Example
   void wholeNumbersStayExact() {
-    Combiner sum = new Combiner(Combination.SUM);
-    Combiner distribution = new Combiner(Combination.DISTRIBUTION);
+    RowCombiner sum = begin(new KeyTable(), Combination.SUM, Listing.ALL);
+    RowCombiner distribution = begin(new KeyTable(), Combination.DISTRIBUTION, Listing.ALL);
     for (int server = 1; server <= 100; server++) {
-      sum.add("s" + server, List.of(KeyedValue.of(Key.NONE, server, server)));
-      distribution.add("s" + server, List.of(KeyedValue.of(Key.NONE, server, server)));
+      sum.addServer(KeyTable.NONE, server, server);
+      distribution.addServer(KeyTable.NONE, server, server);
     }
 
     assertThat(sum.summary(Listing.ALL).listed())
@@ -170,5 +173,50 @@ class CombinerTest {
                 || truth.compareTo(new BigDecimal(value.hi())) <= 0)
         .as("%s is not below %s", value, truth)
         .isTrue();
+  }
+
+  @Example
+  void aRankingMakesKeysOnlyForTheSeriesThatItLists() {
+    KeyTable keys = new KeyTable();
+    Listing listing = Listing.of(2, Set.of(Key.of("s0", "k0")), Range.ALL);
+    RowCombiner ranking = begin(keys, Combination.HIGHEST, listing);
+    for (int server = 0; server < 100; server++) {
+      List<KeyedValue> values = new ArrayList<>();
+      for (int series = 0; series < 100; series++) {
+        values.add(KeyedValue.of(Key.of("k" + series), 100 * server + series, 100 * server + series));
+      }
+      ranking.addServer(keys.numberOf(Key.of("s" + server)), rowOf(values), 0);
+    }
+
+    KeyedSummary summary = ranking.summary(listing);
+
+    assertThat(summary.listed()).map(KeyedValue::lo).containsExactly(9_999.0, 9_998.0, 0.0);
+    assertThat(summary.unlisted()).isEqualTo(KeyedValue.perhaps(Key.NONE, 1, 9_997));
+    assertThat(keys.size()).isEqualTo(1 + 100 + 100 + 3);
+  }
+
+  @Example
+  void aCombinerKeepsNothingOfItsLastSubject() {
+    KeyTable keys = new KeyTable();
+    RowCombiner sum = begin(keys, Combination.SUM, Listing.ALL);
+    KeyedSummary next = KeyedSummary.of(KeyedValue.of(Key.of("a"), 2, 2));
+    sum.add(new KeyedSummary(next.listed(), KeyedValue.perhaps(Key.NONE, 0, 1)));
+
+    sum.begin(keys, Combination.SUM, Listing.ALL);
+    sum.add(next);
+
+    assertThat(sum.uncut()).isEqualTo(next);
+  }
+
+  private static RowCombiner begin(KeyTable keys, Combination combination, Listing listing) {
+    RowCombiner combiner = new RowCombiner();
+    combiner.begin(keys, combination, listing);
+    return combiner;
+  }
+
+  private static Rows rowOf(List<KeyedValue> values) {
+    Rows rows = new Rows(new KeyTable());
+    new KeyedSummary(values, null).copyTo(rows, 0);
+    return rows;
   }
 }

@@ -49,7 +49,7 @@ record Envelope(byte[] bytes) {
         covered(),
         in -> {
           require(in.octet() == kind, "it was not meant for this end");
-          in.requireVersion(Versions.OLDEST_AGENT);
+          in.requireVersion(Versions.OLDEST_AGENT, Versions.CURRENT);
           return fields.apply(in);
         });
   }

@@ -52,11 +52,15 @@ public final class Dictionary<T> {
       while (end < written.length && written[end] - written[start] == end - start) {
         end++;
       }
-      if (end - start == 1) {
-        out.unsigned(2L * written[start]);
-      } else {
-        out.unsigned(2L * written[start] + 1).unsigned(end - start);
-      }
+      writeRun(written[start], end - start, out);
+    }
+  }
+
+  static void writeRun(int first, int length, WireWriter out) {
+    if (length == 1) {
+      out.unsigned(2L * first);
+    } else {
+      out.unsigned(2L * first + 1).unsigned(length);
     }
   }
 

@@ -1,11 +1,20 @@
 package io.leeway.protocol.keyed;
 
+import java.util.stream.IntStream;
 import io.leeway.protocol.wire.WireReader;
 
 /** The doubles that have at most so many bits after the binary point, numbered in rising order. */
 public record FloatGrid(int bits) {
   public static final int BITS_OF_A_DOUBLE = 52;
   private static final long INFINITY = Double.doubleToLongBits(Double.POSITIVE_INFINITY);
+
+  private static final FloatGrid[] ALL =
+      IntStream.rangeClosed(0, BITS_OF_A_DOUBLE).mapToObj(FloatGrid::new).toArray(FloatGrid[]::new);
+
+  /** Returns a grid without allocating one. */
+  public static FloatGrid of(int bits) {
+    return ALL[bits];
+  }
 
   /** The fewest bits with which the value is a point of the grid. */
   static int bitsOf(double value) {

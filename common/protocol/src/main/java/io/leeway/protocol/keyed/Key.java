@@ -1,13 +1,24 @@
 package io.leeway.protocol.keyed;
 
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The values of an expression's {@code by} labels, in the order of the labels' names. */
+/**
+ * The values of an expression's {@code by} labels, in the order of the labels' names. The key of a
+ * bin or of a histogram's cell also has <i>edges</i>, which are numbers.
+ */
 public final class Key implements Comparable<Key> {
+  private static final double[] NO_EDGES = {};
+
+  /** Nobody who chooses labels' values can know this, so they cannot make a table's keys collide. */
+  private static final long SEED = new SecureRandom().nextLong();
+
   /** The one key of an expression that has no {@code by}. */
   public static final Key NONE = new Key(List.of());
 
@@ -20,19 +31,45 @@ public final class Key implements Comparable<Key> {
   /** About what an object with an array takes, such as a string, besides the array's elements. */
   private static final int OBJECT_BYTES = 48;
 
+  private static final int MAX_EDGES = 4;
+  private static final int LENGTH_OF_AN_EDGE = 4;
+
   private final List<String> values;
+  private final double[] edges;
 
-  /** Kept, since a relay looks up every key of every report several times. */
   private final int hash;
-
+  private final int scatter;
   private final int length;
   private final boolean isWellFormed;
 
   public Key(List<String> values) {
     this.values = List.copyOf(values);
+    this.edges = NO_EDGES;
     this.hash = this.values.hashCode();
-    this.length = values.stream().mapToInt(value -> 1 + value.length()).sum();
-    this.isWellFormed = values.stream().allMatch(WireWriter::isWellFormed);
+    int scattered = 0;
+    int characters = 0;
+    boolean canBeSpelt = true;
+    for (int index = this.values.size() - 1; index >= 0; index--) {
+      String value = this.values.get(index);
+      scattered = scatterJoined(scatterOf(value), scattered);
+      characters += 1 + value.length();
+      canBeSpelt &= WireWriter.isWellFormed(value);
+    }
+    this.scatter = scattered;
+    this.length = characters;
+    this.isWellFormed = canBeSpelt;
+  }
+
+  private Key(Key labels, double[] edges) {
+    if (labels.edges() > 0 || edges.length > MAX_EDGES) {
+      throw new IllegalArgumentException("a key has too many edges");
+    }
+    this.values = labels.values;
+    this.edges = edges;
+    this.hash = 31 * labels.hash + Arrays.hashCode(edges);
+    this.scatter = scatterWithEdges(labels.scatter, edges);
+    this.length = labels.length + LENGTH_OF_AN_EDGE * edges.length;
+    this.isWellFormed = labels.isWellFormed;
   }
 
   public static Key of(String... values) {
@@ -43,14 +80,39 @@ public final class Key implements Comparable<Key> {
     return values;
   }
 
-  /** Returns a key that has another value at one index. */
+  /** Returns how many edges it has. */
+  public int edges() {
+    return edges.length;
+  }
+
+  public double edge(int index) {
+    return edges[index];
+  }
+
+  /** Returns this key, which must have no edges, with up to four. Edges are equal by their bits. */
+  public Key withEdges(double... some) {
+    return some.length == 0 ? this : new Key(this, some.clone());
+  }
+
+  public Key withoutEdges() {
+    return edges.length == 0 ? this : new Key(values);
+  }
+
+  /** Returns a key that has this one's values and then another's. */
+  public Key followedBy(Key other) {
+    List<String> both = new ArrayList<>(values);
+    both.addAll(other.values);
+    return new Key(both);
+  }
+
+  /** Returns a key that has another value at one index, and no edges. */
   public Key with(int index, String value) {
     String[] changed = values.toArray(String[]::new);
     changed[index] = value;
     return of(changed);
   }
 
-  /** Its characters, and one for each value. */
+  /** Its characters, with one for each value and a few for each edge. */
   public int length() {
     return length;
   }
@@ -62,9 +124,10 @@ public final class Key implements Comparable<Key> {
 
   /** Whether a server may report this key: it is within the limits, and UTF-8 can spell it. */
   public boolean isReportable() {
-    return values.size() <= MAX_VALUES && length <= MAX_LENGTH && isWellFormed;
+    return edges.length == 0 && values.size() <= MAX_VALUES && length <= MAX_LENGTH && isWellFormed;
   }
 
+  /** Writes a key that a server reports, which has no edges. */
   public void write(WireWriter out) {
     out.texts(values);
   }
@@ -77,10 +140,23 @@ public final class Key implements Comparable<Key> {
   /** For a message that has many keys, which mostly begin alike. */
   public void writeFrontCoded(WireWriter out) {
     out.list(values, (value, to) -> to.frontCoded(value));
+    out.unsigned(edges.length);
+    for (double edge : edges) {
+      // The bits are reversed, so that the zeros at the end of a coarse edge take no room.
+      out.shared(edge, (first, to) -> to.signed(Long.reverse(Double.doubleToLongBits(first))));
+    }
   }
 
   public static Key readFrontCoded(WireReader in) {
-    return checked(in.list(WireReader::frontCoded));
+    Key labels = checked(in.list(WireReader::frontCoded));
+    int count = in.index();
+    WireReader.require(count <= MAX_EDGES, "a key has too many edges");
+    double[] edges = count == 0 ? NO_EDGES : new double[count];
+    for (int index = 0; index < count; index++) {
+      edges[index] =
+          in.shared(Double.class, from -> Double.longBitsToDouble(Long.reverse(from.signed())));
+    }
+    return labels.withEdges(edges);
   }
 
   private static Key checked(List<String> values) {
@@ -108,13 +184,14 @@ public final class Key implements Comparable<Key> {
         return order;
       }
     }
-    return Integer.compare(values.size(), other.values.size());
+    int order = Integer.compare(values.size(), other.values.size());
+    return order == 0 ? Arrays.compare(edges, other.edges) : order;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return this == other
-        || (other instanceof Key that && hash == that.hash && values.equals(that.values));
+        || (other instanceof Key that && scatter == that.scatter && is(that, that.edges));
   }
 
   @Override
@@ -124,6 +201,61 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public String toString() {
-    return values.toString();
+    return values + (edges.length == 0 ? "" : Arrays.toString(edges));
+  }
+
+  /** Returns a hash that differs from process to process. Only the speed of a search rests on it. */
+  int scatter() {
+    return scatter;
+  }
+
+  /** Returns the scatter of a key that has one value and then some more. */
+  static int scatterJoined(int ofFirst, int ofOthers) {
+    return ofFirst + (int) mix(ofOthers);
+  }
+
+  static int scatterWithEdges(int ofLabels, double[] edges) {
+    long state = SEED + ofLabels;
+    for (double edge : edges) {
+      state = mix(mix(state ^ Double.doubleToLongBits(edge)));
+    }
+    return (int) state;
+  }
+
+  /** Returns whether it has another key's values, and these edges. */
+  boolean is(Key labels, double[] some) {
+    return Arrays.equals(edges, some) && values.size() == labels.values.size() && endsWith(labels);
+  }
+
+  /** Returns whether it has a server's id and then another key's values. */
+  boolean isJoined(Key server, Key other) {
+    return edges.length == 0
+        && values.size() == 1 + other.values.size()
+        && values.get(0).equals(server.values.get(0))
+        && endsWith(other);
+  }
+
+  private boolean endsWith(Key other) {
+    int shift = values.size() - other.values.size();
+    for (int index = shift; index < values.size(); index++) {
+      if (!values.get(index).equals(other.values.get(index - shift))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int scatterOf(String value) {
+    long state = SEED;
+    for (int index = 0; index < value.length(); index++) {
+      state = mix(state + value.charAt(index));
+    }
+    return (int) mix(state);
+  }
+
+  /** Spreads a number's bits, and leaves zero as it is. */
+  private static long mix(long bits) {
+    long product = bits * 0x9E3779B97F4A7C15L;
+    return product ^ (product >>> Integer.SIZE);
   }
 }

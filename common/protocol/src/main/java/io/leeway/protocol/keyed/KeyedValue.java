@@ -15,12 +15,16 @@ public record KeyedValue(Key key, double lo, double hi, int surely, int possibly
 
   /** An infinite value is kept as all that is beyond the largest double, so no sum is NaN. */
   public KeyedValue {
-    if (!(lo <= hi) || surely < 0 || possibly < surely || possibly > MAX_HOLDERS) {
-      throw new IllegalArgumentException("not a value: " + lo + " to " + hi);
-    }
+    check(lo, hi, surely, possibly);
     // Adding zero turns -0.0 into 0.0.
     lo = Math.min(lo, Double.MAX_VALUE) + 0.0;
     hi = Math.max(hi, -Double.MAX_VALUE) + 0.0;
+  }
+
+  static void check(double lo, double hi, int surely, int possibly) {
+    if (!(lo <= hi) || surely < 0 || possibly < surely || possibly > MAX_HOLDERS) {
+      throw new IllegalArgumentException("not a value: " + lo + " to " + hi);
+    }
   }
 
   /** Of one server that certainly has the key. */

@@ -79,7 +79,7 @@ public final class MessageCodec<M extends MessageCodec.Message> {
         bytes,
         maxElements,
         in -> {
-          in.requireVersion(oldestVersion);
+          in.requireVersion(oldestVersion, Versions.CURRENT);
           in.octet();
           return read(in);
         });

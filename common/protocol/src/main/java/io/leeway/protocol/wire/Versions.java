@@ -1,12 +1,15 @@
 package io.leeway.protocol.wire;
 
-/**
- * The versions of the protocol. One number covers frames, and the catalog's log and snapshots.
- * docs/protocol.md says how to raise it.
- */
+/** The versions of the protocol. docs/protocol.md says how to raise them. */
 public final class Versions {
-  /** The only version that coordinators and relays speak, and that the catalog stores. */
-  public static final int CURRENT = 7;
+  /** The only version that coordinators and relays speak. */
+  public static final int CURRENT = 8;
+
+  /** The version of the catalog's log and snapshots. */
+  public static final int STORED = 7;
+
+  /** An agent of an earlier version gave server expressions another meaning. */
+  public static final int OLDEST_AGENT_WITH_SERIES = 7;
 
   /**
    * The version that datagrams and join packets are marked with. They have since only gained fields

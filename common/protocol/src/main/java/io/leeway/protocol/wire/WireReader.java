@@ -67,15 +67,15 @@ public final class WireReader {
     }
   }
 
-  /** Reads the version of the following bytes, which must be from {@code oldest} to today's. */
-  public void requireVersion(int oldest) {
+  /** Reads the version of the following bytes, and refuses one that is outside a range. */
+  public void requireVersion(int oldest, int newest) {
     int version = octet();
-    if (version < oldest || version > Versions.CURRENT) {
+    if (version < oldest || version > newest) {
       throw new MalformedMessageException(
           "it is in protocol version %d, and this build of Leeway speaks version %d; upgrade %s"
               .formatted(
                   version,
-                  Versions.CURRENT,
+                  newest,
                   version < oldest ? "the process that wrote it" : "this process"));
     }
   }

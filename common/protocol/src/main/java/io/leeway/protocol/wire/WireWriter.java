@@ -23,10 +23,12 @@ public final class WireWriter {
    */
   static final int LONGEST_PREFIX = 24;
 
+  private static final byte[] NO_TEXT = {};
+
   private byte[] bytes = new byte[128];
   private int size;
   private @Nullable Map<Object, Integer> sharedNumbers;
-  private byte[] lastFrontCoded = {};
+  private byte[] lastFrontCoded = NO_TEXT;
 
   public WireWriter octet(int value) {
     makeRoom(1);
@@ -162,6 +164,14 @@ public final class WireWriter {
     makeRoom(other.size);
     System.arraycopy(other.bytes, 0, bytes, size, other.size);
     size += other.size;
+    return this;
+  }
+
+  /** Starts a new message in the same memory. */
+  public WireWriter clear() {
+    size = 0;
+    sharedNumbers = null;
+    lastFrontCoded = NO_TEXT;
     return this;
   }
 

@@ -1,0 +1,168 @@
+package io.leeway.link.evidence;
+
+import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.RowIndex;
+import io.leeway.protocol.keyed.Rows;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is true of a zone's subjects at one instant, by their numbers. Each <i>tally</i> is over
+ * those of its subject's sources that are present.
+ */
+public final class Tallies {
+  /** Few tallies have either of these, so they are kept together as an object. */
+  private record Oddities(List<UnknownSources> unknown, int extraSeries) {}
+
+  private static final Oddities NO_ODDITIES = new Oddities(List.of(), 0);
+
+  private static final int IS_SHARP = 1;
+  private static final int HAS_PEAK = 2;
+  private static final int HAS_ODDITIES = 4;
+
+  private final Rows values;
+  private @Nullable Subject[] subjects;
+  private byte[] flags;
+
+  /* These grow only when they are needed, and an entry counts only if its flag is set. */
+  private double[] peaks = {};
+  private Oddities[] oddities = {};
+
+  private int size;
+
+  public Tallies(KeyTable keys) {
+    this(keys, 0, 0);
+  }
+
+  /** Starts with room for so many subjects and cells, and grows as needed. */
+  public Tallies(KeyTable keys, int subjects, int cells) {
+    this.values = new Rows(keys, subjects, cells);
+    this.subjects = new Subject[subjects];
+    this.flags = new byte[subjects];
+  }
+
+  /** Forgets every tally, and turns to the numbers of a table. */
+  public void clear(KeyTable keys) {
+    values.clear(keys);
+    Arrays.fill(subjects, 0, size, null);
+    Arrays.fill(flags, 0, size, (byte) 0);
+    size = 0;
+  }
+
+  /** Returns a number that is above that of every subject with a tally. */
+  public int size() {
+    return size;
+  }
+
+  /** Returns the values, in which each subject has the row of its number. */
+  public Rows values() {
+    return values;
+  }
+
+  /** Returns null if there is no tally with this number. */
+  public @Nullable Subject subject(int number) {
+    return number >= 0 && number < size ? subjects[number] : null;
+  }
+
+  /** Returns the present sources that have no value, and are left out. */
+  public List<UnknownSources> unknown(int number) {
+    return odditiesOf(number).unknown;
+  }
+
+  /** Returns how many more series than sources stand in for a gauge. */
+  public int extraSeries(int number) {
+    return odditiesOf(number).extraSeries;
+  }
+
+  /** Returns a value beyond a max or a min that a source held since the last beat, or NaN. */
+  public double peak(int number) {
+    return (flags[number] & HAS_PEAK) == 0 ? Double.NaN : peaks[number];
+  }
+
+  /** Returns whether no filter has added to a tally's width. */
+  public boolean isSharp(int number) {
+    return (flags[number] & IS_SHARP) != 0;
+  }
+
+  /** Records all of a tally but its row of {@link #values}. */
+  public void put(
+      int number,
+      Subject subject,
+      List<UnknownSources> unknown,
+      int extraSeries,
+      double peak,
+      boolean isSharp) {
+    size = Math.max(size, number + 1);
+    if (size > subjects.length) {
+      subjects = Arrays.copyOf(subjects, size + size / 2);
+      flags = Arrays.copyOf(flags, subjects.length);
+    }
+    int set = isSharp ? IS_SHARP : 0;
+    if (!Double.isNaN(peak)) {
+      peaks = number < peaks.length ? peaks : Arrays.copyOf(peaks, subjects.length);
+      peaks[number] = peak;
+      set |= HAS_PEAK;
+    }
+    if (extraSeries != 0 || !unknown.isEmpty()) {
+      oddities = number < oddities.length ? oddities : Arrays.copyOf(oddities, subjects.length);
+      oddities[number] = new Oddities(unknown, extraSeries);
+      set |= HAS_ODDITIES;
+    }
+    subjects[number] = subject;
+    flags[number] = (byte) set;
+  }
+
+  /** Copies the tally that has this number in the other. */
+  public void copy(Tallies from, int number) {
+    values.copy(from.values, number, number);
+    put(
+        number,
+        Objects.requireNonNull(from.subject(number)),
+        from.unknown(number),
+        from.extraSeries(number),
+        from.peak(number),
+        from.isSharp(number));
+  }
+
+  /** Returns whether both have a tally with this number, and the two are equal. */
+  public boolean isSame(int number, Tallies other) {
+    return isOfSameSources(number, other)
+        && flags[number] == other.flags[number]
+        && Double.compare(peak(number), other.peak(number)) == 0
+        && values.isSame(number, other.values, number);
+  }
+
+  /** Returns whether both have a tally with this number, and this one is true if the other is. */
+  public boolean contains(int number, Tallies truth, RowIndex scratch) {
+    return isOfSameSources(number, truth)
+        && (Double.isNaN(peak(number)) || peak(number) == truth.peak(number))
+        && scratch.contains(values, number, truth.values, number);
+  }
+
+  public void put(int number, Tally tally) {
+    tally.summary().copyTo(values, number);
+    put(number, tally.subject(), tally.unknown(), tally.extraSeries(), tally.peak(), tally.isSharp());
+  }
+
+  public @Nullable Tally get(int number) {
+    Subject subject = subject(number);
+    return subject == null
+        ? null
+        : new Tally(subject, KeyedSummary.of(values, number), unknown(number), extraSeries(number), peak(number), isSharp(number));
+  }
+
+  private boolean isOfSameSources(int number, Tallies other) {
+    Subject subject = subject(number);
+    return subject != null
+        && subject.equals(other.subject(number))
+        && Objects.equals(odditiesOf(number), other.odditiesOf(number));
+  }
+
+  private Oddities odditiesOf(int number) {
+    return (flags[number] & HAS_ODDITIES) == 0 ? NO_ODDITIES : oddities[number];
+  }
+}

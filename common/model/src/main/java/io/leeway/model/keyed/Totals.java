@@ -1,0 +1,207 @@
+package io.leeway.model.keyed;
+
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
+import java.util.Arrays;
+
+/**
+ * Each key's value so far, while servers are combined. The keys have the slots from 1 to {@link
+ * #size}, in the order in which they came.
+ */
+final class Totals {
+  /** The slot that stands for every key which has none of its own. */
+  static final int REST = 0;
+
+  private KeyTable keys = new KeyTable();
+  private Combination combination = Combination.SUM;
+
+  /** An entry counts only if its slot is in use and has that key, so none need be cleared. */
+  private int[] slotByKey = {};
+
+  private int[] keyBySlot = {-1};
+  private double[] lo = {0};
+  private double[] hi = {0};
+  private int[] surely = {0};
+  private int[] possibly = {0};
+
+  /** By slot, the last of the {@link #rowsAdded} that listed its key. */
+  private int[] lastListedBy = {0};
+
+  private int rowsAdded;
+  private int size;
+
+  void clear(KeyTable table, Combination how) {
+    // Storing a reference costs the collector more than comparing it.
+    if (keys != table || combination != how) {
+      keys = table;
+      combination = how;
+    }
+    size = 0;
+    rowsAdded = 0;
+    lo[REST] = 0;
+    hi[REST] = 0;
+    possibly[REST] = 0;
+  }
+
+  KeyTable keys() {
+    return keys;
+  }
+
+  Combination combination() {
+    return combination;
+  }
+
+  int size() {
+    return size;
+  }
+
+  int key(int slot) {
+    return keyBySlot[slot];
+  }
+
+  Key keyOf(int slot) {
+    return keys.key(keyBySlot[slot]);
+  }
+
+  double lo(int slot) {
+    return lo[slot];
+  }
+
+  double hi(int slot) {
+    return hi[slot];
+  }
+
+  int surely(int slot) {
+    return surely[slot];
+  }
+
+  int possibly(int slot) {
+    return possibly[slot];
+  }
+
+  /** Returns about how many bytes all its keys and values would take on the wire. */
+  long weight() {
+    long weight = 0;
+    for (int slot = 1; slot <= size; slot++) {
+      weight += KeyedSummary.weightOf(keyOf(slot));
+    }
+    return weight;
+  }
+
+  /** Returns a key's slot, or {@link #REST} if it has none. */
+  int find(int key) {
+    int slot = key >= 0 && key < slotByKey.length ? slotByKey[key] : REST;
+    return slot <= size && keyBySlot[slot] == key ? slot : REST;
+  }
+
+  /** Returns a key's slot, and gives it one if it has none. */
+  int slotOf(int key) {
+    int slot = find(key);
+    return slot == REST ? open(key) : slot;
+  }
+
+  void add(int key, double partLo, double partHi, int partSurely, int partPossibly) {
+    fold(slotOf(key), partLo, partHi, partSurely, partPossibly);
+  }
+
+  void addListed(Rows rows, int row) {
+    rowsAdded++;
+    KeyTable from = rows.keys();
+    for (int cell = rows.start(row), end = rows.end(row); cell < end; cell++) {
+      int slot = slotOf(keys.numberOf(from, rows.key(cell)));
+      fold(slot, rows.lo(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
+      lastListedBy[slot] = rowsAdded;
+    }
+  }
+
+  /** Adds the rest of the row that was added last to each key that the row did not list. */
+  void addToUnlisted(double restLo, double restHi, int holders) {
+    if (combination.keepsServersApart()) {
+      cover(restLo, restHi, holders);
+      return;
+    }
+    for (int slot = REST; slot <= size; slot++) {
+      if (lastListedBy[slot] != rowsAdded) {
+        fold(slot, restLo, restHi, 0, holders);
+      }
+    }
+  }
+
+  /** Makes the rest hold for one more key, which has no slot. */
+  void cover(double otherLo, double otherHi, int holders) {
+    if (holders > 0) {
+      lo[REST] = possibly[REST] == 0 ? otherLo : Math.min(lo[REST], otherLo);
+      hi[REST] = possibly[REST] == 0 ? otherHi : Math.max(hi[REST], otherHi);
+      possibly[REST] = Math.max(possibly[REST], holders);
+    }
+  }
+
+  void writeAll(Rows into, int row) {
+    for (int slot = 1; slot <= size; slot++) {
+      write(slot, into);
+    }
+    into.close(row, lo[REST], hi[REST], possibly[REST]);
+  }
+
+  void write(int slot, Rows into) {
+    int key = into.keys().numberOf(keys, keyBySlot[slot]);
+    into.add(key, lo[slot], hi[slot], surely[slot], possibly[slot]);
+  }
+
+  /** Where either side may lack the key, the result may be the other side's value alone. */
+  private void fold(int slot, double partLo, double partHi, int partSurely, int partPossibly) {
+    if (partPossibly == 0) {
+      return;
+    }
+    double newLo = partLo;
+    double newHi = partHi;
+    if (possibly[slot] > 0) {
+      newLo = combination.lower(lo[slot], partLo);
+      newHi = combination.upper(hi[slot], partHi);
+      if (surely[slot] == 0) {
+        newLo = Math.min(newLo, partLo);
+        newHi = Math.max(newHi, partHi);
+      }
+      if (partSurely == 0) {
+        newLo = Math.min(newLo, lo[slot]);
+        newHi = Math.max(newHi, hi[slot]);
+      }
+    }
+    lo[slot] = newLo;
+    hi[slot] = newHi;
+    surely[slot] = Math.min(KeyedValue.MAX_HOLDERS, surely[slot] + partSurely);
+    possibly[slot] = Math.min(KeyedValue.MAX_HOLDERS, possibly[slot] + partPossibly);
+  }
+
+  /** A key that is new here was unlisted in every row so far, unless it is one server's own. */
+  private int open(int key) {
+    int slot = ++size;
+    if (slot == keyBySlot.length || key >= slotByKey.length) {
+      grow();
+    }
+    slotByKey[key] = slot;
+    keyBySlot[slot] = key;
+    lo[slot] = lo[REST];
+    hi[slot] = hi[REST];
+    surely[slot] = 0;
+    possibly[slot] = combination.keepsServersApart() ? 0 : possibly[REST];
+    lastListedBy[slot] = 0;
+    return slot;
+  }
+
+  private void grow() {
+    if (slotByKey.length < keys.size()) {
+      slotByKey = Arrays.copyOf(slotByKey, 2 * keys.size());
+    }
+    if (size == keyBySlot.length) {
+      keyBySlot = Arrays.copyOf(keyBySlot, 2 * size);
+      lo = Arrays.copyOf(lo, 2 * size);
+      hi = Arrays.copyOf(hi, 2 * size);
+      surely = Arrays.copyOf(surely, 2 * size);
+      possibly = Arrays.copyOf(possibly, 2 * size);
+      lastListedBy = Arrays.copyOf(lastListedBy, 2 * size);
+    }
+  }
+}

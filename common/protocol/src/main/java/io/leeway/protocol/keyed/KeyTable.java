@@ -1,0 +1,152 @@
+package io.leeway.protocol.keyed;
+
+import java.util.Arrays;
+
+/**
+ * Numbers keys, so that values can be held in arrays. A table only grows, so a number never changes
+ * its meaning. Its owner retires the numbers by starting a new table, and whatever still refers to
+ * the old one keeps it.
+ */
+public final class KeyTable {
+  /** The number of {@link Key#NONE} in every table. */
+  public static final int NONE = 0;
+
+  private static final long CROWDED_BYTES = 16 << 20;
+
+  private Key[] keys = {Key.NONE};
+
+  /** By number, the number that the key had in the last table into which it was translated. */
+  private int[] hints = {NONE};
+
+  /** An open hash table of the numbers, in which {@link #NONE} marks a free slot. */
+  private int[] slots = new int[2];
+
+  private int size = 1;
+  private long footprint;
+
+  public int size() {
+    return size;
+  }
+
+  public Key key(int number) {
+    return keys[number];
+  }
+
+  /** Returns about how many bytes of memory its keys take. */
+  public long footprint() {
+    return footprint;
+  }
+
+  /** Returns whether it has grown so large that its owner should start a new one. */
+  public boolean isCrowded() {
+    return footprint > CROWDED_BYTES;
+  }
+
+  /** Returns a key's number, or -1 if it has none. */
+  public int find(Key key) {
+    for (int slot = slotOf(key.scatter()); slots[slot] != NONE; slot = slotOf(slot + 1)) {
+      Key known = keys[slots[slot]];
+      if (known.scatter() == key.scatter() && known.equals(key)) {
+        return slots[slot];
+      }
+    }
+    return key.equals(Key.NONE) ? NONE : -1;
+  }
+
+  /** Returns the number here of another table's key, or -1 if it has none. */
+  @SuppressWarnings("ReferenceEquality") // One object in both tables proves the hint right.
+  public int find(KeyTable other, int number) {
+    if (other == this || number == NONE) {
+      return number;
+    }
+    int hint = other.hints[number];
+    return hint < size && keys[hint] == other.keys[number] ? hint : findAndHint(other, number);
+  }
+
+  /** Returns a key's number, and adds the key if it is new. */
+  public int numberOf(Key key) {
+    int number = find(key);
+    return number < 0 ? add(key) : number;
+  }
+
+  /** Returns the number here of another table's key, and adds the key if it is new. */
+  public int numberOf(KeyTable other, int number) {
+    int found = find(other, number);
+    if (found < 0) {
+      found = add(other.keys[number]);
+      other.hints[number] = found;
+    }
+    return found;
+  }
+
+  /** Returns the number of a key {@linkplain Key#withEdges with some edges}. It keeps no array. */
+  public int withEdges(int base, double[] edges) {
+    Key labels = keys[base];
+    int scatter = Key.scatterWithEdges(labels.scatter(), edges);
+    for (int slot = slotOf(scatter); slots[slot] != NONE; slot = slotOf(slot + 1)) {
+      Key known = keys[slots[slot]];
+      if (known.scatter() == scatter && known.is(labels, edges)) {
+        return slots[slot];
+      }
+    }
+    return numberOf(labels.withEdges(edges));
+  }
+
+  /** Returns the number of the key that has a server's id and then another key's values. */
+  public int joined(int server, int key) {
+    int number = findJoined(server, key);
+    return number < 0 ? numberOf(keys[server].followedBy(keys[key])) : number;
+  }
+
+  /** Returns what {@link #joined} would, or -1 if that would add a key. */
+  public int findJoined(int server, int key) {
+    if (key == NONE) {
+      return server;
+    }
+    int scatter = Key.scatterJoined(keys[server].scatter(), keys[key].scatter());
+    for (int slot = slotOf(scatter); slots[slot] != NONE; slot = slotOf(slot + 1)) {
+      Key known = keys[slots[slot]];
+      if (known.scatter() == scatter && known.isJoined(keys[server], keys[key])) {
+        return slots[slot];
+      }
+    }
+    return -1;
+  }
+
+  /** Both tables then share one object for the key, which also saves memory. */
+  private int findAndHint(KeyTable other, int number) {
+    int found = find(other.keys[number]);
+    if (found >= 0) {
+      other.keys[number] = keys[found];
+      other.hints[number] = found;
+    }
+    return found;
+  }
+
+  private int add(Key key) {
+    if (size == keys.length) {
+      keys = Arrays.copyOf(keys, 2 * size);
+      hints = Arrays.copyOf(hints, 2 * size);
+      slots = new int[4 * size];
+      for (int number = 1; number < size; number++) {
+        enter(number);
+      }
+    }
+    keys[size] = key;
+    footprint += key.footprint();
+    enter(size);
+    return size++;
+  }
+
+  private void enter(int number) {
+    int slot = slotOf(keys[number].scatter());
+    while (slots[slot] != NONE) {
+      slot = slotOf(slot + 1);
+    }
+    slots[slot] = number;
+  }
+
+  private int slotOf(int scatter) {
+    return scatter & (slots.length - 1);
+  }
+}

@@ -1,0 +1,204 @@
+package io.leeway.protocol.keyed;
+
+import static io.leeway.protocol.wire.WireReader.require;
+
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Writes a row's cells in about three bytes each. Whole numbers are exact, and at the finest
+ * precision so is a value that is alone in its row. Any other is rounded outwards to a {@link
+ * FloatGrid}, and written as a step from the value before it.
+ *
+ * <pre>
+ * count | runs of keys | the grid's bits | for each cell: head | what its form needs | holders if they differ
+ * run = 2 x its first number, plus 1 if it is longer than one | its length if so
+ * head = 8 x (the whole number, or the step) + 4 x (the holders differ from the last cell's) + form
+ * holders = 2 x those that surely have the key, plus 1 if a count of the doubtful follows
+ * </pre>
+ */
+public final class RowCodec {
+  /** One part in 16,384. No value is rounded by more at one hop, unless it is already wider. */
+  public static final int COARSEST_BITS = 14;
+
+  /** An agent sends no more than this many bits, unless a value is alone in its row. */
+  public static final int FINEST_BITS = 28;
+
+  /**
+   * A step on this grid is the finest that fits in a head. Relays and coordinators may need it for
+   * large sums.
+   */
+  public static final int MOST_BITS = 47;
+
+  /** The grid is this many bits finer than the narrowest value, so that it adds little to it. */
+  private static final int SPARE_BITS = 7;
+
+  private static final double LARGEST_WHOLE = 0x1p53;
+
+  /* These are the forms of a value: a whole number, one step of the grid, several, or a double. */
+  private static final int WHOLE = 0;
+  private static final int ONE_STEP = 1;
+  private static final int STEPS = 2;
+  private static final int EXACT = 3;
+
+  private static final int FORM_MASK = 3;
+  private static final int NEW_HOLDERS = 4;
+  private static final int HEAD_BITS = 3;
+
+  private RowCodec() {}
+
+  /**
+   * Writes a row's listed cells on a grid that is fine beside their widths, within these limits,
+   * unless a coarser one holds them exactly.
+   *
+   * @param toWire gives the number by which the reader knows a key. It is called once for each cell
+   */
+  public static void write(
+      Rows rows, int row, int leastBits, int mostBits, IntUnaryOperator toWire, WireWriter out) {
+    int start = rows.start(row);
+    int end = rows.end(row);
+    out.unsigned(end - start);
+    if (start < end) {
+      writeKeys(rows, start, end, toWire, out);
+      int bits = Math.min(bitsFor(rows, start, end, leastBits), mostBits);
+      writeValues(rows, start, end, bits, out.octet(bits));
+    }
+  }
+
+  /**
+   * Adds the cells that {@link #write} wrote, and leaves their row to be closed.
+   *
+   * @param fromWire gives a key's number in the rows' table, or -1 if the writer's is unknown
+   */
+  public static void read(WireReader in, IntUnaryOperator fromWire, Rows into) {
+    int start = into.nextCell();
+    for (int left = in.length(); left > 0; ) {
+      int head = in.index();
+      int length = head % 2 == 0 ? 1 : in.index();
+      require(length <= left, "an unknown name");
+      for (int number = head / 2; number < head / 2 + length; number++) {
+        int key = fromWire.applyAsInt(number);
+        require(key >= 0, "an unknown name");
+        into.add(key, 0, 0, 0, 0);
+      }
+      left -= length;
+    }
+    if (start < into.nextCell()) {
+      readValues(in, into, start);
+    }
+  }
+
+  public static void writeRest(Rows rows, int row, WireWriter out) {
+    int rest = rows.rest(row);
+    out.flag(rest != Rows.ABSENT);
+    if (rest != Rows.ABSENT) {
+      out.float64(rows.lo(rest)).float64(rows.hi(rest)).unsigned(rows.possibly(rest));
+    }
+  }
+
+  /** Closes a row with the rest that {@link #writeRest} wrote. */
+  public static void readRest(WireReader in, Rows into, int row) {
+    if (in.flag()) {
+      into.close(row, in.float64(), in.float64(), in.index());
+    } else {
+      into.close(row);
+    }
+  }
+
+  private static void writeKeys(
+      Rows rows, int start, int end, IntUnaryOperator toWire, WireWriter out) {
+    int first = toWire.applyAsInt(rows.key(start));
+    int length = 1;
+    for (int cell = start + 1; cell < end; cell++, length++) {
+      int number = toWire.applyAsInt(rows.key(cell));
+      if (number != first + length) {
+        Dictionary.writeRun(first, length, out);
+        first = number;
+        length = 0;
+      }
+    }
+    Dictionary.writeRun(first, length, out);
+  }
+
+  private static int bitsFor(Rows rows, int start, int end, int leastBits) {
+    int needed = leastBits;
+    int used = 0;
+    for (int cell = start; cell < end; cell++) {
+      double lo = rows.lo(cell);
+      double hi = rows.hi(cell);
+      if (!isWhole(lo, hi)) {
+        needed = Math.max(needed, Math.getExponent(hi) - Math.getExponent(hi - lo) + SPARE_BITS);
+        used = Math.max(used, Math.max(FloatGrid.bitsOf(lo), FloatGrid.bitsOf(hi)));
+      }
+    }
+    return Math.min(needed, used);
+  }
+
+  private static boolean isWhole(double lo, double hi) {
+    return lo == hi && lo == Math.rint(lo) && Math.abs(lo) <= LARGEST_WHOLE;
+  }
+
+  private static void writeValues(Rows rows, int start, int end, int bits, WireWriter out) {
+    FloatGrid grid = FloatGrid.of(bits);
+    boolean mayBeExact = end - start == 1 && bits >= FINEST_BITS;
+    long point = grid.floor(1);
+    int surely = 1;
+    int possibly = 1;
+    for (int cell = start; cell < end; cell++) {
+      double lo = rows.lo(cell);
+      double hi = rows.hi(cell);
+      int flag = rows.surely(cell) == surely && rows.possibly(cell) == possibly ? 0 : NEW_HOLDERS;
+      if (isWhole(lo, hi)) {
+        out.signed((long) lo << HEAD_BITS | flag | WHOLE);
+      } else if (mayBeExact && lo == hi) {
+        out.signed(flag | EXACT).float64(lo);
+      } else {
+        long move = grid.floor(lo) - point;
+        point += move;
+        long steps = grid.ceiling(hi) - point;
+        out.signed(move << HEAD_BITS | flag | (steps == 1 ? ONE_STEP : STEPS));
+        if (steps != 1) {
+          out.unsigned(steps);
+        }
+      }
+      if (flag != 0) {
+        surely = rows.surely(cell);
+        possibly = rows.possibly(cell);
+        out.unsigned(2L * surely + (possibly == surely ? 0 : 1));
+        if (possibly != surely) {
+          out.unsigned(possibly - surely);
+        }
+      }
+    }
+  }
+
+  private static void readValues(WireReader in, Rows into, int start) {
+    int bits = in.octet();
+    require(bits <= MOST_BITS, "an unknown precision");
+    FloatGrid grid = FloatGrid.of(bits);
+    long point = grid.floor(1);
+    int surely = 1;
+    int possibly = 1;
+    for (int cell = start; cell < into.nextCell(); cell++) {
+      long head = in.signed();
+      int form = (int) head & FORM_MASK;
+      double lo;
+      double hi;
+      if (form == WHOLE || form == EXACT) {
+        lo = form == WHOLE ? (double) (head >> HEAD_BITS) : in.float64();
+        hi = lo;
+      } else {
+        point += head >> HEAD_BITS;
+        lo = grid.valueAt(point);
+        hi = grid.valueAt(point + (form == ONE_STEP ? 1 : in.unsigned()));
+      }
+      if ((head & NEW_HOLDERS) != 0) {
+        int holders = in.index();
+        surely = holders / 2;
+        possibly = holders % 2 == 0 ? surely : surely + in.index();
+      }
+      into.set(cell, lo, hi, surely, possibly);
+    }
+  }
+}

@@ -1,0 +1,284 @@
+package io.leeway.protocol.keyed;
+
+import io.leeway.protocol.number.Range;
+import java.util.Arrays;
+
+/**
+ * Numbered rows of cells, in primitive arrays. This is how values are held from an agent's results
+ * to a term's result.
+ *
+ * <p>A <i>cell</i> is the value of one key on some servers: where it is if any of them has the key,
+ * how many surely have it, and how many possibly do. A row has the listed cells from {@link #start}
+ * until {@link #end}, and a {@link #rest}, which bounds every key that is not listed.
+ *
+ * <p>A row is written by {@linkplain #add adding} its cells and then {@linkplain #close closing}
+ * it. The owner may overwrite any row, so whoever else keeps one must {@link #copy} it.
+ */
+public final class Rows {
+  /** The cell of a key that no server has. It is the rest of a row that lists every key. */
+  public static final int ABSENT = 0;
+
+  private KeyTable keys;
+
+  /** For each cell: its lower end and its upper end. */
+  private double[] ends;
+
+  /** For each cell: its key, its sure holders and its possible holders. */
+  private int[] counts;
+
+  /** For each row: its start, its end and its rest, which is either absent or at the end. */
+  private int[] spans;
+
+  private int rows;
+  private int nextCell = ABSENT + 1;
+  private int firstUnclosed = nextCell;
+  private int replacedCells;
+
+  public Rows(KeyTable keys) {
+    this(keys, 1, 1);
+  }
+
+  /** Starts with room for so many rows and cells, and grows as needed. */
+  public Rows(KeyTable keys, int rows, int cells) {
+    this.keys = keys;
+    this.ends = new double[2 * (cells + 1)];
+    this.counts = new int[3 * (cells + 1)];
+    this.spans = new int[3 * rows];
+  }
+
+  public KeyTable keys() {
+    return keys;
+  }
+
+  /** Returns a number that is above that of every row that has been written. */
+  public int rows() {
+    return rows;
+  }
+
+  /** Returns how many cells its rows have, with their rests. */
+  public int cells() {
+    return nextCell - 1 - replacedCells;
+  }
+
+  /** Returns the cell that will be added next. It may move when its row is closed. */
+  public int nextCell() {
+    return nextCell;
+  }
+
+  public int start(int row) {
+    return row < rows ? spans[3 * row] : ABSENT;
+  }
+
+  public int end(int row) {
+    return row < rows ? spans[3 * row + 1] : ABSENT;
+  }
+
+  public int rest(int row) {
+    return row < rows ? spans[3 * row + 2] : ABSENT;
+  }
+
+  /** Returns how many cells a row lists. */
+  public int size(int row) {
+    return end(row) - start(row);
+  }
+
+  public int key(int cell) {
+    return counts[3 * cell];
+  }
+
+  public Key keyOf(int cell) {
+    return keys.key(key(cell));
+  }
+
+  public double lo(int cell) {
+    return ends[2 * cell];
+  }
+
+  public double hi(int cell) {
+    return ends[2 * cell + 1];
+  }
+
+  public double middle(int cell) {
+    return lo(cell) / 2 + hi(cell) / 2;
+  }
+
+  public Range range(int cell) {
+    return new Range(lo(cell), hi(cell));
+  }
+
+  public int surely(int cell) {
+    return counts[3 * cell + 1];
+  }
+
+  public int possibly(int cell) {
+    return counts[3 * cell + 2];
+  }
+
+  /** Searches a row for a key's cell, and returns the rest if the key is not listed. */
+  public int find(int row, int key) {
+    for (int cell = start(row); cell < end(row); cell++) {
+      if (key(cell) == key) {
+        return cell;
+      }
+    }
+    return rest(row);
+  }
+
+  /** Returns whether a cell is true of some servers whenever another is, whatever their keys. */
+  public boolean contains(int cell, Rows other, int otherCell) {
+    int holders = other.possibly(otherCell);
+    return surely(cell) <= other.surely(otherCell)
+        && holders <= possibly(cell)
+        && (holders == 0 || (lo(cell) <= other.lo(otherCell) && other.hi(otherCell) <= hi(cell)));
+  }
+
+  /** Returns whether two rows have equal cells in the same order. */
+  public boolean isSame(int row, Rows other, int otherRow) {
+    boolean same =
+        size(row) == other.size(otherRow) && isSameCell(rest(row), other, other.rest(otherRow));
+    int shift = other.start(otherRow) - start(row);
+    for (int cell = start(row); same && cell < end(row); cell++) {
+      same = isSameCell(cell, other, cell + shift);
+    }
+    return same;
+  }
+
+  /** Adds a cell to the row that is closed next. */
+  public void add(int key, double lo, double hi, int surely, int possibly) {
+    makeRoom(1);
+    counts[3 * nextCell] = key;
+    set(nextCell, lo, hi, surely, possibly);
+    nextCell++;
+  }
+
+  public void add(Rows from, int cell) {
+    int key = keys.numberOf(from.keys, from.key(cell));
+    add(key, from.lo(cell), from.hi(cell), from.surely(cell), from.possibly(cell));
+  }
+
+  /**
+   * Changes a cell in place. An infinite value is kept as all that is beyond the largest double, so
+   * that no sum is NaN.
+   */
+  public void set(int cell, double lo, double hi, int surely, int possibly) {
+    if (cell == ABSENT) {
+      throw new IllegalStateException("the absent cell is shared by all rows");
+    }
+    KeyedValue.check(lo, hi, surely, possibly);
+    // Adding zero turns -0.0 into 0.0.
+    ends[2 * cell] = lo > Double.MAX_VALUE ? Double.MAX_VALUE : lo + 0.0;
+    ends[2 * cell + 1] = hi < -Double.MAX_VALUE ? -Double.MAX_VALUE : hi + 0.0;
+    counts[3 * cell + 1] = surely;
+    counts[3 * cell + 2] = possibly;
+  }
+
+  /** Makes a row of the cells that were added since the last one. No server has any other key. */
+  public void close(int row) {
+    place(row, nextCell - firstUnclosed);
+  }
+
+  /** Closes a row in which each other key may be in a range, on at most so many servers. */
+  public void close(int row, double restLo, double restHi, int restPossibly) {
+    int listed = nextCell - firstUnclosed;
+    if (restPossibly != 0) {
+      add(KeyTable.NONE, restLo, restHi, 0, restPossibly);
+    }
+    place(row, listed);
+  }
+
+  /** Adds the cells of another row, and closes a row that has the same rest. */
+  public void copy(Rows from, int fromRow, int row) {
+    int first = nextCell;
+    int size = from.size(fromRow);
+    makeRoom(size);
+    move(from, from.start(fromRow), first, size);
+    nextCell += size;
+    for (int cell = first; from.keys != keys && cell < nextCell; cell++) {
+      counts[3 * cell] = keys.numberOf(from.keys, key(cell));
+    }
+    int rest = from.rest(fromRow);
+    close(row, from.lo(rest), from.hi(rest), from.possibly(rest));
+  }
+
+  /** Drops the cells that were added since the last row was closed. */
+  public void discard() {
+    nextCell = firstUnclosed;
+  }
+
+  /** Empties every row, and keeps the arrays. */
+  public void clear() {
+    Arrays.fill(spans, 0, 3 * rows, ABSENT);
+    rows = 0;
+    nextCell = ABSENT + 1;
+    firstUnclosed = nextCell;
+    replacedCells = 0;
+  }
+
+  /** Empties every row, and turns to the numbers of another table. */
+  public void clear(KeyTable other) {
+    clear();
+    keys = other;
+  }
+
+  /** Frees the cells of replaced rows if they are the greater part. That moves the other cells. */
+  public void compact() {
+    if (replacedCells > cells()) {
+      Rows packed = new Rows(keys, rows, cells() + cells() / 2);
+      for (int row = 0; row < rows; row++) {
+        packed.copy(this, row, row);
+      }
+      ends = packed.ends;
+      counts = packed.counts;
+      spans = packed.spans;
+      nextCell = packed.nextCell;
+      firstUnclosed = nextCell;
+      replacedCells = 0;
+    }
+  }
+
+  /** A row that fits where it was before goes there, so that steady changes take no more room. */
+  private void place(int row, int listed) {
+    int start = firstUnclosed;
+    int length = nextCell - start;
+    if (row >= rows) {
+      rows = row + 1;
+      if (3 * rows > spans.length) {
+        spans = Arrays.copyOf(spans, 3 * (rows + rows / 2));
+      }
+    } else {
+      int room = size(row) + (rest(row) == ABSENT ? 0 : 1);
+      replacedCells += length <= room ? room - length : room;
+      if (length <= room) {
+        move(this, start, start(row), length);
+        nextCell = start;
+        start = start(row);
+      }
+    }
+    spans[3 * row] = start;
+    spans[3 * row + 1] = start + listed;
+    spans[3 * row + 2] = length > listed ? start + listed : ABSENT;
+    firstUnclosed = nextCell;
+  }
+
+  private void move(Rows from, int fromCell, int cell, int length) {
+    System.arraycopy(from.ends, 2 * fromCell, ends, 2 * cell, 2 * length);
+    System.arraycopy(from.counts, 3 * fromCell, counts, 3 * cell, 3 * length);
+  }
+
+  private void makeRoom(int more) {
+    int needed = nextCell + more;
+    if (2 * needed > ends.length) {
+      int room = needed + needed / 2;
+      ends = Arrays.copyOf(ends, 2 * room);
+      counts = Arrays.copyOf(counts, 3 * room);
+    }
+  }
+
+  private boolean isSameCell(int cell, Rows other, int otherCell) {
+    return lo(cell) == other.lo(otherCell)
+        && hi(cell) == other.hi(otherCell)
+        && surely(cell) == other.surely(otherCell)
+        && possibly(cell) == other.possibly(otherCell)
+        && key(cell) == keys.find(other.keys, other.key(otherCell));
+  }
+}
