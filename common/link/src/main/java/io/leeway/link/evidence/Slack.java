@@ -1,8 +1,8 @@
 package io.leeway.link.evidence;
 
-import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -26,8 +26,7 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
    */
   public record Band(Range centres, Range filter) {
     /** Adds the filter of a cell of a max or a min, given the ends that it would have alone. */
-    private void addFilter(
-        Rows cells, int cell, double lo, double hi, int members, Rows filters) {
+    private void addFilter(Rows cells, int cell, double lo, double hi, int members, Rows filters) {
       int key = filters.keys().numberOf(cells.keys(), cells.key(cell));
       if (cells.hi(cell) > centres.hi()) {
         filters.add(
@@ -76,9 +75,9 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
   }
 
   /**
-   * Adds a cell's filter. It does not take over any doubt that the centre had at its own
-   * instant, or the answer would stay wide after the doubt had passed. Only an exact filter says
-   * how many of the servers have the key.
+   * Adds a cell's filter. It does not take over any doubt that the centre had at its own instant,
+   * or the answer would stay wide after the doubt had passed. Only an exact filter says how many of
+   * the servers have the key.
    */
   void addFilter(Rows centres, int cell, Subject subject, Rows filters) {
     int key = filters.keys().numberOf(centres.keys(), centres.key(cell));

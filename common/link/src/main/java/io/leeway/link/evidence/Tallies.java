@@ -145,14 +145,26 @@ public final class Tallies {
 
   public void put(int number, Tally tally) {
     tally.summary().copyTo(values, number);
-    put(number, tally.subject(), tally.unknown(), tally.extraSeries(), tally.peak(), tally.isSharp());
+    put(
+        number,
+        tally.subject(),
+        tally.unknown(),
+        tally.extraSeries(),
+        tally.peak(),
+        tally.isSharp());
   }
 
   public @Nullable Tally get(int number) {
     Subject subject = subject(number);
     return subject == null
         ? null
-        : new Tally(subject, KeyedSummary.of(values, number), unknown(number), extraSeries(number), peak(number), isSharp(number));
+        : new Tally(
+            subject,
+            KeyedSummary.of(values, number),
+            unknown(number),
+            extraSeries(number),
+            peak(number),
+            isSharp(number));
   }
 
   private boolean isOfSameSources(int number, Tallies other) {

@@ -1,6 +1,5 @@
 package io.leeway.model.keyed;
 
-import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;

@@ -1,15 +1,15 @@
 package io.leeway.model.keyed;
 
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.protocol.keyed.Rows;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireWriter;
@@ -42,7 +42,8 @@ class CombinerTest {
     /** Of a random tree of relays and coordinators, each of which lists what it likes. */
     KeyedSummary summarise(int depth) {
       KeyTable keys = new KeyTable();
- RowCombiner combiner = begin(keys, combination, random.nextBoolean() ? anyBins() : Listing.of(2));
+      RowCombiner combiner =
+          begin(keys, combination, random.nextBoolean() ? anyBins() : Listing.of(2));
       for (int part = random.nextInt(4); part > 0; part--) {
         if (depth == 0 || random.nextInt(4) == 0) {
           String server = "s" + servers++;
@@ -183,7 +184,8 @@ class CombinerTest {
     for (int server = 0; server < 100; server++) {
       List<KeyedValue> values = new ArrayList<>();
       for (int series = 0; series < 100; series++) {
-        values.add(KeyedValue.of(Key.of("k" + series), 100 * server + series, 100 * server + series));
+        values.add(
+            KeyedValue.of(Key.of("k" + series), 100 * server + series, 100 * server + series));
       }
       ranking.addServer(keys.numberOf(Key.of("s" + server)), rowOf(values), 0);
     }

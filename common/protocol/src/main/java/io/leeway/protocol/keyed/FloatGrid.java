@@ -1,7 +1,7 @@
 package io.leeway.protocol.keyed;
 
-import java.util.stream.IntStream;
 import io.leeway.protocol.wire.WireReader;
+import java.util.stream.IntStream;
 
 /** The doubles that have at most so many bits after the binary point, numbered in rising order. */
 public record FloatGrid(int bits) {

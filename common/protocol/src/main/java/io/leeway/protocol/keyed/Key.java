@@ -1,11 +1,11 @@
 package io.leeway.protocol.keyed;
 
-import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class Key implements Comparable<Key> {
   private static final double[] NO_EDGES = {};
 
-  /** Nobody who chooses labels' values can know this, so they cannot make a table's keys collide. */
+  /**
+   * Nobody who chooses labels' values can know this, so they cannot make a table's keys collide.
+   */
   private static final long SEED = new SecureRandom().nextLong();
 
   /** The one key of an expression that has no {@code by}. */
@@ -204,7 +206,9 @@ public final class Key implements Comparable<Key> {
     return values + (edges.length == 0 ? "" : Arrays.toString(edges));
   }
 
-  /** Returns a hash that differs from process to process. Only the speed of a search rests on it. */
+  /**
+   * Returns a hash that differs from process to process. Only the speed of a search rests on it.
+   */
   int scatter() {
     return scatter;
   }

@@ -20,7 +20,9 @@ class RowsTest {
       List<KeyedValue> listed = new ArrayList<>();
       for (int key : random.ints(random.nextInt(4), 0, 4).distinct().toArray()) {
         int surely = random.nextInt(2);
-        listed.add(new KeyedValue(Key.of("k" + key), -random.nextInt(2), random.nextInt(2) / 4.0, surely, 1));
+        listed.add(
+            new KeyedValue(
+                Key.of("k" + key), -random.nextInt(2), random.nextInt(2) / 4.0, surely, 1));
       }
       return new Plain(
           listed,
