@@ -11,8 +11,10 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.TimeInterval;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,10 @@ final class Sender implements AutoCloseable {
   private final List<Held> held = new ArrayList<>();
   private @Nullable Feed feed;
   private Set<String> shrunk = Set.of();
+
+  /** The processes of its job that have started since it was last heard. */
+  private final Set<UUID> rivals = new HashSet<>();
+
   private Receipt lastReceipt = new Receipt();
   private long heardAtUs;
   private boolean wasLastAccepted;
@@ -111,6 +117,7 @@ final class Sender implements AutoCloseable {
     Refusal refusal = conduct.judge(collection);
     lastReceipt = new Receipt();
     mayBeReplaced = false;
+    rivals.clear();
     if (refusal != null) {
       lastReceipt.refuse(refusal, "the collection of " + origin, collection.pointCount());
       restartWindows(refusal.reason(), heardAtUs);
@@ -134,8 +141,22 @@ final class Sender implements AutoCloseable {
   }
 
   /** Notes that another process of the job has started, perhaps in this one's place. */
-  void onRivalStarted() {
+  void onRivalStarted(UUID rival) {
     mayBeReplaced = true;
+    rivals.add(rival);
+  }
+
+  /** Notes that a process for which this one may have stood in has been heard again. */
+  void onRivalReturned() {
+    mayBeReplaced = true;
+  }
+
+  /**
+   * Returns the processes that may have stood in for this one until a collection, where neither its
+   * connection nor a start time would show that it was away.
+   */
+  Set<UUID> standInsBefore(MetricCollection collection) {
+    return config.uniqueResources() && !collection.hasStarts() ? Set.copyOf(rivals) : Set.of();
   }
 
   /** Makes all its metrics unknown until its next collection, and empties their windows. */
@@ -157,7 +178,8 @@ final class Sender implements AutoCloseable {
         mayBeReplaced
             || nowUs < firstDoubtedUntilUs
             || conduct.mayHaveEnded(nowUs)
-            || conduct.mayBeTwoProcesses();
+            || conduct.mayBeTwoProcesses()
+            || conduct.hasNoOwnConnection();
     doubted.changeTo(
         Doubted.of(isAllInDoubt ? series.names() : shrunk), () -> due.forEach(this::publish));
   }

@@ -2,6 +2,7 @@ package io.leeway.simulation.truth;
 
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.simulation.world.AgentRun;
 import io.leeway.simulation.world.RelayHost;
@@ -66,12 +67,17 @@ public final class Biography {
     return run.config().labels();
   }
 
-  /**
-   * Returns whether a relay has had a reading above the run's own limit. Successors inherit that.
-   */
+  /** Returns whether a relay has had a value above the run's own limit. Successors inherit that. */
   public boolean wasHeardAboveItsLimit(Metric metric) {
     return highest.getOrDefault(metric.name(), Double.NEGATIVE_INFINITY)
         > metric.assumedRange(run.config().limits()).hi();
+  }
+
+  void noteMove(Move move) {
+    List<String> gauges = run.config().gauges();
+    if (move.gauge() < gauges.size() && !Double.isNaN(move.value())) {
+      highest.merge(gauges.get(move.gauge()), move.value(), Math::max);
+    }
   }
 
   void noteReadings(Report report) {

@@ -7,6 +7,7 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.link.evidence.Digest;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.Timetable;
@@ -124,6 +125,8 @@ public final class FleetModel implements Wiretap {
       }
       if (message instanceof Report report && byIncarnation.containsKey(report.incarnation())) {
         byIncarnation.get(report.incarnation()).noteReadings(report);
+      } else if (message instanceof Move move && byIncarnation.containsKey(move.incarnation())) {
+        byIncarnation.get(move.incarnation()).noteMove(move);
       }
       Biography leaver = leaverIn(message);
       if (leaver != null && wasServing(RelayLife.of(relay), nowUs)) {
