@@ -221,7 +221,7 @@ public final class Combiner {
     for (Running running : candidates) {
       boolean isServersFirst =
           namesServers
-              && !running.key.equals(Key.NONE)
+              && !running.key.values().isEmpty()
               && servers.size() < listing.leaders()
               && servers.add(running.key.values().get(0));
       boolean isInWindow =

@@ -171,7 +171,7 @@ while (layout.plans() < digest.changes().plans()) {
             "true")),
     A_KEY_THAT_IS_LISTED_TWICE_PASSES_THE_CHECK(
         "AnyProposal",
-        new Patch("model.keyed.KeyedSummary", "unmatched.size() < listed.size()", "false")),
+        new Patch("model.keyed.KeyedSummary", "unmatched.size() < listed().size()", "false")),
     ONLY_THE_RELAY_APPLIES_A_SCALE_FACTOR(
         "AnyProposal",
         new Patch(
