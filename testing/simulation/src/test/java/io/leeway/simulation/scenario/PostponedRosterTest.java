@@ -1,5 +1,11 @@
 package io.leeway.simulation.scenario;
 
+import org.junit.jupiter.api.Test;
+import io.leeway.link.evidence.Plan;
+import io.leeway.link.Reassignment;
+import io.leeway.catalog.state.Command;
+import io.leeway.simulation.world.RelayHost;
+import io.leeway.simulation.world.Host;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,6 +41,28 @@ class PostponedRosterTest {
         .filteredOn(answer -> answer.reason() != Reason.CATALOG_UNCONFIRMED)
         .isNotEmpty()
         .allMatch(answer -> answer.members() == 9);
+  }
+
+  /** The relay has not learned of a retirement, so its digest of the beat is no evidence. */
+  @Test
+  void aServerThatOnlyADigestOfAnotherRosterListsIsMissing() {
+    scene
+        .world
+        .network()
+        .corrupt(
+            scene.ownerOf("a"),
+            sent -> sent instanceof Reassignment || sent instanceof Plan ? List.of() : List.of(sent));
+    scene.runPastBeat(100_000);
+    scene.submit(new Command.Retire(List.of("a1")));
+    scene.run(200_000);
+    long beatUs = scene.catalog().rosters().latestStartUs();
+    scene.run(beatUs - 5_000 - scene.nowUs());
+    scene.startRun("a3", "a", 1);
+
+    assertThat(answersTo("all", scene.run(BEAT_US)))
+        .filteredOn(answer -> answer.timestampUs() == beatUs)
+        .isNotEmpty()
+        .allSatisfy(answer -> assertThat(answer.missingSources()).containsOnly("a1", "a2", "a3"));
   }
 
   private Runnable stall(SimulatedLog.Way stalled) {
