@@ -1,20 +1,18 @@
 package io.leeway.simulation.scenario;
 
-import org.junit.jupiter.api.Test;
-import io.leeway.link.evidence.Plan;
-import io.leeway.link.Reassignment;
-import io.leeway.catalog.state.Command;
-import io.leeway.simulation.world.RelayHost;
-import io.leeway.simulation.world.Host;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.link.Reassignment;
+import io.leeway.link.evidence.Plan;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.SimulatedLog;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,7 +49,8 @@ class PostponedRosterTest {
         .network()
         .corrupt(
             scene.ownerOf("a"),
-            sent -> sent instanceof Reassignment || sent instanceof Plan ? List.of() : List.of(sent));
+            sent ->
+                sent instanceof Reassignment || sent instanceof Plan ? List.of() : List.of(sent));
     scene.runPastBeat(100_000);
     scene.submit(new Command.Retire(List.of("a1")));
     scene.run(200_000);
