@@ -49,6 +49,13 @@ since another coordinator starts the next page. So the doubt is in the catalog b
 **A pause in `for`.** A coordinator that was cut off remembers that the condition had held, while the others have since seen it fail. So its pause counts only while the catalog still has a row from before that beat.
 The wait is not written at a clean stop, since the bundled catalog stops in the same moment. That loses at most a sixteenth of it.
 
+**How near to a firing a pause may be.** At first an alert fired at the first beat after a pause. In five recorded runs, 9 to 187 answers each then fired across a beat at which the condition had truly failed, with windows of 3 to 8 s:
+one stall was most of such a window. To allow no pause brings back 1413 and 1414. To allow a share of the window, say a quarter, still lets a single beat after an outage fire. So the last 10 s must be unbroken, much as
+Prometheus waits out a grace period after it restores a wait. That costs up to 10 s after each pause, and an alert that lacks evidence every 10 s stays unknown. A longer window can still span a failure that nobody saw, and the recorded runs have no such window.
+
+**A copy of an acknowledged end.** No dates make an end harmless. Alertmanager 0.25.0 closed an open page on an end that was dated before its start, on one that overlapped it, and on one with no length.
+It kept the page only on a post without `endsAt`, which ends nothing. Pages could instead lapse unless renewed, but then an outage of the coordinators would end them all. So the page is posted again within 2 s, where it took 15.
+
 ## Wrong guesses
 
 - That a server which the latest roster lacks has never given a value. One that has just been retired still counts for a beat or two, and the simulation caught the alert clearing early.

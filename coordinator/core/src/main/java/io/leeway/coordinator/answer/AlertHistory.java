@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A beat that lacks evidence, or that this coordinator missed, is left out of the window, if the
  * group's row in the catalog is older than that beat. Any coordinator that saw the condition fail
- * then has removed the row. A history that is new begins with the wait that the row records.
+ * then has removed the row. A history that is new begins with the wait that the row records. No beat
+ * is left out of the last {@link #UNBROKEN_US} of a window, since the trouble may have ended unseen.
  *
  * <p>Late reports can change a beat's verdict, so the latest few are kept, and the state is worked
  * out from them each time.
@@ -42,26 +43,30 @@ final class AlertHistory {
   private static final long NEVER = Long.MIN_VALUE;
   private static final int REVISABLE_BEATS = 8;
 
+  /** After a pause the condition must hold for this long, or for the whole "for" if that is less. */
+  private static final long UNBROKEN_US = 10_000_000;
+
   /**
-   * The beats at which it has held, the pauses between them, and the last beats that broke a run.
+   * The beats at which it has held, how many of those came after the last pause, the pauses, and the
+   * last beats that broke a run.
    */
-  private record Run(long held, long paused, long failedAtBeat, long restartedAtBeat) {
-    static final Run NONE = new Run(0, 0, NEVER, 0);
+  private record Run(long held, long unbroken, long paused, long failedAtBeat, long restartedAtBeat) {
+    static final Run NONE = new Run(0, 0, 0, NEVER, 0);
 
     /** Takes a null verdict for a beat that was missed. */
     Run after(@Nullable Verdict verdict, long beat, long beatsBack, boolean mayPause) {
       if (verdict == Verdict.HELD) {
-        return new Run(held + 1, paused, failedAtBeat, restartedAtBeat);
+        return new Run(held + 1, unbroken + 1, paused, failedAtBeat, restartedAtBeat);
       } else if (verdict == null || verdict == Verdict.PAUSED) {
         return afterPause(1, beatsBack, mayPause);
       }
-      return new Run(0, 0, verdict == Verdict.FAILED ? beat : failedAtBeat, beat);
+      return new Run(0, 0, 0, verdict == Verdict.FAILED ? beat : failedAtBeat, beat);
     }
 
     Run afterPause(long beats, long beatsBack, boolean mayPause) {
       return mayPause && held > 0 && (held > beatsBack || paused + beats <= beatsBack)
-          ? new Run(held, paused + beats, failedAtBeat, restartedAtBeat)
-          : new Run(0, 0, failedAtBeat, restartedAtBeat);
+          ? new Run(held, 0, paused + beats, failedAtBeat, restartedAtBeat)
+          : new Run(0, 0, 0, failedAtBeat, restartedAtBeat);
     }
   }
 
@@ -138,7 +143,8 @@ final class AlertHistory {
     if (atInstant == AlertState.CLEAR || first <= run.failedAtBeat()) {
       return AlertState.CLEAR;
     }
-    boolean held = run.held() > beat - first;
+    long firstUnbroken = Math.floorDiv(instantUs - Math.min(forUs, UNBROKEN_US), current.beatUs());
+    boolean held = run.held() > beat - first && run.unbroken() > beat - firstUnbroken;
     return held ? atInstant : AlertState.UNKNOWN;
   }
 
@@ -180,7 +186,7 @@ final class AlertHistory {
   private void resume(Page recorded, long beat, long beatsBack) {
     if (recorded.phase() == Page.Phase.OPEN) {
       firstRecent = beat;
-      settled = new Run(beatsBack + 1, 0, NEVER, 0);
+      settled = new Run(beatsBack + 1, 0, 0, NEVER, 0);
       return;
     }
     long beatUs = timetable.beatUs();
@@ -190,7 +196,7 @@ final class AlertHistory {
     long next = Math.floorDiv(recorded.atUs(), beatUs) + 1;
     firstRecent = Math.min(next, beat);
     long held = recorded.waited().heldUs() / beatUs - (next - firstRecent);
-    settled = new Run(Math.max(0, held), recorded.waited().pausedUs() / beatUs, NEVER, 0);
+    settled = new Run(Math.max(0, held), 0, recorded.waited().pausedUs() / beatUs, NEVER, 0);
   }
 
   private boolean mayPause(long beat) {

@@ -1,4 +1,6 @@
 package io.leeway.coordinator.answer;
+import static org.assertj.core.api.Assertions.fail;
+import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,45 +67,41 @@ class AlertHistoryTest {
   }
 
   @Test
+  void aShortWindowLeavesOutNoBeat() {
+    AlertHistory history = withRow();
+    assertThat(observe(history, 0, Verdict.HELD, Verdict.HELD, Verdict.HELD)).isEqualTo(HOLDS);
+
+    assertThat(observe(history, 3, Verdict.PAUSED, Verdict.HELD, Verdict.HELD)).isEqualTo(EITHER);
+    assertThat(observe(history, 6, Verdict.HELD)).isEqualTo(HOLDS);
+  }
+
+  @Test
   void aSkippedBeatBreaksTheWaitIfItStaysUndecidedWithEveryReportIn() {
     AlertHistory history = withRow();
-    history.observe(BEAT_US, HOLDS, 0, Timetable.DEFAULT);
-    history.observe(BEAT_US, Verdict.PAUSED, BEAT_US, Timetable.DEFAULT);
-    assertThat(history.observe(BEAT_US, HOLDS, 2 * BEAT_US, Timetable.DEFAULT))
-        .isEqualTo(AlertState.FIRING);
+    assertThat(observeLong(history, 0, "HHPHHHHHHH")).isEqualTo(AlertState.FIRING);
 
-    history.observe(BEAT_US, Verdict.PAUSED, 3 * BEAT_US, Timetable.DEFAULT);
-    history.observe(BEAT_US, EITHER, 3 * BEAT_US, Timetable.DEFAULT);
-
-    assertThat(history.observe(BEAT_US, HOLDS, 4 * BEAT_US, Timetable.DEFAULT))
-        .isEqualTo(AlertState.UNKNOWN);
+    observeLong(history, 10, "P");
+    assertThat(observeLong(history, 10, "UHHHHHHHH")).isEqualTo(AlertState.UNKNOWN);
   }
 
   @Test
   void aSkippedBeatBreaksTheWaitEvenIfItsLastReportComesAfterLaterBeats() {
     AlertHistory history = withRow();
-    history.observe(2 * BEAT_US, HOLDS, 0, Timetable.DEFAULT);
-    history.observe(2 * BEAT_US, HOLDS, BEAT_US, Timetable.DEFAULT);
-    history.observe(2 * BEAT_US, Verdict.PAUSED, 2 * BEAT_US, Timetable.DEFAULT);
-    history.observe(2 * BEAT_US, HOLDS, 3 * BEAT_US, Timetable.DEFAULT);
-    history.observe(2 * BEAT_US, Verdict.PAUSED, 4 * BEAT_US, Timetable.DEFAULT);
+    observeLong(history, 0, "HHPHP");
+    observeLong(history, 2, "U");
 
-    history.observe(2 * BEAT_US, EITHER, 2 * BEAT_US, Timetable.DEFAULT);
-
-    assertThat(history.observe(2 * BEAT_US, HOLDS, 5 * BEAT_US, Timetable.DEFAULT))
-        .isEqualTo(AlertState.UNKNOWN);
-    assertThat(history.observe(2 * BEAT_US, HOLDS, 6 * BEAT_US, Timetable.DEFAULT))
-        .isEqualTo(AlertState.FIRING);
+    assertThat(observeLong(history, 5, "HHHHHHH")).isEqualTo(AlertState.UNKNOWN);
+    assertThat(observeLong(history, 12, "H")).isEqualTo(AlertState.FIRING);
   }
 
   @Test
   void aFailureThatIsLearntAfterTheNextBeatWasSkippedStartsTheWaitAgain() {
     AlertHistory history = withRow();
-    observe(history, 0, Verdict.HELD, Verdict.HELD, Verdict.PAUSED, Verdict.PAUSED);
-    observe(history, 2, Verdict.FAILED);
+    observeLong(history, 0, "HHPP");
+    observeLong(history, 2, "F");
 
-    assertThat(observe(history, 4, Verdict.HELD, Verdict.HELD)).isEqualTo(AlertState.UNKNOWN);
-    assertThat(observe(history, 6, Verdict.HELD)).isEqualTo(AlertState.FIRING);
+    assertThat(observeLong(history, 4, "HHHHHHHH")).isEqualTo(AlertState.UNKNOWN);
+    assertThat(observeLong(history, 12, "H")).isEqualTo(AlertState.FIRING);
   }
 
   @Test
@@ -118,13 +116,8 @@ class AlertHistoryTest {
 
   @Test
   void aWaitIsPausedForOneWindowInAll() {
-    AlertHistory history = withRow();
-    observe(history, 0, Verdict.HELD, Verdict.PAUSED, Verdict.HELD, Verdict.PAUSED);
-    AlertHistory longer = withRow();
-    observe(longer, 0, Verdict.HELD, Verdict.PAUSED, Verdict.HELD, Verdict.PAUSED);
-
-    assertThat(observe(history, 4, Verdict.HELD)).isEqualTo(AlertState.FIRING);
-    assertThat(observe(longer, 4, Verdict.PAUSED, Verdict.HELD)).isEqualTo(AlertState.UNKNOWN);
+    assertThat(observeLong(withRow(), 0, "HPPPPHPPPPHHHHHHH")).isEqualTo(AlertState.FIRING);
+    assertThat(observeLong(withRow(), 0, "HPPPPHPPPPPHHHHHHH")).isEqualTo(AlertState.UNKNOWN);
   }
 
   @Test
@@ -141,38 +134,44 @@ class AlertHistoryTest {
   @Test
   void aMissedBeatIsAPauseOnlyWhileTheCatalogHasTheWait() {
     AlertHistory history = withRow();
-    observe(history, 0, Verdict.HELD, Verdict.HELD);
-    assertThat(observe(history, 3, Verdict.HELD)).isEqualTo(AlertState.FIRING);
+    observeLong(history, 0, "HH");
+    assertThat(observeLong(history, 3, "HHHHHHH")).isEqualTo(AlertState.FIRING);
 
     history.follow(null);
-    assertThat(observe(history, 3, Verdict.HELD)).isEqualTo(AlertState.UNKNOWN);
+    assertThat(observeLong(history, 9, "H")).isEqualTo(AlertState.UNKNOWN);
   }
 
   /**
-   * The model: it fires once it has held at three beats, with no failure and at most two pauses
-   * among them.
+   * The model: it fires once it has held at nine beats, the last seven in a row, with no failure and
+   * at most eight pauses among them.
    */
   @Test
   void everyShortHistoryFiresExactlyWhenTheModelDoesWhereverItsCoordinatorRestarts() {
-    List<Verdict> kinds = List.of(Verdict.values());
-    int beats = 7;
-    for (int code = 0; code < 1 << 2 * beats; code++) {
+    List<String> histories = List.of("");
+    for (int step = 0; step < 6; step++) {
+      histories = histories.stream().flatMap(past -> Stream.of("H", "HHHHHH", "P", "PPPPPPPP", "F", "U").map(past::concat)).toList();
+    }
+    for (String code : histories) {
+      int beats = code.length();
       for (int restartAt = 0; restartAt < beats; restartAt++) {
         AlertHistory history = new AlertHistory();
         Page row = null;
         int held = 0;
         int paused = 0;
+int unbroken = 0;
         for (int beat = 0; beat < beats; beat++) {
-          Verdict verdict = kinds.get(code >> 2 * beat & 3);
+          Verdict verdict = verdictOf(code.charAt(beat));
           history = beat == restartAt ? new AlertHistory() : history;
-          history.follow(row);
-          boolean pauses = verdict == Verdict.PAUSED && held > 0 && (held > 2 || paused < 2);
+          unbroken = beat == restartAt ? 0 : unbroken;
+history.follow(row);
+          boolean pauses = verdict == Verdict.PAUSED && held > 0 && (held > 8 || paused < 8);
+unbroken = verdict == Verdict.HELD ? unbroken + 1 : 0;
           held = verdict == Verdict.HELD ? held + 1 : pauses ? held : 0;
           paused = held == 0 ? 0 : paused + (pauses ? 1 : 0);
 
-          assertThat(observe(history, beat, verdict) == AlertState.FIRING)
-              .as("history %d, beat %d", code, beat)
-              .isEqualTo(verdict == Verdict.HELD && held > 2);
+          if ((observeLong(history, beat, code.substring(beat, beat + 1)) == AlertState.FIRING) != (unbroken > 6 && held > 8)) {
+ fail("history %s, beat %d, restart at %d", code, beat, restartAt);
+}
           if (verdict == Verdict.HELD) {
             row =
                 Page.none(new TreeMap<>())
@@ -191,6 +190,25 @@ class AlertHistoryTest {
     AlertHistory history = new AlertHistory();
     history.follow(Page.none(new TreeMap<>()).waiting(0, 0, Page.Waited.NOTHING));
     return history;
+  }
+
+  /** Takes the first letters of the verdicts, for an alert whose window is nine beats. */
+  private static AlertState observeLong(AlertHistory history, int firstBeat, String verdicts) {
+    AlertState state = AlertState.UNKNOWN;
+    for (int index = 0; index < verdicts.length(); index++) {
+      long instantUs = (firstBeat + index) * BEAT_US;
+      state = history.observe(8 * BEAT_US, verdictOf(verdicts.charAt(index)), instantUs, Timetable.DEFAULT);
+    }
+    return state;
+  }
+
+  private static Verdict verdictOf(char letter) {
+    return switch (letter) {
+      case 'H' -> Verdict.HELD;
+      case 'P' -> Verdict.PAUSED;
+      case 'F' -> Verdict.FAILED;
+      default -> Verdict.UNDECIDED;
+    };
   }
 
   /** Takes the verdicts of beats in a row, for an alert whose window is three beats. */

@@ -27,6 +27,12 @@ final class Mirror {
   /** Everything is posted this often, since Alertmanager may have restarted and forgotten it. */
   private static final Duration RESEND_INTERVAL = Duration.ofSeconds(15);
 
+  /** An alert is posted this often while a proxy may yet repeat an end that had its labels. */
+  private static final Duration GUARD_INTERVAL = Duration.ofSeconds(2);
+
+  /** No more alerts are posted that often, or a wide relapse would flood Alertmanager. */
+  private static final int MAX_GUARDED = 1_000;
+
   /**
    * The latest post of an alert.
    *
@@ -47,6 +53,10 @@ final class Mirror {
   private final AlertMessages messages;
   private final OwnAlerts ownAlerts;
   private final Map<Map<String, String>, Posted> posted = LabelOrder.newMap();
+  
+  /** Until when a copy of each end that was posted may arrive, by its labels. */
+  private final Map<Map<String, String>, Instant> mayEndUntil = LabelOrder.newMap();
+
   private Instant startedAt = Instant.MAX;
 
   Mirror(String receiver, AlertingOptions options) {
@@ -67,6 +77,7 @@ final class Mirror {
   List<AlertmanagerAlert> due(AlertSnapshot snapshot, boolean isConfirmed) {
     Instant now = snapshot.now();
     startedAt = startedAt.isAfter(now) ? now : startedAt;
+mayEndUntil.values().removeIf(now::isAfter);
     Map<Map<String, String>, AlertmanagerAlert> wanted = LabelOrder.newMap();
     ownAlerts.after(snapshot).forEach(alert -> wanted.put(alert.labels(), alert));
     if (isConfirmed) {
@@ -138,8 +149,13 @@ final class Mirror {
     for (AlertmanagerAlert alert : fate == Fate.UNSENT ? List.<AlertmanagerAlert>of() : alerts) {
       Posted last = posted.get(alert.labels());
       Instant until = last == null ? Instant.MIN : last.mayReviveUntil;
-      if (fate == Fate.IN_DOUBT && alert.endsAt().isAfter(now)) {
-        until = now.plus(CatalogTimes.LATEST_POST_US, ChronoUnit.MICROS);
+      Instant latestArrival = now.plus(CatalogTimes.LATEST_POST_US, ChronoUnit.MICROS);
+      if (!alert.endsAt().isAfter(now)) {
+        if (mayEndUntil.size() < MAX_GUARDED) {
+          mayEndUntil.put(alert.labels(), latestArrival);
+        }
+      } else if (fate == Fate.IN_DOUBT) {
+        until = latestArrival;
       }
       Posted next = new Posted(alert, now, fate == Fate.TAKEN, until);
       boolean isOver = !next.needsEnd(now) && until.isBefore(now);
@@ -168,6 +184,7 @@ final class Mirror {
         && last.wasTaken
         && !last.isEnd()
         && !isOld(last.at, now)
+&& (now.isBefore(last.at.plus(GUARD_INTERVAL)) || !mayEndUntil.containsKey(alert.labels()))
         && last.alert.annotations().keySet().equals(alert.annotations().keySet())
         && Stream.of(PageFacts.SERVERS, PageFacts.WAITING_FOR)
             .allMatch(

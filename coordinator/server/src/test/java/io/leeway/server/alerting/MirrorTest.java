@@ -121,6 +121,22 @@ class MirrorTest {
   }
 
   @Test
+  void aPageIsPostedEveryTwoSecondsWhileACopyOfAnEarlierEndMayArrive() {
+    post(Fate.TAKEN);
+    end("am");
+    post(Fate.TAKEN);
+    pages = List.of(page(Map.of()));
+    ends = List.of();
+
+    for (int wait : List.of(0, 2, 955, 2)) {
+      second += wait;
+      assertThat(post(Fate.TAKEN)).hasSize(1);
+    }
+    second += 2;
+    assertThat(post(Fate.TAKEN)).isEmpty();
+  }
+
+  @Test
   void everyPageGetsItsTurnThoughOnlySomeFitInEachRound() {
     pages = IntStream.range(0, 500).mapToObj(site -> page(Map.of("site", "s" + site))).toList();
     Set<Map<String, String>> received = new HashSet<>();
