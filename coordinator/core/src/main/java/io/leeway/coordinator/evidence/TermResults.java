@@ -228,11 +228,7 @@ final class TermResults {
         .map(
             run ->
                 term.assumedRange(
-                    metrics,
-                    metrics.stream()
-                        .map(metric -> run.assumedRange(metric, roster.metricIndex(metric.name())))
-                        .toList(),
-                    run.member()))
+                    metrics, metrics.stream().map(run::assumedRange).toList(), run.member()))
         .reduce(Range::hull)
         .orElseThrow();
   }
