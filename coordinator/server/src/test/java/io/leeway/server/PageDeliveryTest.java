@@ -22,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages go from real agents to an Alertmanager that is down, slow or shared. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -204,10 +203,9 @@ class PageDeliveryTest {
     await(() -> alertmanager.active(HOT), List::isEmpty);
     incident.setLoad(950, Alert.FIRING);
     await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+  }
 
-    }
-
-@Test
+  @Test
   void aClusterEndsNoPageOfOneThatHasItsLabelsAndMore() throws Exception {
     Map<String, String> labels = Map.of("monitor", "leeway", "env", "staging");
     Incident production = fire(cluster);

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A beat that lacks evidence, or that this coordinator missed, is left out of the window, if the
  * group's row in the catalog is older than that beat. Any coordinator that saw the condition fail
- * then has removed the row. A history that is new begins with the wait that the row records. No beat
- * is left out of the last {@link #UNBROKEN_US} of a window, since the trouble may have ended unseen.
+ * then has removed the row. A history that is new begins with the wait that the row records. No
+ * beat is left out of the last {@link #UNBROKEN_US} of a window, since the trouble may have ended
+ * unseen.
  *
  * <p>Late reports can change a beat's verdict, so the latest few are kept, and the state is worked
  * out from them each time.
@@ -43,14 +44,17 @@ final class AlertHistory {
   private static final long NEVER = Long.MIN_VALUE;
   private static final int REVISABLE_BEATS = 8;
 
-  /** After a pause the condition must hold for this long, or for the whole "for" if that is less. */
+  /**
+   * After a pause the condition must hold for this long, or for the whole "for" if that is less.
+   */
   private static final long UNBROKEN_US = 10_000_000;
 
   /**
-   * The beats at which it has held, how many of those came after the last pause, the pauses, and the
-   * last beats that broke a run.
+   * The beats at which it has held, how many of those came after the last pause, the pauses, and
+   * the last beats that broke a run.
    */
-  private record Run(long held, long unbroken, long paused, long failedAtBeat, long restartedAtBeat) {
+  private record Run(
+      long held, long unbroken, long paused, long failedAtBeat, long restartedAtBeat) {
     static final Run NONE = new Run(0, 0, 0, NEVER, 0);
 
     /** Takes a null verdict for a beat that was missed. */

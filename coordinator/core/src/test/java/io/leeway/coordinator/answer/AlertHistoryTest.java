@@ -1,8 +1,7 @@
 package io.leeway.coordinator.answer;
-import static org.assertj.core.api.Assertions.fail;
-import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertHistory.Verdict;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -142,14 +142,18 @@ class AlertHistoryTest {
   }
 
   /**
-   * The model: it fires once it has held at nine beats, the last seven in a row, with no failure and
-   * at most eight pauses among them.
+   * The model: it fires once it has held at nine beats, the last seven in a row, with no failure
+   * and at most eight pauses among them.
    */
   @Test
   void everyShortHistoryFiresExactlyWhenTheModelDoesWhereverItsCoordinatorRestarts() {
     List<String> histories = List.of("");
     for (int step = 0; step < 6; step++) {
-      histories = histories.stream().flatMap(past -> Stream.of("H", "HHHHHH", "P", "PPPPPPPP", "F", "U").map(past::concat)).toList();
+      histories =
+          histories.stream()
+              .flatMap(
+                  past -> Stream.of("H", "HHHHHH", "P", "PPPPPPPP", "F", "U").map(past::concat))
+              .toList();
     }
     for (String code : histories) {
       int beats = code.length();
@@ -158,20 +162,21 @@ class AlertHistoryTest {
         Page row = null;
         int held = 0;
         int paused = 0;
-int unbroken = 0;
+        int unbroken = 0;
         for (int beat = 0; beat < beats; beat++) {
           Verdict verdict = verdictOf(code.charAt(beat));
           history = beat == restartAt ? new AlertHistory() : history;
           unbroken = beat == restartAt ? 0 : unbroken;
-history.follow(row);
+          history.follow(row);
           boolean pauses = verdict == Verdict.PAUSED && held > 0 && (held > 8 || paused < 8);
-unbroken = verdict == Verdict.HELD ? unbroken + 1 : 0;
+          unbroken = verdict == Verdict.HELD ? unbroken + 1 : 0;
           held = verdict == Verdict.HELD ? held + 1 : pauses ? held : 0;
           paused = held == 0 ? 0 : paused + (pauses ? 1 : 0);
 
-          if ((observeLong(history, beat, code.substring(beat, beat + 1)) == AlertState.FIRING) != (unbroken > 6 && held > 8)) {
- fail("history %s, beat %d, restart at %d", code, beat, restartAt);
-}
+          if ((observeLong(history, beat, code.substring(beat, beat + 1)) == AlertState.FIRING)
+              != (unbroken > 6 && held > 8)) {
+            fail("history %s, beat %d, restart at %d", code, beat, restartAt);
+          }
           if (verdict == Verdict.HELD) {
             row =
                 Page.none(new TreeMap<>())
@@ -197,7 +202,9 @@ unbroken = verdict == Verdict.HELD ? unbroken + 1 : 0;
     AlertState state = AlertState.UNKNOWN;
     for (int index = 0; index < verdicts.length(); index++) {
       long instantUs = (firstBeat + index) * BEAT_US;
-      state = history.observe(8 * BEAT_US, verdictOf(verdicts.charAt(index)), instantUs, Timetable.DEFAULT);
+      state =
+          history.observe(
+              8 * BEAT_US, verdictOf(verdicts.charAt(index)), instantUs, Timetable.DEFAULT);
     }
     return state;
   }

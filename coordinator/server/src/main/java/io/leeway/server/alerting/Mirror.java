@@ -53,7 +53,7 @@ final class Mirror {
   private final AlertMessages messages;
   private final OwnAlerts ownAlerts;
   private final Map<Map<String, String>, Posted> posted = LabelOrder.newMap();
-  
+
   /** Until when a copy of each end that was posted may arrive, by its labels. */
   private final Map<Map<String, String>, Instant> mayEndUntil = LabelOrder.newMap();
 
@@ -77,7 +77,7 @@ final class Mirror {
   List<AlertmanagerAlert> due(AlertSnapshot snapshot, boolean isConfirmed) {
     Instant now = snapshot.now();
     startedAt = startedAt.isAfter(now) ? now : startedAt;
-mayEndUntil.values().removeIf(now::isAfter);
+    mayEndUntil.values().removeIf(now::isAfter);
     Map<Map<String, String>, AlertmanagerAlert> wanted = LabelOrder.newMap();
     ownAlerts.after(snapshot).forEach(alert -> wanted.put(alert.labels(), alert));
     if (isConfirmed) {
@@ -184,7 +184,7 @@ mayEndUntil.values().removeIf(now::isAfter);
         && last.wasTaken
         && !last.isEnd()
         && !isOld(last.at, now)
-&& (now.isBefore(last.at.plus(GUARD_INTERVAL)) || !mayEndUntil.containsKey(alert.labels()))
+        && (now.isBefore(last.at.plus(GUARD_INTERVAL)) || !mayEndUntil.containsKey(alert.labels()))
         && last.alert.annotations().keySet().equals(alert.annotations().keySet())
         && Stream.of(PageFacts.SERVERS, PageFacts.WAITING_FOR)
             .allMatch(
