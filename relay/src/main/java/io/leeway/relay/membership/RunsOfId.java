@@ -123,11 +123,13 @@ final class RunsOfId {
     } else if (run.obstacle != null && run.obstacle != RunState.TWIN) {
       return run.obstacle;
     }
-    // Another relay may have heard the recorded run after this one began.
+    // Another relay may have heard the recorded run after this one began. That matters only if
+    // this one has fallen silent, since a living run is about to succeed a silent one anyway.
     boolean mayOverlapRecord =
         recorded != RunId.UNKNOWN
             && run.replaces != recorded
-            && run.firstHeardAtUs < servingSinceUs;
+            && !run.isAlive(nowUs, timetable)
+&& run.firstHeardAtUs < servingSinceUs;
     return mayOverlapRecord || others(run).anyMatch(run::overlaps)
         ? RunState.TWIN
         : RunState.JOINING;

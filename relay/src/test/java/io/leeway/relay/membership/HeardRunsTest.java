@@ -84,6 +84,34 @@ class HeardRunsTest {
   }
 
   @Test
+  void aRestartIsNoTwinAfterAChangeOfOwnerUnlessTheRecordedRunIsHeardAgain() {
+    enrolFirstRun();
+    greet(2, inPool("q", 7), false, 0);
+
+    runs.onOwnerLost();
+    runs.onAssignment(
+        new Assignment(2, true, Timetable.DEFAULT, 0, List.of(), List.of()), false, nowUs, nowUs);
+    assertThat(states()).containsOnly(RunState.JOINING);
+
+    greet(1, inPool("p", 7), false, 0);
+    assertThat(states()).containsOnly(RunState.TWIN);
+  }
+
+  @Test
+  void aRestartThatBeganBeforeATakeoverIsNoTwinWhileItLives() {
+    enrolFirstRun();
+    runs.onAssignment(
+        new Assignment(2, false, Timetable.DEFAULT, 0, List.of(), List.of()), false, nowUs, nowUs);
+    greet(2, inPool("q", 7), false, 0);
+
+    runs.onAssignment(
+        new Assignment(3, true, Timetable.DEFAULT, 0, List.of(), List.of()), true, nowUs, nowUs);
+    greet(2, inPool("q", 7), false, 0);
+
+    assertThat(states()).containsOnly(RunState.JOINING);
+  }
+
+  @Test
   void aRunThatItsOwnProcessHasStoppedIsReplacedAtOnce() {
     enrolFirstRun();
 
