@@ -7,7 +7,6 @@ import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.number.Range;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,17 +54,16 @@ public final class LastHeard {
    * describe.
    */
   public UndescribedRun compare(Member member, RunState state, List<Metric> metrics) {
-    BitSet above = new BitSet();
-    BitSet below = new BitSet();
-    for (int metric = 0; metric < metrics.size(); metric++) {
-      Held held = byGauge.get(metrics.get(metric).name());
+    UndescribedRun run = new UndescribedRun(member, state);
+    for (Metric metric : metrics) {
+      Held held = byGauge.get(metric.name());
       if (held != null) {
-        Range assumed = member.assumedRange(metrics.get(metric));
-        above.set(metric, held.range().hi() > assumed.hi());
-        below.set(metric, held.range().lo() < assumed.lo());
+        Range assumed = member.assumedRange(metric);
+        run.noteCompared(
+            metric, held.range().lo() < assumed.lo(), held.range().hi() > assumed.hi());
       }
     }
-    return new UndescribedRun(member, state, above, below);
+    return run;
   }
 
   Map<String, Held> byGauge() {
