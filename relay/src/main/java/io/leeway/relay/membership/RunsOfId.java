@@ -129,7 +129,7 @@ final class RunsOfId {
         recorded != RunId.UNKNOWN
             && run.replaces != recorded
             && !run.isAlive(nowUs, timetable)
-&& run.firstHeardAtUs < servingSinceUs;
+            && run.firstHeardAtUs < servingSinceUs;
     return mayOverlapRecord || others(run).anyMatch(run::overlaps)
         ? RunState.TWIN
         : RunState.JOINING;
