@@ -290,7 +290,7 @@ final class ReportCollector {
     for (int position : sources.stream().toArray()) {
       if (hasReportFrom(sourceAt(position))) {
         file(position, nowUs);
-      } else if (sourceAt(position).isAwaited(nowUs)) {
+      } else if (sourceAt(position).isAwaited(Math.min(nowUs, atUs))) {
         awaited.set(position);
       }
     }
