@@ -39,7 +39,7 @@ public final class ReportTimes {
   public static final long GIVE_UP_US = AnswerTimes.LOCAL_DUE_US - LONGEST_ONE_WAY_US;
 
   /** A missing report is asked for until then, since it can still narrow the beat's answers. */
-  public static final long LAST_REQUEST_US = Timetable.PREVIOUS_EXPIRY_US;
+  public static final long LAST_REQUEST_US = Timetable.FLAG_WITHIN_US - RETRY_US;
 
   /** A zone whose slots are late in a wide spread is still asked for this long after them. */
   public static final long SHORTEST_ASKING_US = 130_000;
