@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.evidence.Summaries;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,9 +61,9 @@ class ContainedFailureTest {
     // The summary counts more members than the term has.
     TermSummary tooMany =
         new TermSummary(3, Combination.SUM, KeyedSummary.EMPTY, Double.NaN, true, List.of());
-    Partial.Entry entry = new Partial.Entry(top.expression().terms().get(0).key(), tooMany, 0);
+    Summaries summaries = new Summaries().add(top.expression().terms().get(0).key(), tooMany);
     long version = rig.coordinator.coordinatorApi().catalog().rosters().latest().version();
-    Partial partial = new Partial(beatUs, version, true, List.of(), List.of(entry));
+    Partial partial = new Partial(beatUs, version, true, List.of(), summaries);
 
     rig.coordinator.onFrame(rig.fromPeer, partial);
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.evidence.Summaries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
@@ -65,11 +66,11 @@ class LostHistoryTest {
             .toList();
     TermSummary summary =
         new TermSummary(1, Combination.SUM, KeyedSummary.EMPTY, Double.NaN, true, List.of());
-    Partial.Entry entry = new Partial.Entry(query.expression().terms().get(0).key(), summary, 0);
+    Summaries summaries = new Summaries().add(query.expression().terms().get(0).key(), summary);
     rig.answers.clear();
 
     rig.coordinator.onFrame(
-        rig.fromPeer, new Partial(beatUs, roster.version(), true, zones, List.of(entry)));
+        rig.fromPeer, new Partial(beatUs, roster.version(), true, zones, summaries));
     rig.run(BEAT_US);
 
     Answer answer =

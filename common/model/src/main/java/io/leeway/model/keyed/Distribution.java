@@ -26,16 +26,20 @@ public final class Distribution {
 
   private record Bin(Range range, long surely, long possibly) {}
 
+  /** A double decides all but the closest calls, and is far quicker. */
+  private record Share(BigDecimal exactly, double roughly) {}
+
   private final List<Bin> bins = new ArrayList<>();
 
   /** Takes a summary that {@link Combination#DISTRIBUTION} made. */
   public Distribution(KeyedSummary summary) {
-    for (KeyedValue count : summary.listed()) {
-      long surely = count.surely() == 0 ? 0 : countOf(Math.ceil(count.lo()));
+    for (int cell = 0; cell < summary.size(); cell++) {
+      long surely = fewestOf(summary.lo(cell), summary.surely(cell));
       // A relay made the count, so it may hold no whole number.
-      bins.add(new Bin(Bins.rangeOf(count.key()), surely, Math.max(surely, countOf(count.hi()))));
+      long possibly = Math.max(surely, countOf(summary.hi(cell)));
+      bins.add(new Bin(Bins.rangeOf(summary.key(cell)), surely, possibly));
     }
-    if (summary.unlisted() != null) {
+    if (summary.hasRest()) {
       addUnknown(Range.ALL);
     }
   }
@@ -72,28 +76,37 @@ public final class Distribution {
     bins.add(new Bin(range, 0, COUNTLESS));
   }
 
-  /** Returns how many values certainly exist. */
-  public long fewestValues() {
-    return bins.stream().mapToLong(Bin::surely).sum();
+  /** Returns how many values certainly exist, by a row of counts. */
+  public static long fewestValues(Rows counts, int row) {
+    long values = 0;
+    for (int cell = counts.start(row); cell < counts.end(row); cell++) {
+      values += fewestOf(counts.lo(cell), counts.surely(cell));
+    }
+    return values;
   }
 
   /** The value of nearest rank. Null if there is certainly no value. */
   public @Nullable KeyedValue quantile(BigDecimal q) {
-    long surely = fewestValues();
-    long possibly = bins.stream().mapToLong(Bin::possibly).sum();
+    long surely = 0;
+    long possibly = 0;
+    for (Bin bin : bins) {
+      surely += bin.surely();
+      possibly += bin.possibly();
+    }
     if (possibly == 0) {
       return null;
     }
+    Share share = new Share(q, q.doubleValue());
     return new KeyedValue(
         Key.NONE,
-        least(q, surely),
-        greatest(q, possibly),
+        least(share, surely),
+        greatest(share, possibly),
         (int) Math.min(surely, KeyedValue.MAX_HOLDERS),
         (int) Math.min(possibly, KeyedValue.MAX_HOLDERS));
   }
 
   /** It is least if all the doubtful values below it exist, and none above it. */
-  private double least(BigDecimal q, long surely) {
+  private double least(Share q, long surely) {
     bins.sort(Comparator.comparingDouble(bin -> bin.range().lo()));
     long below = 0;
     long above = surely;
@@ -107,7 +120,7 @@ public final class Distribution {
     return Range.ALL.lo();
   }
 
-  private double greatest(BigDecimal q, long possibly) {
+  private double greatest(Share q, long possibly) {
     bins.sort(Comparator.comparingDouble(bin -> bin.range().hi()));
     long below = 0;
     long above = possibly;
@@ -122,9 +135,17 @@ public final class Distribution {
   }
 
   /** Whether the rank, which is at least 1, is among those below. */
-  private static boolean reaches(BigDecimal q, long below, long above) {
-    BigDecimal place = q.multiply(BigDecimal.valueOf(below + above));
+  private static boolean reaches(Share q, long below, long above) {
+    double beyond = below - q.roughly() * (below + above);
+    if (Math.abs(beyond) > 0x1p-40 * below) {
+      return beyond > 0;
+    }
+    BigDecimal place = q.exactly().multiply(BigDecimal.valueOf(below + above));
     return below > 0 && place.compareTo(BigDecimal.valueOf(below)) <= 0;
+  }
+
+  private static long fewestOf(double count, int holders) {
+    return holders == 0 ? 0 : countOf(Math.ceil(count));
   }
 
   private static long countOf(double count) {

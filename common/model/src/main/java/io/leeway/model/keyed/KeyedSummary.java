@@ -189,9 +189,29 @@ public final class KeyedSummary {
     return hasRest() ? value(rest()) : null;
   }
 
+  /** Returns the same summary without the keys that no server has. Its rest then covers them. */
+  public KeyedSummary withPossibleKeys() {
+    int possible = 0;
+    for (int cell = 0; cell < size(); cell++) {
+      possible += possibly(cell) > 0 ? 1 : 0;
+    }
+    if (possible == size()) {
+      return this;
+    }
+    KeyedSummary fewer = new KeyedSummary(possible);
+    for (int from = 0, cell = 0; from < size(); from++) {
+      if (possibly(from) > 0) {
+        fewer.keys[cell] = keys[from];
+        fewer.set(cell++, lo(from), hi(from), surely(from), possibly(from));
+      }
+    }
+    fewer.set(possible, lo(rest()), hi(rest()), 0, possibly(rest()));
+    return fewer;
+  }
+
   /** The summary of both, which must be of different servers. */
   public KeyedSummary with(KeyedSummary other, Combination combination) {
-    Combiner combiner = new Combiner(combination);
+    RowCombiner combiner = new RowCombiner(combination);
     combiner.add(this);
     combiner.add(other);
     return combiner.summary(Listing.ALL);
@@ -199,7 +219,7 @@ public final class KeyedSummary {
 
   /** Returns the same summary with only the keys of a listing listed. */
   public KeyedSummary cut(Listing listing, Combination combination) {
-    Combiner combiner = new Combiner(combination);
+    RowCombiner combiner = new RowCombiner(combination);
     combiner.add(this);
     return combiner.summary(listing);
   }

@@ -56,9 +56,8 @@ final class Lister {
     wanted.clear();
     KeyTable keys = totals.keys();
     boolean mayOpen = !totals.combination().keepsServersApart();
-    for (Key key : listing.wanted()) {
-      wanted.set(mayOpen ? totals.slotOf(keys.numberOf(key)) : totals.find(keys.find(key)));
-    }
+    listing.wanted().forEach(key ->
+      wanted.set(mayOpen ? totals.slotOf(keys.numberOf(key)) : totals.find(keys.find(key))));
     wanted.clear(Totals.REST);
   }
 

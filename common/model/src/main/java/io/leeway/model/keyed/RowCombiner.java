@@ -19,6 +19,13 @@ public final class RowCombiner {
   private Combination combination = Combination.SUM;
   private Listing served = Listing.ALL;
 
+  public RowCombiner() {}
+
+  /** Makes one that has begun with a table of its own, for work that is seldom done. */
+  public RowCombiner(Combination how) {
+    begin(totals.keys(), how, Listing.ALL);
+  }
+
   /**
    * Starts afresh.
    *

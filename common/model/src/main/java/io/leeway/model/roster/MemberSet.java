@@ -38,6 +38,11 @@ public final class MemberSet {
     return roster;
   }
 
+  /** Returns an object that two sets share only if they have the same members in each zone. */
+  public Object edition() {
+    return census;
+  }
+
   /** In order of zone number, and none empty. Each is found when it is first read. */
   public List<Slice> slices() {
     return new AbstractList<>() {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.aggregation;
 
+import java.util.function.ObjIntConsumer;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.LocalEvidence;
@@ -34,16 +35,16 @@ public final class LocalAggregator {
   private final Progress progress;
   private final int[] digestsByZone;
   private final PartialSchedule schedule;
+
+  /** The zones whose evidence is new or has been discarded, so that all their terms are stale. */
   private final BitSet changedZones = new BitSet();
   private final BitSet sharpenedZones = new BitSet();
 
-  /** Those of them that have had a digest since the last partial. */
-  private final BitSet newlySharpenedZones = new BitSet();
 
   /** Each has the listing of its latest probe. */
   private final Map<LiveTerm, Listing> probedTerms = new LinkedHashMap<>();
 
-  private final Set<LiveTerm> addedTerms = new LinkedHashSet<>();
+  private final Set<LiveTerm> staleTerms = new LinkedHashSet<>();
 
   public LocalAggregator(
       long instantUs,
@@ -115,7 +116,7 @@ public final class LocalAggregator {
     digestsByZone[zone]++;
     ZoneEvidence known = evidence(zone);
     boolean changesMembers =
-        claims.digest().first() || known == null || known.changesMembers(claims);
+        known != null && !claims.digest().first() && known.changesMembers(claims);
     try {
       if (!evidence.add(claims)) {
         return;
@@ -124,18 +125,18 @@ public final class LocalAggregator {
       onDiscarded(zone, nowUs);
       throw e;
     }
-    if (changesMembers) {
+    if (known != evidence(zone)) {
       changedZones.set(zone);
     } else {
-      sharpenedZones.set(zone);
-      newlySharpenedZones.set(zone);
+      sharpenedZones.set(zone, sharpenedZones.get(zone) || !changesMembers);
+      evidence.forEachAmended(zone, term -> onAmended((LiveTerm) term, changesMembers));
     }
     schedule.onDigest(zone, nowUs);
   }
 
   public void add(LiveTerm term, long nowUs) {
     if (evidence.hasZones() && !evidence.hasSummaryOf(term)) {
-      addedTerms.add(term);
+      staleTerms.add(term);
       schedule.onChange(nowUs);
     }
   }
@@ -147,7 +148,7 @@ public final class LocalAggregator {
   public void onProbed(LiveTerm term, Listing listing, long nowUs) {
     Listing earlier = probedTerms.put(term, listing);
     if (earlier == null ? touches(term, sharpenedZones) : !earlier.equals(listing)) {
-      addedTerms.add(term);
+      staleTerms.add(term);
       schedule.onChange(nowUs);
     }
   }
@@ -158,16 +159,15 @@ public final class LocalAggregator {
 
   /** What has changed since the last call; null if nothing has. */
   public @Nullable Partial amend(Collection<LiveTerm> terms, long nowUs) {
-    List<Request> stale =
-        (changedZones.isEmpty() ? singledOut() : terms)
-            .stream()
-                .filter(term -> term.existsIn(roster) && isStale(term))
-                .map(this::request)
-                .toList();
+    List<Request> stale = new ArrayList<>();
+    for (LiveTerm term : changedZones.isEmpty() ? staleTerms : terms) {
+      if (!term.groups().isEmpty() && term.existsIn(roster) && isStale(term)) {
+        stale.add(request(term));
+      }
+    }
     Partial partial = evidence.amend(stale, outliers, failures, progress);
     changedZones.clear();
-    newlySharpenedZones.clear();
-    addedTerms.clear();
+    staleTerms.clear();
     schedule.onPublished(nowUs);
     return partial;
   }
@@ -175,6 +175,11 @@ public final class LocalAggregator {
   /** All that has been published, for a coordinator that missed it; null if nothing has. */
   public @Nullable Partial whole() {
     return evidence.whole();
+  }
+
+  /** Shows each of a term's tallies, by its number in its zone's evidence. */
+  public void forEachTally(LiveTerm term, ObjIntConsumer<ZoneEvidence> action) {
+    evidence.forEachTally(term, action);
   }
 
   public TermSummary summaryOf(LiveTerm term) {
@@ -195,17 +200,16 @@ public final class LocalAggregator {
     schedule.onDigest(zone, nowUs);
   }
 
-  private Set<LiveTerm> singledOut() {
-    Set<LiveTerm> terms = new LinkedHashSet<>(addedTerms);
-    terms.addAll(probedTerms.keySet());
-    return terms;
+  private void onAmended(LiveTerm term, boolean changesMembers) {
+    if (changesMembers || probedTerms.containsKey(term)) {
+      staleTerms.add(term);
+    }
   }
 
   private boolean isStale(LiveTerm term) {
     progress.onStep();
     return touches(term, changedZones)
-        || addedTerms.contains(term)
-        || (probedTerms.containsKey(term) && touches(term, newlySharpenedZones));
+        || staleTerms.contains(term);
   }
 
   private boolean touches(LiveTerm term, BitSet zones) {

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.roster.MemberSet;
+import java.util.BitSet;
+import java.util.List;
 import io.leeway.link.evidence.CompactPositions;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.wire.WireReader;
@@ -12,18 +15,43 @@ import io.leeway.protocol.wire.WireWriter;
  * @param awaited whether their relay is still waiting for them
  */
 public record Absence(int zone, Positions sources, Reason reason, boolean awaited) {
+  /** Returns the absences of all the members in some zones. */
+  public static List<Absence> ofAll(MemberSet members, BitSet zones, Reason reason, boolean awaited) {
+    return members.slicesIn(zones).stream()
+        .map(slice -> new Absence(slice.zone().number(), slice.positions(), reason, awaited))
+        .toList();
+  }
+
   /** Returns whether they have said that they have none of a gauge, and so are not missing. */
   public boolean haveNone() {
     return reason == Reason.NO_SERIES;
   }
 
-  void write(WireWriter out) {
+  /** Returns how many of the members of some absences are known not to be coming. */
+  public static int countGivenUp(List<Absence> absences) {
+    int members = 0;
+    for (int index = 0; index < absences.size(); index++) {
+      members += absences.get(index).awaited ? 0 : absences.get(index).sources.size();
+    }
+    return members;
+  }
+
+  /** Returns how many members some absences have. */
+  public static int count(List<Absence> absences) {
+    int members = 0;
+    for (int index = 0; index < absences.size(); index++) {
+      members += absences.get(index).sources.size();
+    }
+    return members;
+  }
+
+  public void write(WireWriter out) {
     out.unsigned(zone);
     out.shared(sources, CompactPositions::write);
     out.choice(reason).flag(awaited);
   }
 
-  static Absence read(WireReader in) {
+  public static Absence read(WireReader in) {
     int zone = in.index();
     Positions sources = in.shared(Positions.class, CompactPositions::read);
     return new Absence(zone, sources, in.choice(Reason.values()), in.flag());

@@ -122,10 +122,10 @@ public final class QueryEvaluator {
 
   /** This coordinator has made a partial, and has no other zone to wait for. */
   public void onOwnPartial(Partial partial) {
-    for (Partial.Entry entry : partial.entries()) {
-      LiveTerm term = registry.withKey(entry.term());
+    for (int row = 0; row < partial.summaries().size(); row++) {
+      LiveTerm term = registry.withKey(partial.summaries().term(row));
       if (term != null) {
-        earlyProbes.onOwnSummary(term, entry.summary(), members.areAllAccountedFor(term, roster));
+        earlyProbes.onOwnSummary(term, partial.summaries().get(row), members.areAllAccountedFor(term, roster));
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Tally;
 import io.leeway.model.roster.Roster;
@@ -11,29 +13,29 @@ public final class Claims {
   private final RelaySession session;
   private final Zone zone;
   private final Digest digest;
-  private final @Nullable Tally[] bySubject;
+  private final Tallies tallies;
   private final boolean hasValues;
 
-  Claims(RelaySession session, Zone zone, Digest digest, @Nullable Tally[] bySubject) {
-    this(session, zone, digest, bySubject, true);
+  Claims(RelaySession session, Zone zone, Digest digest, Tallies tallies) {
+    this(session, zone, digest, tallies, true);
   }
 
   private Claims(
       RelaySession session,
       Zone zone,
       Digest digest,
-      @Nullable Tally[] bySubject,
+      Tallies tallies,
       boolean hasValues) {
     this.hasValues = hasValues;
     this.zone = zone;
     this.session = session;
     this.digest = digest;
-    this.bySubject = bySubject;
+    this.tallies = tallies;
   }
 
   /** Returns only what the digest says of who is there, which needs no proof of its time. */
   public Claims withoutValues() {
-    return new Claims(session, zone, digest, new Tally[0], false);
+    return new Claims(session, zone, digest, new Tallies(new KeyTable()), false);
   }
 
   boolean hasValues() {
@@ -58,8 +60,8 @@ public final class Claims {
     return digest;
   }
 
-  /** Returns the tally of each subject that the digest covers, by its number. */
-  @Nullable Tally[] bySubject() {
-    return bySubject;
+  /** Returns the tally of each subject that the digest covers, by its number. The evidence of a first digest takes them over. */
+  Tallies tallies() {
+    return tallies;
   }
 }

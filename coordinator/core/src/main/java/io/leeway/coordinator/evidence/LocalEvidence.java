@@ -1,12 +1,16 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.link.evidence.Subject;
+import io.leeway.model.roster.MemberSet;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Consumer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial.Covered;
-import io.leeway.coordinator.evidence.Partial.Entry;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Outliers;
@@ -60,10 +64,24 @@ public final class LocalEvidence {
   /** The heard zones that have had a digest since the last partial. */
   private final BitSet renewedZones = new BitSet();
 
-  private final SortedMap<Integer, Covered> covered = new TreeMap<>();
-  private final Long2ObjectMap<Entry> entries = new Long2ObjectOpenHashMap<>();
+  /** The heard zones whose evidence is of another version than the roster's. */
+  private final BitSet otherVersions = new BitSet();
 
-  private final PartialRoom room = new PartialRoom();
+  private final SortedMap<Integer, Covered> covered = new TreeMap<>();
+  private final Summariser summariser = new Summariser();
+  private final PublishedSummaries summaries = new PublishedSummaries(summariser.keys());
+
+  /** By entry, how many first digests had come when its term was last summarised. */
+  private final IntArrayList firstDigestsSeen = new IntArrayList();
+
+  /** By zone, how many first digests had come before that of its evidence. */
+  private final int[] firstDigestsBefore;
+
+  private int firstDigests;
+
+  /** The zones that are not heard. It is made anew when they change, since terms keep it. */
+  private @Nullable BitSet unheardZones;
+
 
   private boolean published;
   private int extraKeys;
@@ -72,6 +90,7 @@ public final class LocalEvidence {
     this.instantUs = instantUs;
     this.roster = roster;
     this.byZone = new ZoneEvidence[roster.zones().size()];
+    this.firstDigestsBefore = new int[byZone.length];
   }
 
   public Roster roster() {
@@ -92,7 +111,7 @@ public final class LocalEvidence {
   }
 
   public boolean hasSummaryOf(ResolvedTerm term) {
-    return entries.containsKey(term.key());
+    return summaries.has(term);
   }
 
   /** The same evidence, as far as it still applies, under a roster that has come to light late. */
@@ -139,6 +158,30 @@ public final class LocalEvidence {
     return true;
   }
 
+  /**
+   * Shows each summarised term that a zone's last digest may have changed. That digest must not
+   * have been a first one.
+   */
+  public void forEachAmended(int zone, Consumer<ResolvedTerm> action) {
+    heard(zone).forEachAmendedReader(entry -> action.accept(summaries.term(entry)));
+  }
+
+  /** Shows each of a term's tallies, by its number in its zone's evidence. */
+  public void forEachTally(ResolvedTerm term, ObjIntConsumer<ZoneEvidence> action) {
+    MemberSet members = term.resolveMembers(roster);
+    TallyNumbers numbers = numbersOf(term, members);
+    for (int index = 0; index < numbers.size(); index++) {
+      ZoneEvidence zone = byZone[numbers.zone(index)];
+      if (zone != null) {
+        int number = recall(numbers, index, zone);
+        number = number < 0 ? zone.numberOf(subjectOf(term, members, zone)) : number;
+        if (number >= 0) {
+          action.accept(zone, number);
+        }
+      }
+    }
+  }
+
   /** Summarises some terms anew. Returns what has changed since the last call, or null. */
   public @Nullable Partial amend(
       List<Request> requests,
@@ -147,21 +190,8 @@ public final class LocalEvidence {
       Progress progress) {
     boolean zonesChanged = describeRenewedZones(outliers);
 
-    List<Entry> changed = new ArrayList<>();
-    extraKeys = 0;
-    for (Request request : requests) {
-      TermSummary summary = summariseOrGiveUp(request, failures);
-      if (!summary.equals(summaryOf(request.term()))) {
-        changed.add(enter(request.term(), summary, request.demand()));
-      }
-      progress.onStep();
-    }
-    List<ResolvedTerm> overflow = changed.isEmpty() ? List.of() : room.overflow();
-    if (!overflow.isEmpty()) {
-      overflow.forEach(term -> changed.add(enter(term, giveUp(term, Reason.OVER_LIMIT), 0)));
-      changed.removeIf(entry -> entry != entries.get(entry.term()));
-    }
-    if (published && !zonesChanged && changed.isEmpty()) {
+    Summaries changed = summariseAll(requests, failures, progress);
+    if (published && !zonesChanged && changed.size() == 0) {
       return null;
     }
     Partial partial =
@@ -173,23 +203,34 @@ public final class LocalEvidence {
 
   /** All that has been published, for a coordinator that missed it; null if nothing has. */
   public @Nullable Partial whole() {
-    List<Entry> all = List.copyOf(entries.values());
     return published
-        ? new Partial(instantUs, roster.version(), true, List.copyOf(covered.values()), all)
+        ? new Partial(instantUs, roster.version(), true, List.copyOf(covered.values()), summaries.all())
         : null;
   }
 
   /** As last published. */
   public TermSummary summaryOf(ResolvedTerm term) {
-    Entry entry = entries.get(term.key());
-    return entry == null ? TermSummary.NOTHING : entry.summary();
+    return summaries.of(term);
   }
 
-  private Entry enter(ResolvedTerm term, TermSummary summary, float demand) {
-    Entry entry = new Entry(term.key(), summary, demand);
-    entries.put(entry.term(), entry);
-    room.put(term, entry);
-    return entry;
+  /** Returns those of the new summaries that differ from the published ones. */
+  private Summaries summariseAll(
+      List<Request> requests, FailureListener failures, Progress progress) {
+    int cells = requests.stream().mapToInt(request -> request.term().lastCells).sum();
+    Summaries fresh = new Summaries(summariser.keys(), requests.size(), cells + cells / 8);
+    extraKeys = 0;
+    for (Request request : requests) {
+      int entry = summaries.entryOf(request.term());
+      summariseOrGiveUp(request, entry, fresh, failures);
+      summaries.offerLast(entry, fresh);
+      progress.onStep();
+    }
+    List<ResolvedTerm> overflow = fresh.size() == 0 ? List.of() : summaries.overflow();
+    for (ResolvedTerm term : overflow) {
+      giveUp(term, Reason.OVER_LIMIT, fresh);
+      summaries.offerLast(summaries.entryOf(term), fresh);
+    }
+    return overflow.isEmpty() ? fresh : fresh.only(row -> summaries.isLatest(fresh, row));
   }
 
   /** Returns whether any description has changed. */
@@ -218,52 +259,117 @@ public final class LocalEvidence {
     return list.namingAtMost(Math.max(LEAST_NAMED_IN_ZONE, MOST_NAMED - elsewhere));
   }
 
-  private TermSummary summariseOrGiveUp(Request request, FailureListener failures) {
+  private void summariseOrGiveUp(
+      Request request, int entry, Summaries into, FailureListener failures) {
     try {
-      return summarise(request);
+      summarise(request, entry, into);
     } catch (RuntimeException e) {
       failures.onFailure("summarising " + request.term().term(), e);
-      return giveUp(request.term(), Reason.INTERNAL_ERROR);
+      into.values().discard();
+      giveUp(request.term(), Reason.INTERNAL_ERROR, into);
     }
   }
 
-  private TermSummary giveUp(ResolvedTerm term, Reason reason) {
-    return TermSummary.ofAbsent(
-        term.resolveMembers(roster).slicesIn(heardZones).stream()
-            .map(slice -> new Absence(slice.zone().number(), slice.positions(), reason, false))
-            .toList());
+  private void giveUp(ResolvedTerm term, Reason reason, Summaries into) {
+    summariser.begin(term.question().combination());
+    summariser.addAbsent(Absence.ofAll(term.resolveMembers(roster), heardZones, reason, false));
+    summariser.finish(term, Listing.ALL, 0, into);
   }
 
-  private TermSummary summarise(Request request) {
+  private void summarise(Request request, int entry, Summaries into) {
     ResolvedTerm term = request.term();
-    TermSummary.Builder sum = new TermSummary.Builder(term.question().combination());
-    int keys = 0;
-    for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
-      ZoneEvidence zone = heard(slice.zone().number());
-      Positions sources = zone.zone().unchangedOf(slice);
-      if (sources.size() < slice.positions().size()) {
-        // Between beats, the relay may have checked the agents against the next roster.
-        Positions changed = slice.positions().where(position -> !sources.contains(position));
-        sum.add(
-            TermSummary.ofAbsent(
-                List.of(new Absence(slice.zone().number(), changed, Reason.SOURCE_SILENT, false))));
+    MemberSet members = term.resolveMembers(roster);
+    TallyNumbers numbers = numbersOf(term, members);
+    while (firstDigestsSeen.size() <= entry) {
+      firstDigestsSeen.add(0);
+    }
+    int seen = firstDigestsSeen.set(entry, firstDigests);
+    summariser.begin(term.question().combination());
+    for (int index = 0; index < numbers.size(); index++) {
+      ZoneEvidence zone = byZone[numbers.zone(index)];
+      if (zone == null) {
+        continue;
       }
-      TermSummary part = sources.size() == 0 ? TermSummary.NOTHING : zone.summarise(term, sources);
-      keys += part.values().listed().size();
-      if (keys > TermSummary.ORDINARY_KEYS && extraKeys > MAX_EXTRA_KEYS) {
-        return giveUp(term, Reason.OVER_LIMIT);
+      int number = recall(numbers, index, zone);
+      if (number < 0) {
+        number = searchAndAdd(term, members, zone);
+        if (number >= 0 && isOfRoster(zone)) {
+          numbers.remember(index, zone, number);
+        }
+      } else {
+        zone.summarise(term, number, numbers.members(index), summariser);
       }
-      sum.add(part);
+      if (seen <= firstDigestsBefore[numbers.zone(index)]) {
+        zone.noteReader(number, entry);
+      }
+      if (summariser.cellsAdded() > TermSummary.ORDINARY_KEYS && extraKeys > MAX_EXTRA_KEYS) {
+        giveUp(term, Reason.OVER_LIMIT, into);
+        return;
+      }
     }
     if (request.isCoarse()) {
-      sum.markCoarse();
+      summariser.markCoarse();
     }
-    TermSummary summary = sum.build(term.term(), request.listing());
-    extraKeys += TermSummary.extraKeysOf(summary.values());
-    return summary;
+    summariser.finish(term, request.listing(), request.demand(), into);
+    int listed = into.values().size(into.size() - 1);
+    term.lastCells = listed == 1 ? 1 : listed + 1;
+    extraKeys += Math.max(0, listed - TermSummary.ORDINARY_KEYS);
+  }
+
+  /** Adds a term's members in one zone, and returns the number of their tally or else -1. */
+  private int searchAndAdd(ResolvedTerm term, MemberSet members, ZoneEvidence zone) {
+    Subject subject = subjectOf(term, members, zone);
+    Positions sources = subject.sources();
+    Positions all = sliceOf(members, zone).positions();
+    if (sources.size() < all.size()) {
+      // Between beats, the relay may have checked the agents against the next roster.
+      summariser.addAbsent(
+          List.of(
+              new Absence(zone.zone().number(), all.without(sources), Reason.SOURCE_SILENT, false)));
+    }
+    int number = zone.numberOf(subject);
+    if (number >= 0) {
+      zone.summarise(term, number, sources.size(), summariser);
+    } else if (sources.size() > 0) {
+      summariser.addAbsent(zone.explainUncovered(subject));
+    }
+    return number;
+  }
+
+  private static Subject subjectOf(ResolvedTerm term, MemberSet members, ZoneEvidence zone) {
+    return term.subjectOf(zone.zone(), zone.zone().unchangedOf(sliceOf(members, zone)));
+  }
+
+  private static Slice sliceOf(MemberSet members, ZoneEvidence zone) {
+    return requireNonNull(members.slice(zone.zone().number()));
+  }
+
+  private int recall(TallyNumbers numbers, int index, ZoneEvidence zone) {
+    return otherVersions.get(numbers.zone(index)) ? -1 : numbers.recall(index, zone);
+  }
+
+  private boolean isOfRoster(ZoneEvidence zone) {
+    return roster.versionOf(zone.zone()).version() == zone.version();
+  }
+
+  private TallyNumbers numbersOf(ResolvedTerm term, MemberSet members) {
+    if (unheardZones == null) {
+      unheardZones = (BitSet) heardZones.clone();
+      unheardZones.flip(0, byZone.length);
+    }
+    TallyNumbers numbers = term.tallyNumbers.reaching(members, heardZones, unheardZones);
+    if (numbers != term.tallyNumbers) {
+      term.tallyNumbers = numbers;
+    }
+    return numbers;
   }
 
   private void put(int zone, @Nullable ZoneEvidence evidence) {
+    if (byZone[zone] != evidence) {
+      firstDigestsBefore[zone] = firstDigests++;
+      otherVersions.set(zone, evidence != null && !isOfRoster(evidence));
+      unheardZones = null;
+    }
     byZone[zone] = evidence;
     heardZones.set(zone, evidence != null);
     renewedZones.set(zone, evidence != null);

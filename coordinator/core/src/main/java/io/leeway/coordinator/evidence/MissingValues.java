@@ -27,9 +27,11 @@ final class MissingValues {
   private record Assumed(Range range, boolean surelyCounts, boolean hasOneValue) {}
 
   private final ResolvedTerm term;
+  private final Summariser summariser;
   private final Map<Assumed, Integer> membersByRange = new LinkedHashMap<>();
 
-  MissingValues(ResolvedTerm term) {
+  MissingValues(ResolvedTerm term, Summariser summariser) {
+    this.summariser = summariser;
     this.term = term;
   }
 
@@ -78,12 +80,12 @@ final class MissingValues {
     if (term.reduction() instanceof Quantile quantile) {
       return quantileWith(reported, quantile);
     } else if (membersByRange.isEmpty()) {
-      return withPossibleKeys(reported);
+      return reported.withPossibleKeys();
     }
-    Combiner combiner = new Combiner(term.question().combination());
-    combiner.add(reported);
-    membersByRange.forEach((assumed, members) -> combiner.add(summaryOf(assumed, members)));
-    return withPossibleKeys(combiner.summary(Listing.ALL));
+    List<KeyedSummary> parts = new ArrayList<>(1 + membersByRange.size());
+    parts.add(reported);
+    membersByRange.forEach((assumed, members) -> parts.add(summaryOf(assumed, members)));
+    return summariser.combine(term.question().combination(), parts).withPossibleKeys();
   }
 
   private KeyedSummary quantileWith(KeyedSummary reported, Quantile quantile) {
@@ -122,17 +124,5 @@ final class MissingValues {
   /** Only an aggregation of series, or an undescribed run, can come to nothing. */
   private int certainOf(Assumed assumed, int members) {
     return term.term().expression() instanceof Aggregation || !assumed.surelyCounts() ? 0 : members;
-  }
-
-  /** Leaves out the keys that no member has. */
-  private static KeyedSummary withPossibleKeys(KeyedSummary summary) {
-    List<KeyedValue> listed = summary.listed();
-    for (int index = 0; index < listed.size(); index++) {
-      if (listed.get(index).possibly() == 0) {
-        return new KeyedSummary(
-            listed.stream().filter(value -> value.possibly() > 0).toList(), summary.unlisted());
-      }
-    }
-    return summary;
   }
 }

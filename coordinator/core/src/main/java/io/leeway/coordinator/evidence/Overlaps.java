@@ -7,7 +7,7 @@ import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Certifier.Group;
 import io.leeway.model.keyed.Combination;
-import io.leeway.model.keyed.Combiner;
+import io.leeway.model.keyed.RowCombiner;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
@@ -112,7 +112,7 @@ final class Overlaps {
     MissingMembers missing =
         MissingMembers.ofDisjoint(all.stream().map(share -> share.of.missingMembers()).toList());
     // Lenders that have nothing to lend must not hide that none of a group's own members reported.
-    boolean isUnheard = own.of.summary().reporting() == 0 && overReported.listed().isEmpty();
+    boolean isUnheard = own.of.summary().reporting() == 0 && overReported.size() == 0;
     int reporting =
         all.stream()
             .filter(share -> !isUnheard && (share == own || countsAsMembers(share)))
@@ -158,7 +158,7 @@ final class Overlaps {
       KeyedSummary summary, Group holder, ResolvedTerm term) {
     Map<Group, List<Labelled>> byOwner = shares.get(summary);
     if (byOwner == null) {
-      meter.charge(summary.listed().size());
+      meter.charge(summary.size());
       byOwner = new IdentityHashMap<>();
       for (KeyedValue value : summary.listed()) {
         SortedMap<String, String> labels = term.term().labelsOf(value.key().values()).toMap();
@@ -187,7 +187,7 @@ final class Overlaps {
   }
 
   private static KeyedSummary combine(Combination combination, Stream<KeyedSummary> parts) {
-    Combiner combiner = new Combiner(combination);
+    RowCombiner combiner = new RowCombiner(combination);
     parts.forEach(combiner::add);
     return combiner.uncut();
   }

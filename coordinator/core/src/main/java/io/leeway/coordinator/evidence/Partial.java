@@ -15,10 +15,10 @@ import java.util.function.LongPredicate;
  *
  * @param first it replaces whatever the sender said of this instant before; otherwise it amends it
  * @param zones all the zones whose evidence the sender has used, so that none is counted twice
- * @param entries the terms whose summaries are new or have changed
+ * @param summaries those that are new or have changed
  */
 public record Partial(
-    long instantUs, long rosterVersion, boolean first, List<Covered> zones, List<Entry> entries)
+    long instantUs, long rosterVersion, boolean first, List<Covered> zones, Summaries summaries)
     implements Frame {
 
   /**
@@ -41,47 +41,30 @@ public record Partial(
     }
   }
 
-  /**
-   * The sender's part of one term.
-   *
-   * @param term its {@link io.leeway.model.query.Term#key}
-   * @param demand the sender's claim on the term's width, to be weighed against the others'
-   */
-  public record Entry(long term, TermSummary summary, float demand) {
-    void write(WireWriter out) {
-      summary.write(out.fixed64(term));
-      out.float32(demand);
-    }
-
-    static Entry read(WireReader in) {
-      return new Entry(in.fixed64(), TermSummary.read(in), in.float32());
-    }
-  }
-
   /** With only some terms' entries. Whoever merges it counts none of the other terms' members. */
   public Partial only(LongPredicate terms) {
-    List<Entry> kept = entries.stream().filter(entry -> terms.test(entry.term())).toList();
+    Summaries kept = summaries.only(row -> terms.test(summaries.term(row)));
     return new Partial(instantUs, rosterVersion, first, zones, kept);
   }
 
   /** Says nothing, in place of all that the sender has said of this instant. */
   public Partial withdrawn() {
-    return new Partial(instantUs, rosterVersion, /* first= */ true, List.of(), List.of());
+    return new Partial(instantUs, rosterVersion, /* first= */ true, List.of(), new Summaries());
   }
 
   public Partial asAmendment() {
-    return new Partial(instantUs, rosterVersion, /* first= */ false, zones, entries);
+    return new Partial(instantUs, rosterVersion, /* first= */ false, zones, summaries);
   }
 
   @Override
   public void write(WireWriter out) {
     out.signed(instantUs).unsigned(rosterVersion).flag(first);
     out.list(zones, Covered::write);
-    out.list(entries, Entry::write);
+    summaries.write(out);
   }
 
   public static Partial read(WireReader in) {
     return new Partial(
-        in.signed(), in.unsigned(), in.flag(), in.list(Covered::read), in.list(Entry::read));
+        in.signed(), in.unsigned(), in.flag(), in.list(Covered::read), Summaries.read(in));
   }
 }

@@ -1,10 +1,11 @@
 package io.leeway.coordinator.evidence;
 
+import static io.leeway.coordinator.evidence.SummariesByTerm.END;
+import io.leeway.coordinator.evidence.SummariesByTerm.PeerPartial;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial.Covered;
-import io.leeway.coordinator.evidence.Partial.Entry;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
@@ -27,29 +28,27 @@ import org.jspecify.annotations.Nullable;
  * that both believe they own a zone are harmless: one of their partials is set aside.
  */
 public final class PartialMerger {
-  private static final class PeerPartial {
-    final long rosterVersion;
-    final Long2ObjectMap<Entry> entries;
-    final BitSet zones = new BitSet();
-    List<Covered> covered = List.of();
+  private final SummariesByTerm byTerm = new SummariesByTerm();
+  private final Summariser summariser = new Summariser();
 
-    PeerPartial(Partial first) {
-      this.rosterVersion = first.rosterVersion();
-      this.entries = new Long2ObjectOpenHashMap<>(first.entries().size());
-    }
-  }
+  /** Holds each merge until it has been copied out. */
+  private final Summaries scratch = new Summaries(summariser.keys(), 1, 1);
 
   private final SortedMap<String, PeerPartial> partials = new TreeMap<>();
   private final BitSet countedZones = new BitSet();
   private SortedMap<String, PeerPartial> counted = new TreeMap<>();
 
-  /** The same, as an array: with 16 coordinators, that saves a seventh of the time to answer. */
+  /** The same, as an array. */
   private PeerPartial[] countedPartials = {};
+
+  /** Whether the last partial was a first one, all of whose terms are therefore yet to be merged. */
+  private boolean isLastFirst;
 
   /** Call {@link #choose} afterwards. An amendment to something never received is useless. */
   public void add(String sender, Partial partial) {
+    isLastFirst = partial.first();
     if (partial.first()) {
-      partials.put(sender, new PeerPartial(partial));
+      partials.put(sender, new PeerPartial(sender, partial.rosterVersion()));
     }
     PeerPartial peerPartial = partials.get(sender);
     if (peerPartial != null) {
@@ -59,7 +58,7 @@ public final class PartialMerger {
         WireReader.require(covered.zone() < Roster.MAX_ZONES, "an unknown zone");
         peerPartial.zones.set(covered.zone());
       }
-      partial.entries().forEach(entry -> peerPartial.entries.put(entry.term(), entry));
+      byTerm.addAll(peerPartial, partial.summaries());
     }
   }
 
@@ -90,6 +89,13 @@ public final class PartialMerger {
     if (newcomer != null && chosen.containsKey(newcomer)) {
       expected.putIfAbsent(newcomer, chosen.get(newcomer));
     }
+    counted.values().forEach(one -> one.isCounted = false);
+    chosen.values().forEach(one -> one.isCounted = true);
+    boolean isOnlyNews =
+        chosen.equals(expected) && (chosen.size() == counted.size() || isLastFirst);
+    if (!isOnlyNews) {
+      byTerm.forgetMerges();
+    }
     counted = chosen;
     countedPartials = chosen.values().toArray(PeerPartial[]::new);
     return !chosen.equals(expected);
@@ -112,9 +118,9 @@ public final class PartialMerger {
    */
   public int accountsFor(ResolvedTerm term) {
     int members = 0;
-    for (PeerPartial peerPartial : countedPartials) {
-      Entry entry = peerPartial.entries.get(term.key());
-      members += entry == null ? 0 : entry.summary().reporting() + entry.summary().givenUp();
+    for (int entry = byTerm.first(term); entry != END; entry = byTerm.next(entry)) {
+      Summaries table = byTerm.table(entry);
+      members += table.reporting(byTerm.row(entry)) + table.givenUp(byTerm.row(entry));
     }
     return members;
   }
@@ -124,22 +130,55 @@ public final class PartialMerger {
    */
   public boolean lacksSummary(ResolvedTerm term, MemberSet members) {
     return Arrays.stream(countedPartials)
-        .anyMatch(one -> members.touches(one.zones) && isUnsummarised(one.entries.get(term.key())));
+        .anyMatch(one -> members.touches(one.zones) && isUnsummarised(byTerm.find(term, one)));
   }
 
   /** Whether any of a term's members is known to be missing. Cheaper than merging. */
   public boolean hasGivenUpAny(ResolvedTerm term) {
-    return summariesOf(term).stream().anyMatch(summary -> summary.givenUp() > summary.withNone());
+    for (int entry = byTerm.first(term); entry != END; entry = byTerm.next(entry)) {
+      List<Absence> absences = absencesOf(entry);
+      for (int index = 0; index < absences.size(); index++) {
+        if (!absences.get(index).awaited() && !absences.get(index).haveNone()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
+  /** Returns the same object for as long as the term's counted summaries stay the same. */
   public TermSummary merge(ResolvedTerm term) {
-    List<TermSummary> parts = summariesOf(term);
-    if (parts.size() == 1) {
-      return parts.get(0);
+    TermSummary merged = byTerm.mergeOf(term);
+    if (merged == null) {
+      merged = mergeAnew(term);
+      byTerm.keepMerge(term, merged);
     }
-    TermSummary.Builder merged = new TermSummary.Builder(term.question().combination());
-    parts.forEach(merged::add);
-    return merged.build(term.term(), Listing.ALL);
+    return merged;
+  }
+
+  /** Returns what it merges with, for combining its results further. */
+  Summariser summariser() {
+    return summariser;
+  }
+
+  private TermSummary mergeAnew(ResolvedTerm term) {
+    int first = byTerm.first(term);
+    if (first != END && byTerm.next(first) == END) {
+      return byTerm.table(first).get(byTerm.row(first));
+    }
+    summariser.begin(term.question().combination());
+    for (int entry = first; entry != END; entry = byTerm.next(entry)) {
+      summariser.add(byTerm.table(entry), byTerm.row(entry));
+    }
+    return finish(term);
+  }
+
+  private TermSummary finish(ResolvedTerm term) {
+    scratch.values().clear();
+    summariser.finish(term, Listing.ALL, 0, scratch);
+    TermSummary merged = scratch.get(0);
+    scratch.removeLast();
+    return merged;
   }
 
   /**
@@ -153,35 +192,24 @@ public final class PartialMerger {
         || plain.accountedFor() >= members.membersIn(countedZones)) {
       return plain;
     }
-    TermSummary.Builder merged = new TermSummary.Builder(term.question().combination());
+    summariser.begin(term.question().combination());
     for (PeerPartial peerPartial : countedPartials) {
-      Entry entry = peerPartial.entries.get(term.key());
-      TermSummary summary = entry == null ? TermSummary.NOTHING : entry.summary();
-      boolean isWhole = summary.accountedFor() >= members.membersIn(peerPartial.zones);
-      merged.add(isWhole ? summary : allAwaited(members, peerPartial.zones));
-    }
-    return merged.build(term.term(), Listing.ALL);
-  }
-
-  private static TermSummary allAwaited(MemberSet members, BitSet zones) {
-    return TermSummary.ofAbsent(
-        members.slicesIn(zones).stream()
-            .map(
-                slice ->
-                    new Absence(
-                        slice.zone().number(), slice.positions(), Reason.SOURCE_SILENT, true))
-            .toList());
-  }
-
-  private List<TermSummary> summariesOf(ResolvedTerm term) {
-    List<TermSummary> summaries = new ArrayList<>(countedPartials.length);
-    for (PeerPartial peerPartial : countedPartials) {
-      Entry entry = peerPartial.entries.get(term.key());
-      if (entry != null) {
-        summaries.add(entry.summary());
+      int entry = byTerm.find(term, peerPartial);
+      if (entry != END && countNamedBy(entry) >= members.membersIn(peerPartial.zones)) {
+        summariser.add(byTerm.table(entry), byTerm.row(entry));
+      } else {
+        summariser.addAbsent(Absence.ofAll(members, peerPartial.zones, Reason.SOURCE_SILENT, true));
       }
     }
-    return summaries;
+    return finish(term);
+  }
+
+  private int countNamedBy(int entry) {
+    return byTerm.table(entry).reporting(byTerm.row(entry)) + Absence.count(absencesOf(entry));
+  }
+
+  private List<Absence> absencesOf(int entry) {
+    return byTerm.table(entry).remarks(byTerm.row(entry)).absences();
   }
 
   /** The zones for which somebody has spoken. */
@@ -192,12 +220,9 @@ public final class PartialMerger {
   /** The coordinators that have summarised some of a term's members. */
   public List<String> contributorsTo(ResolvedTerm term) {
     List<String> contributors = new ArrayList<>();
-    counted.forEach(
-        (sender, peerPartial) -> {
-          if (peerPartial.entries.containsKey(term.key())) {
-            contributors.add(sender);
-          }
-        });
+    for (int entry = byTerm.first(term); entry != END; entry = byTerm.next(entry)) {
+      contributors.add(byTerm.sender(entry).name);
+    }
     return contributors;
   }
 
@@ -205,10 +230,11 @@ public final class PartialMerger {
   public double demandOfOthers(String self, ResolvedTerm term) {
     double demand = 0;
     PeerPartial own = counted.get(self);
-    for (PeerPartial peerPartial : countedPartials) {
-      Entry entry = peerPartial == own ? null : peerPartial.entries.get(term.key());
-      if (entry != null && entry.summary().reporting() > 0) {
-        demand += entry.demand() > 0 ? entry.demand() : Double.NaN;
+    for (int entry = byTerm.first(term); entry != END; entry = byTerm.next(entry)) {
+      Summaries table = byTerm.table(entry);
+      int row = byTerm.row(entry);
+      if (byTerm.sender(entry) != own && table.reporting(row) > 0) {
+        demand += table.demand(row) > 0 ? table.demand(row) : Double.NaN;
       }
     }
     return demand;
@@ -223,9 +249,9 @@ public final class PartialMerger {
     return silent;
   }
 
-  private static boolean isUnsummarised(@Nullable Entry entry) {
-    return entry == null
-        || entry.summary().absences().stream()
+  private boolean isUnsummarised(int entry) {
+    return entry == END
+ || absencesOf(entry).stream()
             .anyMatch(absence -> absence.awaited() && absence.reason() == Reason.WARMING_UP);
   }
 }

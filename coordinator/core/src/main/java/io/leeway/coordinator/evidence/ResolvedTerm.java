@@ -1,5 +1,10 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.reduction.Quantile;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.link.evidence.Tallies;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Assumption;
@@ -49,6 +54,14 @@ public class ResolvedTerm {
   private final Question question;
   private final KeyValidator keys;
   private final List<String> metricNames;
+  private final boolean ranksGauge;
+
+  /** Whether its tallies have no key but {@link KeyTable#NONE}. */
+  private final boolean hasOneCell;
+
+  /* LocalEvidence keeps these from one instant to the next, to save searches and copying. */
+  TallyNumbers tallyNumbers = TallyNumbers.NONE;
+  int lastCells = 1;
 
   /** What a member evaluates over its series, apart from any tests of labels. */
   private final ServerExpression ofSeries;
@@ -81,6 +94,8 @@ public class ResolvedTerm {
     this.keys = new KeyValidator(ofSeries);
     this.name = term.metric();
     this.metricOfMembers = MemberSet.metricOf(term).intern();
+    this.ranksGauge = term.isOfGauge() && reduction instanceof TopK;
+    this.hasOneCell = !term.hasKeys() && !(reduction instanceof Quantile);
     this.metricNames = ofSeries.metrics();
   }
 
@@ -235,41 +250,51 @@ public class ResolvedTerm {
   }
 
   /** Returns whether a tally's sources could have made its keys, and a gauge's counts. */
-  final boolean accepts(Tally tally, Zone zone) {
-    Positions sources = tally.subject().sources();
-    KeyedSummary summary = tally.summary();
-    boolean mayHaveSeriesForGauge =
-        term.gaugeLabels() != null && !tally.subject().variants().isEmpty();
-    if (!mayHaveSeriesForGauge && speaksOfSeriesForGauge(tally)) {
+  final boolean accepts(Tallies tallies, int number, Zone zone) {
+    Rows values = tallies.values();
+    boolean speaksOfSeries = speaksOfSeriesForGauge(tallies, number);
+    if (hasOneCell && !speaksOfSeries && values.size(number) == 1) {
+      return values.key(values.start(number)) == KeyTable.NONE;
+    }
+    Subject subject = requireNonNull(tallies.subject(number));
+    if (speaksOfSeries && (term.gaugeLabels() == null || subject.variants().isEmpty())) {
       return false;
     }
-    if (term.isOfGauge()
-        && question.combination() == Combination.DISTRIBUTION
-        && new Distribution(summary).fewestValues() > (long) sources.size() + tally.extraSeries()) {
+    if (reduction instanceof Quantile
+        && term.isOfGauge()
+        && Distribution.fewestValues(values, number)
+            > (long) subject.sources().size() + tallies.extraSeries(number)) {
       return false;
     }
-    return keys.accepts(summary, question.combination(), zone, sources);
+    return keys.accepts(values, number, question.combination(), zone, subject.sources());
   }
 
-  private boolean speaksOfSeriesForGauge(Tally tally) {
-    for (int index = 0; index < tally.unknown().size(); index++) {
-      if (tally.unknown().get(index).reason() == Unknown.NO_SERIES) {
+  private boolean speaksOfSeriesForGauge(Tallies tallies, int number) {
+    List<UnknownSources> unknown = tallies.unknown(number);
+    for (int index = 0; index < unknown.size(); index++) {
+      if (unknown.get(index).reason() == Unknown.NO_SERIES) {
         return true;
       }
     }
-    return tally.extraSeries() > 0
-        || (term.isOfGauge()
-            && reduction instanceof TopK
-            && tally.summary().listed().stream()
-                .anyMatch(value -> value.key().values().size() > 1));
+    Rows values = tallies.values();
+    for (int cell = values.start(number); ranksGauge && cell < values.end(number); cell++) {
+      if (values.keyOf(cell).values().size() > 1) {
+        return true;
+      }
+    }
+    return tallies.extraSeries(number) > 0;
   }
 
-  /** Returns whether it ranks a gauge, and a summary of so many members names too few of them. */
-  final boolean lacksLeaders(KeyedSummary summary, int members) {
-    return reduction instanceof TopK top
-        && term.isOfGauge()
-        && summary.listed().stream().filter(value -> value.surely() > 0).count()
-            < Math.min(top.k(), members);
+  /** Returns whether it ranks a gauge, and a row of so many members names too few of them. */
+  final boolean lacksLeaders(Rows values, int row, int members) {
+    if (!ranksGauge) {
+      return false;
+    }
+    int named = 0;
+    for (int cell = values.start(row); cell < values.end(row); cell++) {
+      named += values.surely(cell) > 0 ? 1 : 0;
+    }
+    return named < Math.min(((TopK) reduction).k(), members);
   }
 
   private List<Metric> findDeclared(Roster in) {

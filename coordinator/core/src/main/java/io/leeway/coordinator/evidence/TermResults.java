@@ -121,7 +121,7 @@ final class TermResults {
     Positions pending = undescribed.missedBy(term.term());
     int members = scope.members() - summary.withNone() + pending.size() + guests.count();
     int missing = members - summary.reporting();
-    MissingValues values = new MissingValues(term);
+    MissingValues values = new MissingValues(term, merger.summariser());
     KeyedSummary overReported = values.with(summary.values());
     if (missing == 0) {
       return new TermResult(

@@ -1,5 +1,13 @@
 package io.leeway.coordinator.evidence;
 
+import java.util.function.IntConsumer;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.link.evidence.Tallies;
+import static java.util.Objects.requireNonNullElse;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
@@ -40,12 +48,28 @@ public final class ZoneEvidence {
 
   private static final int ORDINARY_KEY_LENGTH = 200;
 
+  /** A key counts as one more cell for each so many bytes of memory that it takes. */
+  private static final int BYTES_PER_CELL = 256;
+
   private final RelaySession relaySession;
   private final Zone zone;
+  private final long version;
 
-  /* By subject: its latest tally, and the sources that were present when that was claimed. */
-  private @Nullable Tally[] tallies = {};
+  /** The latest tally of each subject. They are this instant's own copies. */
+  private final Tallies tallies;
+
+  /* These say who was present when a tally was claimed. Only a later digest's have an entry. */
+  private final BitSet presentAtFirst;
   private @Nullable BitSet[] presentAtClaim = {};
+
+  /** The numbers of the tallies that lack the values of some of their sources. */
+  private final BitSet lacking = new BitSet();
+
+  /** The numbers of the tallies whose summaries the latest digest may have changed. */
+  private final BitSet amended = new BitSet();
+
+  /** Has in turn the number of a tally, or -1 for one that was lacking, and a reader of it. */
+  private final IntList readers;
 
   /** In an outage many terms lack the same members, and they share one list of them. */
   private final Map<Positions, List<Absence>> absentOfGroup = new HashMap<>();
@@ -55,8 +79,8 @@ public final class ZoneEvidence {
 
   private Digest latest;
   private boolean latestHasValues;
-  private int cells;
-  private int keyLength;
+  private long cells;
+  private long keyLength;
   private boolean isOverLimit;
 
   /** Starts with an instant's first digest. */
@@ -64,7 +88,27 @@ public final class ZoneEvidence {
     this.relaySession = first.session();
     this.zone = first.zone();
     this.latest = first.digest();
-    add(first);
+    this.latestHasValues = first.hasValues();
+    this.version = zone.version();
+    this.presentAtFirst = latest.presence().present();
+    Tallies claimed = first.tallies();
+    this.readers = new IntArrayList(2 * claimed.size());
+    if (makeRoomForAll(claimed)) {
+      this.tallies = claimed;
+      noteLacking(claimed);
+    } else {
+      this.tallies = new Tallies(new KeyTable());
+      add(first);
+    }
+  }
+
+  /** Returns the tallies by their numbers, which {@link LocalEvidence#forEachTally} finds. */
+  public Tallies tallies() {
+    return tallies;
+  }
+
+  long version() {
+    return version;
   }
 
   /** Returns the version of the zone whose positions the digests use. */
@@ -84,15 +128,26 @@ public final class ZoneEvidence {
     if (!latest.presence().equals(claims.digest().presence())) {
       return true;
     }
-    return claims.hasValues()
-        && claims.digest().covered().stream()
-            .anyMatch(
-                number -> tallyOf(requireNonNull(claims.bySubject()[number]).subject()) == null);
+    Tallies claimed = claims.tallies();
+    for (int number = 0; number < claimed.size(); number++) {
+      Subject subject = claimed.subject(number);
+      if (subject != null && !subject.equals(tallies.subject(number))) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** Returns null unless a digest has covered exactly this question of exactly these sources. */
+  /** Returns -1 unless a digest has covered exactly this question of exactly these sources. */
+  int numberOf(Subject subject) {
+    int number = likelyNumberOf(subject);
+    Subject claimed = tallies.subject(number);
+    // A number may have gone to another subject since the instant.
+    return claimed != null && claimed.equals(subject) ? number : -1;
+  }
+
   public @Nullable Tally tallyOf(Subject subject) {
-    return tallyOf(subject, numberOf(subject));
+    return tallies.get(numberOf(subject));
   }
 
   /**
@@ -113,17 +168,41 @@ public final class ZoneEvidence {
   }
 
   void add(Claims claims) {
+    amended.clear();
+    if (!latest.presence().equals(claims.digest().presence())) {
+      amended.or(lacking);
+      absentOfGroup.clear();
+    }
     latest = claims.digest();
     latestHasValues = claims.hasValues();
-    absentOfGroup.clear();
     numbers.clear();
-    int subjects = Math.max(tallies.length, claims.bySubject().length);
-    tallies = Arrays.copyOf(tallies, subjects);
-    presentAtClaim = Arrays.copyOf(presentAtClaim, subjects);
-    for (int number = 0; number < claims.bySubject().length; number++) {
-      Tally tally = claims.bySubject()[number];
-      if (tally != null) {
-        add(number, tally, latest.presence().present());
+    Tallies claimed = claims.tallies();
+    if (presentAtClaim.length < claimed.size()) {
+      presentAtClaim = Arrays.copyOf(presentAtClaim, claimed.size());
+    }
+    for (int number = 0; number < claimed.size(); number++) {
+      if (claimed.subject(number) != null && makeRoom(claimed, number)) {
+        tallies.copy(claimed, number);
+        presentAtClaim[number] = latest.presence().present();
+        lacking.set(number, lacksAny(number, false));
+        amended.set(number);
+      }
+    }
+    tallies.values().compact();
+  }
+
+  /** Notes that a summary was made from a tally, or from the lack of one if the number is -1. */
+  void noteReader(int number, int reader) {
+    readers.add(number);
+    readers.add(reader);
+  }
+
+  /** Shows the readers whose summaries the latest digest may have changed. */
+  void forEachAmendedReader(IntConsumer action) {
+    for (int index = 0; index < readers.size(); index += 2) {
+      int number = readers.getInt(index);
+      if (number < 0 || amended.get(number)) {
+        action.accept(readers.getInt(index + 1));
       }
     }
   }
@@ -132,15 +211,15 @@ public final class ZoneEvidence {
   BitSet fullyKnownIn(String metric) {
     BitSet known = new BitSet();
     if (latestHasValues && latest.presence().complete()) {
-      BitSet lacking = new BitSet();
-      Arrays.stream(tallies)
-          .filter(Objects::nonNull)
-          .filter(tally -> !tally.unknown().isEmpty() && names(tally.subject(), metric))
-          .flatMap(tally -> tally.unknown().stream())
+      BitSet unknown = new BitSet();
+      lacking.stream()
+          .filter(number -> !tallies.unknown(number).isEmpty() && names(subject(number), metric))
+          .mapToObj(tallies::unknown)
+          .flatMap(List::stream)
           .filter(some -> some.reason() != Unknown.NO_SERIES)
-          .forEach(some -> some.sources().addTo(lacking));
+          .forEach(some -> some.sources().addTo(unknown));
       known.or(latest.presence().present());
-      known.andNot(lacking);
+      known.andNot(unknown);
     }
     return known;
   }
@@ -164,99 +243,124 @@ public final class ZoneEvidence {
   }
 
   /**
-   * Returns a term's summary over some sources. Its absences have their positions in the session.
+   * Adds a term's tally, whose subject has so many members. Its absences have their positions in
+   * the session.
    */
-  TermSummary summarise(ResolvedTerm term, Positions sources) {
-    Subject subject = term.subjectOf(zone(), sources);
-    int number = numberOf(subject);
-    Tally tally = tallyOf(subject, number);
-    if (tally == null) {
-      // Unless it is over the limit, the relay awaits a member, or a plan or a poll is on its way.
-      return isOverLimit || relaySession.hasNoRoomFor(subject)
-          ? allMissing(sources, Reason.OVER_LIMIT, false)
-          : awaited(sources);
-    } else if (!term.accepts(tally, zone())) {
-      return allMissing(sources, Reason.of(Unknown.INVALID_KEY), false);
-    }
-    List<Absence> absences = absencesOf(tally, requireNonNull(presentAtClaim[number]));
-    int reporting = sources.size();
-    for (int index = 0; index < absences.size(); index++) {
-      reporting -= absences.get(index).sources().size();
-    }
-    if (term.lacksLeaders(tally.summary(), reporting)) {
+  void summarise(ResolvedTerm term, int number, int members, Summariser sum) {
+    List<Absence> absences = lacking.get(number) ? absencesOf(number) : List.of();
+    int reporting = members - Absence.count(absences);
+    if (!term.accepts(tallies, number, zone)) {
+      sum.addAbsent(allMissing(subject(number).sources(), Reason.of(Unknown.INVALID_KEY), false));
+    } else if (term.lacksLeaders(tallies.values(), number, reporting)) {
       // The tally was made for a shorter ranking, and the plan for this one is on its way.
-      return awaited(sources);
+      sum.addAbsent(awaited(subject(number).sources()));
+    } else {
+      sum.addAbsent(absences);
+      sum.add(tallies, number, reporting);
     }
-    return new TermSummary(
-        reporting,
-        tally.extraSeries(),
-        subject.combination(),
-        tally.summary(),
-        tally.peak(),
-        tally.isSharp(),
-        0,
-        absences);
   }
 
-  private void add(int number, Tally tally, BitSet present) {
-    for (int index = 0; index < tally.unknown().size(); index++) {
+  /** Unless it is over the limit, the relay awaits a member, or a plan or a poll is on its way. */
+  List<Absence> explainUncovered(Subject subject) {
+    return isOverLimit || relaySession.hasNoRoomFor(subject)
+        ? allMissing(subject.sources(), Reason.OVER_LIMIT, false)
+        : awaited(subject.sources());
+  }
+
+  private Subject subject(int number) {
+    return requireNonNull(tallies.subject(number));
+  }
+
+  private void noteLacking(Tallies claimed) {
+    boolean areAllPresent = presentAtFirst.cardinality() == zone.size();
+    for (int number = 0; number < claimed.size(); number++) {
+      if (claimed.subject(number) != null && lacksAny(number, areAllPresent)) {
+        lacking.set(number);
+      }
+    }
+  }
+
+  private boolean lacksAny(int number, boolean areAllPresent) {
+    BitSet present = latest.presence().present();
+    List<UnknownSources> unknown = tallies.unknown(number);
+    for (int index = 0; index < unknown.size(); index++) {
       require(
-          tally.unknown().get(index).sources().allIn(present),
+          unknown.get(index).sources().allIn(present),
           "an absent source is listed as having no value");
     }
-    Tally earlier = tallies[number];
-    int added =
-        Tally.sizeOf(tally.summary().listed())
-            - (earlier == null ? 0 : Tally.sizeOf(earlier.summary().listed()));
-    int addedLength = keyLengthOf(tally) - (earlier == null ? 0 : keyLengthOf(earlier));
-    if (cells + added <= MAX_CELLS && keyLength + addedLength <= MAX_KEY_LENGTH) {
-      cells += added;
-      keyLength += addedLength;
-      tallies[number] = tally;
-      presentAtClaim[number] = present;
-    } else {
-      isOverLimit = true;
-    }
+    return !unknown.isEmpty() || !(areAllPresent || subject(number).sources().allIn(present));
   }
 
-  private static int keyLengthOf(Tally tally) {
-    List<KeyedValue> values = tally.summary().listed();
-    int length = 0;
-    for (int index = 0; index < values.size(); index++) {
-      length += values.get(index).key().length();
+  /** Counts a first digest's tallies against the limits, unless they do not all fit. */
+  private boolean makeRoomForAll(Tallies claimed) {
+    long allCells = 0;
+    long allLength = 0;
+    for (int number = 0; number < claimed.size(); number++) {
+      allCells += cellsOf(claimed.values(), number);
+      allLength += keyLengthOf(claimed.values(), number);
+    }
+    return take(allCells, allLength);
+  }
+
+  /** Counts a tally against the limits in place of the last, unless it does not fit. */
+  private boolean makeRoom(Tallies claimed, int number) {
+    boolean fits =
+        take(
+            cellsOf(claimed.values(), number) - cellsOf(tallies.values(), number),
+            keyLengthOf(claimed.values(), number) - keyLengthOf(tallies.values(), number));
+    isOverLimit |= !fits;
+    return fits;
+  }
+
+  private boolean take(long moreCells, long moreLength) {
+    boolean fits = cells + moreCells <= MAX_CELLS && keyLength + moreLength <= MAX_KEY_LENGTH;
+    if (fits) {
+      cells += moreCells;
+      keyLength += moreLength;
+    }
+    return fits;
+  }
+
+  private static long cellsOf(Rows values, int row) {
+    long cells = 0;
+    for (int cell = values.start(row); cell < values.end(row); cell++) {
+      cells += 1 + values.keyOf(cell).footprint() / BYTES_PER_CELL;
+    }
+    return cells;
+  }
+
+  private static long keyLengthOf(Rows values, int row) {
+    long length = 0;
+    for (int cell = values.start(row); cell < values.end(row); cell++) {
+      length += values.keyOf(cell).length();
     }
     return length > ORDINARY_KEY_LENGTH ? length : 0;
   }
 
   /** Once the session has turned to another version of the zone, its groups are no guide. */
-  private int numberOf(Subject subject) {
+  private int likelyNumberOf(Subject subject) {
     if (relaySession.zone() == zone) {
       return relaySession.numberOf(subject);
     }
     if (numbers.isEmpty()) {
-      for (int number = 0; number < tallies.length; number++) {
-        Tally tally = tallies[number];
-        if (tally != null) {
-          numbers.put(tally.subject(), number);
+      for (int number = 0; number < tallies.size(); number++) {
+        if (tallies.subject(number) != null) {
+          numbers.put(subject(number), number);
         }
       }
     }
     return numbers.getOrDefault(subject, -1);
   }
 
-  /** A number may have gone to another subject since the instant. */
-  private @Nullable Tally tallyOf(Subject subject, int number) {
-    Tally tally = number >= 0 && number < tallies.length ? tallies[number] : null;
-    return tally != null && tally.subject().equals(subject) ? tally : null;
-  }
-
-  private List<Absence> absencesOf(Tally tally, BitSet present) {
-    Positions sources = tally.subject().sources();
-    if (tally.unknown().isEmpty() && sources.allIn(present)) {
-      return List.of();
+  private List<Absence> absencesOf(int number) {
+    BitSet later = number < presentAtClaim.length ? presentAtClaim[number] : null;
+    List<Absence> absent =
+        absentOf(subject(number).sources(), requireNonNullElse(later, presentAtFirst));
+    if (tallies.unknown(number).isEmpty()) {
+      return absent;
     }
-    List<Absence> absences = new ArrayList<>(absentOf(sources, present));
-    for (Tally.UnknownSources some : tally.unknown()) {
+    List<Absence> absences = new ArrayList<>(absent);
+    for (UnknownSources some : tallies.unknown(number)) {
       absences.add(new Absence(zone().number(), some.sources(), Reason.of(some.reason()), false));
     }
     return absences;
@@ -271,7 +375,7 @@ public final class ZoneEvidence {
   }
 
   /** The members that have reported are missing too, for as long as their group has no tally. */
-  private TermSummary awaited(Positions sources) {
+  private List<Absence> awaited(Positions sources) {
     if (!latestHasValues) {
       return allMissing(sources, Reason.ZONE_SILENT, true);
     }
@@ -307,7 +411,7 @@ public final class ZoneEvidence {
     return latest.presence().twins().get(source);
   }
 
-  private TermSummary allMissing(Positions sources, Reason reason, boolean awaited) {
-    return TermSummary.ofAbsent(List.of(new Absence(zone().number(), sources, reason, awaited)));
+  private List<Absence> allMissing(Positions sources, Reason reason, boolean awaited) {
+    return List.of(new Absence(zone().number(), sources, reason, awaited));
   }
 }

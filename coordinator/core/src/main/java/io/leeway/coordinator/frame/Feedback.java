@@ -1,5 +1,7 @@
 package io.leeway.coordinator.frame;
 
+import io.leeway.coordinator.evidence.Summaries;
+import java.util.ArrayList;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
 import io.leeway.protocol.time.AnswerTimes;
@@ -32,13 +34,12 @@ public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, L
       float shareOfAllowed,
       List<String> tooWide) {
     void write(WireWriter out) {
-      summary.write(out.fixed64(term));
       out.float32(othersDemand).flag(fitted).float32(shareOfAllowed).texts(tooWide);
     }
 
-    static Merged read(WireReader in) {
+    static Merged read(Summaries summaries, int row, WireReader in) {
       return new Merged(
-          in.fixed64(), TermSummary.read(in), in.float32(), in.flag(), in.float32(), in.texts());
+          summaries.term(row), summaries.get(row), in.float32(), in.flag(), in.float32(), in.texts());
     }
   }
 
@@ -62,10 +63,21 @@ public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, L
   @Override
   public void write(WireWriter out) {
     out.signed(instantUs).unsigned(rosterVersion);
-    out.list(terms, Merged::write).list(passes, Pass::write);
+    Summaries summaries = new Summaries();
+    terms.forEach(merged -> summaries.add(merged.term, merged.summary));
+    summaries.write(out);
+    terms.forEach(merged -> merged.write(out));
+    out.list(passes, Pass::write);
   }
 
   static Feedback read(WireReader in) {
-    return new Feedback(in.signed(), in.unsigned(), in.list(Merged::read), in.list(Pass::read));
+    long instantUs = in.signed();
+    long rosterVersion = in.unsigned();
+    Summaries summaries = Summaries.read(in);
+    List<Merged> terms = new ArrayList<>(summaries.size());
+    for (int row = 0; row < summaries.size(); row++) {
+      terms.add(Merged.read(summaries, row, in));
+    }
+    return new Feedback(instantUs, rosterVersion, terms, in.list(Pass::read));
   }
 }

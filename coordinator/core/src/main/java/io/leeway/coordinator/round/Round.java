@@ -176,7 +176,9 @@ final class Round {
                 learnList(
                     covered.zone(), covered.undescribed(), isSettledOn(partial.rosterVersion())));
     evaluator.onPartial();
-    partial.entries().forEach(entry -> evaluator.onSummary(entry.term()));
+    for (int row = 0; row < partial.summaries().size(); row++) {
+      evaluator.onSummary(partial.summaries().term(row));
+    }
   }
 
   private boolean isSettledOn(long rosterVersion) {

@@ -94,7 +94,7 @@ public final class Subscribers {
   }
 
   private void sendUnlessEmpty(String peer, Partial partial) {
-    if (!partial.entries().isEmpty()) {
+    if (partial.summaries().size() > 0) {
       peers.send(peer, partial);
     }
   }

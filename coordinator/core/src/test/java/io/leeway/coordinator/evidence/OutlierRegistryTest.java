@@ -40,7 +40,7 @@ class OutlierRegistryTest {
     }
     Partial.Covered zone = new Partial.Covered(0, new BitSet(), List.of(outliers));
     registry.learn(
-        new Partial(instantUs, ROSTER.version(), true, List.of(zone), List.of()), ROSTER);
+        new Partial(instantUs, ROSTER.version(), true, List.of(zone), new Summaries()), ROSTER);
   }
 
   private List<String> outliers() {

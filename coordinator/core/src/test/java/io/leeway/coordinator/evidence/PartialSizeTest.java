@@ -59,8 +59,8 @@ class PartialSizeTest {
 
     assertThat(bytes.length).isLessThan(20_000);
     Partial received = (Partial) CoordinatorFrames.WIRE.decode(ByteBuffer.wrap(bytes));
-    assertThat(received.entries().get(499).summary().absences())
-        .isEqualTo(partial.entries().get(499).summary().absences())
+    assertThat(received.summaries().get(499).absences())
+        .isEqualTo(partial.summaries().get(499).absences())
         .extracting(absence -> absence.sources().size())
         .containsExactly(SERVERS - present.cardinality());
   }

@@ -56,7 +56,7 @@ public final class RareCases {
           .corrupt(
               owner,
               message -> {
-                if (message instanceof Partial partial && !partial.entries().isEmpty()) {
+                if (message instanceof Partial partial && partial.summaries().size() > 0) {
                   latest.set(partial);
                 }
                 return List.of(message);
@@ -76,7 +76,7 @@ public final class RareCases {
                               own.rosterVersion(),
                               own.first(),
                               copied.zones(),
-                              copied.entries())
+                              copied.summaries())
                           : message));
     }
   }

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.coordinator.evidence.Summaries;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -48,8 +49,7 @@ class UncountedServersTest {
                             partial.instantUs(),
                             partial.rosterVersion(),
                             partial.first(),
-                            partial.zones(),
-                            List.of())
+                            partial.zones(), new Summaries())
                         : sent));
     List<String> itsSources =
         Stream.of("a", "b", "c", "d")

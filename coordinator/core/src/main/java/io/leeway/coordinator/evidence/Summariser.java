@@ -1,0 +1,129 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.coordinator.answer.Absence;
+import io.leeway.coordinator.evidence.Summaries.Remarks;
+import io.leeway.link.evidence.Tallies;
+import io.leeway.model.formula.HistogramCells;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.RowCombiner;
+import io.leeway.model.reduction.HistogramSum;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Adds up what is known of different members of a term. One serves term after term. */
+final class Summariser {
+  private final KeyTable keys = new KeyTable();
+  private final RowCombiner combiner = new RowCombiner();
+  private final List<Absence> absences = new ArrayList<>();
+  private Combination combination = Combination.SUM;
+  private int reporting;
+  private long extraSeries;
+  private double peak;
+  private boolean isSharp;
+  private double sharpWidth;
+  private int cellsAdded;
+
+  /** Returns the table of all the keys that it has met. */
+  KeyTable keys() {
+    return keys;
+  }
+
+  /** Returns how many cells it has added for this term. */
+  int cellsAdded() {
+    return cellsAdded;
+  }
+
+  void begin(Combination how) {
+    combination = how;
+    combiner.begin(keys, how, Listing.ALL);
+    absences.clear();
+    reporting = 0;
+    extraSeries = 0;
+    peak = Double.NaN;
+    isSharp = true;
+    sharpWidth = 0;
+    cellsAdded = 0;
+  }
+
+  void addAbsent(List<Absence> some) {
+    for (int index = 0; index < some.size(); index++) {
+      absences.add(some.get(index));
+    }
+  }
+
+  /** Adds a tally that has the values of so many members. */
+  void add(Tallies tallies, int number, int members) {
+    if (members > 0) {
+      add(tallies.values(), number, members, tallies.isSharp(number), 0);
+      extraSeries += tallies.extraSeries(number);
+      peak = combination.further(peak, tallies.peak(number));
+    }
+  }
+
+  void add(Summaries parts, int row) {
+    Remarks remarks = parts.remarks(row);
+    addAbsent(remarks.absences());
+    if (parts.reporting(row) > 0) {
+      add(parts.values(), row, parts.reporting(row), parts.isSharp(row), remarks.sharpWidth());
+      extraSeries += remarks.extraSeries();
+      peak = combination.further(peak, remarks.peak());
+    }
+  }
+
+  /** Says that a probe could narrow the values, although no filter has widened them. */
+  void markCoarse() {
+    isSharp = false;
+  }
+
+  /** Adds the result to some summaries, as their last row. */
+  void finish(ResolvedTerm term, Listing listing, float demand, Summaries into) {
+    Rows values = into.values();
+    int row = into.size();
+    if (term.reduction() instanceof HistogramSum sum) {
+      fitHistograms(term, sum, listing);
+      combiner.write(Listing.ALL, KeyedSummary.MAX_WEIGHT, values, row);
+    } else {
+      combiner.write(listing, KeyedSummary.MAX_WEIGHT, values, row);
+    }
+    // A sharp width is not worth sending if it is under a quarter of the whole width.
+    boolean isWorthSending =
+        !isSharp && 4 * sharpWidth >= widthOf(values, row) && !term.term().hasKeys();
+    Remarks remarks =
+        Remarks.of(absences, extraSeries, peak, isWorthSending ? (float) sharpWidth : 0);
+    into.add(term.key(), combination, reporting, isSharp, remarks, demand);
+  }
+
+  /** Returns the values of different servers together, in place of whatever was begun. */
+  KeyedSummary combine(Combination how, List<KeyedSummary> parts) {
+    begin(how);
+    parts.forEach(combiner::add);
+    return combiner.summary(Listing.ALL);
+  }
+
+  private void add(Rows values, int row, int members, boolean isPartSharp, double sharpPart) {
+    combiner.add(values, row);
+    cellsAdded += values.size(row);
+    reporting += members;
+    isSharp &= isPartSharp;
+    sharpWidth += isPartSharp && combination.adds() ? widthOf(values, row) : sharpPart;
+  }
+
+  /** The keys that a listing wants of histograms are their windows. */
+  private void fitHistograms(ResolvedTerm term, HistogramSum sum, Listing listing) {
+    if (combiner.weight(Listing.ALL) > KeyedSummary.MAX_WEIGHT) {
+      KeyedSummary fewer =
+          HistogramCells.fit(combiner.uncut(), term.term().keys(), sum.q(), listing.wanted());
+      combiner.begin(keys, combination, Listing.ALL);
+      combiner.add(fewer);
+    }
+  }
+
+  private static double widthOf(Rows values, int row) {
+    int only = values.start(row);
+    return values.size(row) == 1 ? values.hi(only) - values.lo(only) : 0;
+  }
+}
