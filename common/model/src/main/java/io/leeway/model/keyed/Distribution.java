@@ -1,5 +1,6 @@
 package io.leeway.model.keyed;
 
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;

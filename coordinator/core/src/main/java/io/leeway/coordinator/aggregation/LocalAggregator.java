@@ -1,5 +1,6 @@
 package io.leeway.coordinator.aggregation;
 
+import java.util.ArrayList;
 import java.util.function.ObjIntConsumer;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Claims;

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import java.util.ArrayList;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.keyed.Combination;

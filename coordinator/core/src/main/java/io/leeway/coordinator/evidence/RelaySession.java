@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.link.evidence.Tallies;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
@@ -178,8 +179,15 @@ public final class RelaySession {
     check(digest);
     instantUs = digest.instantUs();
     layout.scale(digest.changes().factors());
-    return new Claims(
-        this, digestedZone, digest, layout.apply(digest.changes(), digest.covered(), listener));
+    var bySubject = layout.apply(digest.changes(), digest.covered(), listener);
+    Tallies claims = new Tallies(new io.leeway.protocol.keyed.KeyTable());
+    for (int number = 0; number < bySubject.length; number++) {
+      var tally = bySubject[number];
+      if (tally != null) {
+        claims.put(number, tally);
+      }
+    }
+    return new Claims(this, digestedZone, digest, claims);
   }
 
   /** Returns the {@linkplain Layout#steps work} that its digests have caused. */

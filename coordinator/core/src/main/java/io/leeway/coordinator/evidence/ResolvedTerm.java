@@ -266,7 +266,7 @@ public class ResolvedTerm {
             > (long) subject.sources().size() + tallies.extraSeries(number)) {
       return false;
     }
-    return keys.accepts(values, number, question.combination(), zone, subject.sources());
+    return keys.accepts(KeyedSummary.of(values, number), question.combination(), zone, subject.sources());
   }
 
   private boolean speaksOfSeriesForGauge(Tallies tallies, int number) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.aggregation;
 
+import java.util.stream.Stream;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -134,6 +135,27 @@ class LocalAggregatorTest {
   }
 
   @Test
+  void aLaterDigestAmendsOnlyTheTermsWhoseTalliesItChanges() {
+    LiveTerm max = Fixtures.termOf(registry, "max(load) within 1");
+    int other = relay.add(max, Slack.NONE);
+    LocalEvidence evidence = new LocalEvidence(BEAT_US, roster);
+    evidence.add(relay.say(BEAT_US, true, update(number, 100), update(other, 60)));
+    evidence.amend(
+        Stream.of(sum, max).map(it -> new LocalEvidence.Request(it, Listing.ALL, false, 0)).toList(),
+        new OutlierRegistry(),
+        FailureListener.RETHROW,
+        Progress.IGNORED);
+    Digest late = relay.digest(BEAT_US, false, relay.everyone(), List.of(), update(other, 70));
+    late.covered().clear(number);
+
+    evidence.add(relay.session.apply(late));
+
+    List<Object> amended = new ArrayList<>();
+    evidence.forEachAmended(0, amended::add);
+    assertThat(amended).containsExactly(max);
+  }
+
+  @Test
   void aTermThatThrowsCostsOnlyItself() {
     LiveTerm failing = Fixtures.termOf(registry, "max(load) within 1");
     int other = relay.add(failing, Slack.NONE);
@@ -197,4 +219,6 @@ class LocalAggregatorTest {
     return new LocalAggregator(
         BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
   }
+
+
 }

@@ -122,11 +122,15 @@ class PlantedBugsTest {
         "AnyProposal",
         new Patch(
             "coordinator.evidence.ZoneEvidence",
-            "&& tally.subject().equals(subject)",
-            "&& tally.subject().question().equals(subject.question())")),
+            "&& claimed.equals(subject)",
+            "&& claimed.question().equals(subject.question())")),
     A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_TALLY(
         "AnyProposal",
-        new Patch("coordinator.evidence.ZoneEvidence", "&& tally.subject().equals(subject)", "")),
+        new Patch("coordinator.evidence.ZoneEvidence", "&& claimed.equals(subject)", "")),
+    /** A term goes on reading the number that its subject had at an earlier instant. */
+    A_REMEMBERED_NUMBER_IS_NOT_CHECKED(
+        "AnyProposal",
+        new Patch("coordinator.evidence.TallyNumbers", "== subjects[index]", "!= null")),
     /** A relay goes on combining the old subject's readings, until its layout next grows. */
     A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_COLUMN(
         "Containment|Membership",
@@ -180,8 +184,7 @@ while (layout.plans() < digest.changes().plans()) {
         "AnyProposal",
         new Patch(
             "coordinator.evidence.ZoneEvidence",
-            "requireNonNull(presentAtClaim[number])",
-            "latest.presence().present()")),
+            "requireNonNullElse(later, presentAtFirst)", "latest.presence().present()")),
 
     /** The two ends disagree: the coordinator keeps the centres from before a later digest. */
     A_GROUPS_REPORT_IS_FORGOTTEN_AFTER_ITS_INSTANT(
@@ -215,50 +218,15 @@ layout.apply(
         "Containment",
         new Patch(
             "coordinator.evidence.ZoneEvidence",
-            "int reporting = sources.size();",
-"""
-int reporting = sources.size();
-if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isSharp()) {
-  var ceilings = tally.summary().listed().stream()
-      .map(one -> new io.leeway.protocol.keyed.KeyedValue(
-          one.key(), one.hi(), one.hi(), one.surely(), one.possibly()))
-      .toList();
-  var summary = new io.leeway.model.keyed.KeyedSummary(ceilings, tally.summary().unlisted());
-  tally = new Tally(subject, summary, tally.unknown(), 0, tally.peak(), false);
-}
-""")),
-
-    /** A source that this coordinator has not heard of since it started is not a member. */
-    A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(
-        "Membership",
-        new Patch(
-            "coordinator.evidence.TermResults",
-            "if (missing == 0) {",
+            "int reporting = members - Absence.count(absences);",
             """
-            class Heard {
-              static final Map<Object, java.util.Set<String>> IDS = new java.util.WeakHashMap<>();
-            }
-            var heard = Heard.IDS.computeIfAbsent(outliers, life -> new java.util.HashSet<>());
-            var absent = new java.util.HashSet<String>();
-            for (Absence one : absences(summary, scope, new java.util.BitSet())) {
-              for (int i = 0; i < one.sources().size(); i++) {
-                absent.add(roster.zones().get(one.zone()).member(one.sources().get(i)).id());
+            int reporting = members - Absence.count(absences);
+            Rows rows = tallies.values();
+            if (subject(number).combination() == io.leeway.model.keyed.Combination.MAX && !tallies.isSharp(number)) {
+              for (int cell = rows.start(number); cell < rows.end(number); cell++) {
+                rows.set(cell, rows.hi(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
               }
             }
-            for (Slice slice : scope.slices()) {
-              for (int i = 0; i < slice.positions().size(); i++) {
-                String id = slice.zone().member(slice.positions().get(i)).id();
-                if (!absent.contains(id)) heard.add(id);
-              }
-            }
-            boolean neverHeard = absentZones == AbsentZones.SILENT && summary.givenUp() == missing
-                && summary.absences().stream().allMatch(one -> one.reason() == Reason.SOURCE_SILENT)
-                && java.util.Collections.disjoint(heard, absent);
-            if (neverHeard) {
-              return new TermResult(instantUs, summary.reporting(), summary, MissingMembers.NONE,
-                  true, overReported, overReported);
-            }
-            if (missing == 0) {
             """)),
 
     /** The partials of two coordinators that both have a zone are both added in. */
