@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.model.roster.Progress;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -168,7 +170,14 @@ class HostileDigestTest {
   }
 
   private TermSummary summaryOf(LiveTerm term, Claims claims) {
-    return new ZoneEvidence(claims).summarise(term, Positions.of(relay.everyone()));
+    LocalEvidence evidence = new LocalEvidence(claims.digest().instantUs(), roster);
+    evidence.add(claims);
+    evidence.amend(
+        List.of(new LocalEvidence.Request(term, Listing.ALL, false, 0)),
+        new OutlierRegistry(),
+        FailureListener.RETHROW,
+        Progress.IGNORED);
+    return evidence.summaryOf(term);
   }
 
   private Digest honest() {
