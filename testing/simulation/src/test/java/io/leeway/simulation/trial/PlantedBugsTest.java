@@ -89,8 +89,8 @@ class PlantedBugsTest {
         "Containment|Lease|Membership",
         new Patch(
             "coordinator.evidence.ZoneEvidence",
-            "&& sources.allIn(present)",
-            "&& (sources.allIn(present) || latest.presence().complete())")),
+            "areAllPresent ||",
+            "latest.presence().complete() ||")),
 
     /** The catalog hears of the run all the same, so only the model of the fleet can tell. */
     A_DIGEST_LISTS_NO_UNDESCRIBED_RUN(
