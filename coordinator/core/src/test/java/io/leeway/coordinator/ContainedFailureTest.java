@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.evidence.Summaries;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.link.AgentAddresses;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.evidence.Summaries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
@@ -8,6 +7,7 @@ import io.leeway.catalog.state.HistoryId;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Query;

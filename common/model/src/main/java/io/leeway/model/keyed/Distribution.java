@@ -1,9 +1,9 @@
 package io.leeway.model.keyed;
 
-import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import java.math.BigDecimal;
 import java.util.ArrayList;

@@ -56,8 +56,12 @@ final class Lister {
     wanted.clear();
     KeyTable keys = totals.keys();
     boolean mayOpen = !totals.combination().keepsServersApart();
-    listing.wanted().forEach(key ->
-      wanted.set(mayOpen ? totals.slotOf(keys.numberOf(key)) : totals.find(keys.find(key))));
+    listing
+        .wanted()
+        .forEach(
+            key ->
+                wanted.set(
+                    mayOpen ? totals.slotOf(keys.numberOf(key)) : totals.find(keys.find(key))));
     wanted.clear(Totals.REST);
   }
 

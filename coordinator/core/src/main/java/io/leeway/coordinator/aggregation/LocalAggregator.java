@@ -1,7 +1,5 @@
 package io.leeway.coordinator.aggregation;
 
-import java.util.ArrayList;
-import java.util.function.ObjIntConsumer;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.LocalEvidence;
@@ -14,6 +12,7 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -21,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes this coordinator's partials for one instant, and decides which terms each summarises. */
@@ -39,8 +39,8 @@ public final class LocalAggregator {
 
   /** The zones whose evidence is new or has been discarded, so that all their terms are stale. */
   private final BitSet changedZones = new BitSet();
-  private final BitSet sharpenedZones = new BitSet();
 
+  private final BitSet sharpenedZones = new BitSet();
 
   /** Each has the listing of its latest probe. */
   private final Map<LiveTerm, Listing> probedTerms = new LinkedHashMap<>();
@@ -209,8 +209,7 @@ public final class LocalAggregator {
 
   private boolean isStale(LiveTerm term) {
     progress.onStep();
-    return touches(term, changedZones)
-        || staleTerms.contains(term);
+    return touches(term, changedZones) || staleTerms.contains(term);
   }
 
   private boolean touches(LiveTerm term, BitSet zones) {

@@ -1,12 +1,12 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.roster.MemberSet;
-import java.util.BitSet;
-import java.util.List;
 import io.leeway.link.evidence.CompactPositions;
+import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.BitSet;
+import java.util.List;
 
 /**
  * Members of a term, in one zone, of which a coordinator has no value for one reason.
@@ -16,7 +16,8 @@ import io.leeway.protocol.wire.WireWriter;
  */
 public record Absence(int zone, Positions sources, Reason reason, boolean awaited) {
   /** Returns the absences of all the members in some zones. */
-  public static List<Absence> ofAll(MemberSet members, BitSet zones, Reason reason, boolean awaited) {
+  public static List<Absence> ofAll(
+      MemberSet members, BitSet zones, Reason reason, boolean awaited) {
     return members.slicesIn(zones).stream()
         .map(slice -> new Absence(slice.zone().number(), slice.positions(), reason, awaited))
         .toList();

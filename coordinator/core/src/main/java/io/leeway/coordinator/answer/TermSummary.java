@@ -1,19 +1,7 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.Combination;
-import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.model.keyed.Listing;
-import io.leeway.model.query.Term;
-import io.leeway.model.reduction.HistogramSum;
-import io.leeway.protocol.keyed.Dictionary;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.KeyedValueCodec;
-import io.leeway.protocol.wire.WireReader;
-import io.leeway.protocol.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -43,7 +31,6 @@ public record TermSummary(
 
   /** A term with no more keys than this is paid for by its query's memory. */
   public static final int ORDINARY_KEYS = 200;
-
 
   /** Makes a summary that does not say how much of its width is sharp. */
   public TermSummary(

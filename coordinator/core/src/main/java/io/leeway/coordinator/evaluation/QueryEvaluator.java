@@ -125,7 +125,8 @@ public final class QueryEvaluator {
     for (int row = 0; row < partial.summaries().size(); row++) {
       LiveTerm term = registry.withKey(partial.summaries().term(row));
       if (term != null) {
-        earlyProbes.onOwnSummary(term, partial.summaries().get(row), members.areAllAccountedFor(term, roster));
+        earlyProbes.onOwnSummary(
+            term, partial.summaries().get(row), members.areAllAccountedFor(term, roster));
       }
     }
   }

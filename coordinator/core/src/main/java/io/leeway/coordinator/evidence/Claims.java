@@ -1,12 +1,10 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.Tally;
+import io.leeway.link.evidence.Tallies;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
-import org.jspecify.annotations.Nullable;
+import io.leeway.protocol.keyed.KeyTable;
 
 /** What one digest claims, as its session has read it. Only {@link RelaySession} makes one. */
 public final class Claims {
@@ -21,11 +19,7 @@ public final class Claims {
   }
 
   private Claims(
-      RelaySession session,
-      Zone zone,
-      Digest digest,
-      Tallies tallies,
-      boolean hasValues) {
+      RelaySession session, Zone zone, Digest digest, Tallies tallies, boolean hasValues) {
     this.hasValues = hasValues;
     this.zone = zone;
     this.session = session;
@@ -60,7 +54,10 @@ public final class Claims {
     return digest;
   }
 
-  /** Returns the tally of each subject that the digest covers, by its number. The evidence of a first digest takes them over. */
+  /**
+   * Returns the tally of each subject that the digest covers, by its number. The evidence of a
+   * first digest takes them over.
+   */
   Tallies tallies() {
     return tallies;
   }

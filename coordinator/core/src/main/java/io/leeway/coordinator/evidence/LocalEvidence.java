@@ -1,10 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.link.evidence.Subject;
-import io.leeway.model.roster.MemberSet;
-import java.util.function.ObjIntConsumer;
-import java.util.function.Consumer;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
@@ -14,19 +9,21 @@ import io.leeway.coordinator.evidence.Partial.Covered;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Outliers;
+import io.leeway.link.evidence.Subject;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +78,6 @@ public final class LocalEvidence {
 
   /** The zones that are not heard. It is made anew when they change, since terms keep it. */
   private @Nullable BitSet unheardZones;
-
 
   private boolean published;
   private int extraKeys;
@@ -204,7 +200,8 @@ public final class LocalEvidence {
   /** All that has been published, for a coordinator that missed it; null if nothing has. */
   public @Nullable Partial whole() {
     return published
-        ? new Partial(instantUs, roster.version(), true, List.copyOf(covered.values()), summaries.all())
+        ? new Partial(
+            instantUs, roster.version(), true, List.copyOf(covered.values()), summaries.all())
         : null;
   }
 
@@ -325,7 +322,8 @@ public final class LocalEvidence {
       // Between beats, the relay may have checked the agents against the next roster.
       summariser.addAbsent(
           List.of(
-              new Absence(zone.zone().number(), all.without(sources), Reason.SOURCE_SILENT, false)));
+              new Absence(
+                  zone.zone().number(), all.without(sources), Reason.SOURCE_SILENT, false)));
     }
     int number = zone.numberOf(subject);
     if (number >= 0) {

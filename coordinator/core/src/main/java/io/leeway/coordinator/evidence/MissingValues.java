@@ -1,13 +1,10 @@
 package io.leeway.coordinator.evidence;
 
-import java.util.ArrayList;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.keyed.Combination;
-import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.model.keyed.Listing;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.expression.Aggregation;
@@ -15,6 +12,7 @@ import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.membership.UndescribedRuns;

@@ -1,17 +1,16 @@
 package io.leeway.coordinator.evidence;
 
 import static io.leeway.coordinator.evidence.SummariesByTerm.END;
-import io.leeway.coordinator.evidence.SummariesByTerm.PeerPartial;
+
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial.Covered;
+import io.leeway.coordinator.evidence.SummariesByTerm.PeerPartial;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -41,7 +40,9 @@ public final class PartialMerger {
   /** The same, as an array. */
   private PeerPartial[] countedPartials = {};
 
-  /** Whether the last partial was a first one, all of whose terms are therefore yet to be merged. */
+  /**
+   * Whether the last partial was a first one, all of whose terms are therefore yet to be merged.
+   */
   private boolean isLastFirst;
 
   /** Call {@link #choose} afterwards. An amendment to something never received is useless. */
@@ -251,7 +252,7 @@ public final class PartialMerger {
 
   private boolean isUnsummarised(int entry) {
     return entry == END
- || absencesOf(entry).stream()
+        || absencesOf(entry).stream()
             .anyMatch(absence -> absence.awaited() && absence.reason() == Reason.WARMING_UP);
   }
 }

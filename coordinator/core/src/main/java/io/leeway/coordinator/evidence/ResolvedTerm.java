@@ -1,16 +1,11 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.reduction.Quantile;
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.link.evidence.Tally.UnknownSources;
-import io.leeway.link.evidence.Tallies;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Assumption;
 import io.leeway.link.evidence.Subject;
-import io.leeway.link.evidence.Tally;
-import io.leeway.model.keyed.Combination;
+import io.leeway.link.evidence.Tallies;
+import io.leeway.link.evidence.Tally.UnknownSources;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.ExpressionRange;
 import io.leeway.model.keyed.KeyedSummary;
@@ -19,6 +14,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Specialiser;
 import io.leeway.model.query.Term;
+import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.CommonNames;
@@ -33,6 +29,8 @@ import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -266,7 +264,8 @@ public class ResolvedTerm {
             > (long) subject.sources().size() + tallies.extraSeries(number)) {
       return false;
     }
-    return keys.accepts(KeyedSummary.of(values, number), question.combination(), zone, subject.sources());
+    return keys.accepts(
+        KeyedSummary.of(values, number), question.combination(), zone, subject.sources());
   }
 
   private boolean speaksOfSeriesForGauge(Tallies tallies, int number) {

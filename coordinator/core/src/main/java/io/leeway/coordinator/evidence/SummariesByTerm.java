@@ -46,7 +46,8 @@ final class SummariesByTerm {
       before = before == END ? size++ : before;
       merges[before] = null;
       int order = -1;
-      while (next[before] != END && (order = sender.name.compareTo(senders[next[before]].name)) > 0) {
+      while (next[before] != END
+          && (order = sender.name.compareTo(senders[next[before]].name)) > 0) {
         before = next[before];
       }
       if (order != 0) {

@@ -1,38 +1,35 @@
 package io.leeway.coordinator.evidence;
 
-import java.util.function.IntConsumer;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.link.evidence.Tally.UnknownSources;
-import io.leeway.link.evidence.Tallies;
-import static java.util.Objects.requireNonNullElse;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Tally;
+import io.leeway.link.evidence.Tally.UnknownSources;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Unknown;
-import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** All that one session's digests have said of one instant. */

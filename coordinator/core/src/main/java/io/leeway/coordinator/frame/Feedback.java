@@ -1,12 +1,12 @@
 package io.leeway.coordinator.frame;
 
-import io.leeway.coordinator.evidence.Summaries;
-import java.util.ArrayList;
 import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.link.Frame;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -39,7 +39,12 @@ public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, L
 
     static Merged read(Summaries summaries, int row, WireReader in) {
       return new Merged(
-          summaries.term(row), summaries.get(row), in.float32(), in.flag(), in.float32(), in.texts());
+          summaries.term(row),
+          summaries.get(row),
+          in.float32(),
+          in.flag(),
+          in.float32(),
+          in.texts());
     }
   }
 

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.aggregation;
 
-import java.util.stream.Stream;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +37,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LocalAggregatorTest {
@@ -141,7 +141,9 @@ class LocalAggregatorTest {
     LocalEvidence evidence = new LocalEvidence(BEAT_US, roster);
     evidence.add(relay.say(BEAT_US, true, update(number, 100), update(other, 60)));
     evidence.amend(
-        Stream.of(sum, max).map(it -> new LocalEvidence.Request(it, Listing.ALL, false, 0)).toList(),
+        Stream.of(sum, max)
+            .map(it -> new LocalEvidence.Request(it, Listing.ALL, false, 0))
+            .toList(),
         new OutlierRegistry(),
         FailureListener.RETHROW,
         Progress.IGNORED);
@@ -219,6 +221,4 @@ class LocalAggregatorTest {
     return new LocalAggregator(
         BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
   }
-
-
 }

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.coordinator.failure.FailureListener;
-import io.leeway.model.roster.Progress;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leeway.coordinator.Fixtures;
 import io.leeway.coordinator.ScriptedRelay;
 import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.evidence.Digest;
@@ -26,6 +25,7 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.expression.Unknown;

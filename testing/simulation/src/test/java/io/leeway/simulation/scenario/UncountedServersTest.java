@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.coordinator.evidence.Summaries;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -13,6 +12,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
@@ -49,7 +49,8 @@ class UncountedServersTest {
                             partial.instantUs(),
                             partial.rosterVersion(),
                             partial.first(),
-                            partial.zones(), new Summaries())
+                            partial.zones(),
+                            new Summaries())
                         : sent));
     List<String> itsSources =
         Stream.of("a", "b", "c", "d")

@@ -184,7 +184,8 @@ while (layout.plans() < digest.changes().plans()) {
         "AnyProposal",
         new Patch(
             "coordinator.evidence.ZoneEvidence",
-            "requireNonNullElse(later, presentAtFirst)", "latest.presence().present()")),
+            "requireNonNullElse(later, presentAtFirst)",
+            "latest.presence().present()")),
 
     /** The two ends disagree: the coordinator keeps the centres from before a later digest. */
     A_GROUPS_REPORT_IS_FORGOTTEN_AFTER_ITS_INSTANT(
