@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the memory and CPU of a real agent that holds 2,000 series for 40 queries.
+"""Measures the memory and CPU of a real agent that holds 2,800 series for 100 expressions.
 
     testing/tools/agent-cost.py [--input page|otlp] [--seconds 60]
 
@@ -28,9 +28,9 @@ sys.path[:0] = [str(ROOT / "clients/python"), str(ROOT / "examples/nginx")]
 from leeway import Client
 from processes import LEEWAY, Cluster, Processes, free_ports
 
-METRICS = 10
-DEVICES = 25
-MODES = ("idle", "user", "system", "iowait", "irq", "softirq", "steal", "nice")
+METRICS = 20
+DEVICES = 20
+MODES = ("idle", "user", "system", "iowait", "irq", "softirq", "steal")
 RISE_PER_SECOND = 1000
 WARM_UP_S = 75
 STARTED_S = time.time()

@@ -30,12 +30,14 @@ public final class Daemon implements AutoCloseable {
    */
   private final List<Input> stopped = new ArrayList<>();
 
-  private volatile DaemonConfig config;
+  private final Checkpointer checkpointer;
+private volatile DaemonConfig config;
   private volatile Agent agent;
 
   private Daemon(DaemonConfig config, Agent agent) {
     this.config = config;
     this.agent = agent;
+this.checkpointer = new Checkpointer(agent.series(), () -> this.config);
   }
 
   /** Fails only for errors that retrying cannot fix, such as a port in use. Inputs may be down. */
@@ -77,6 +79,7 @@ public final class Daemon implements AutoCloseable {
     }
     collectors.forEach(Collector::stop);
     agent.close();
+checkpointer.close();
   }
 
   /**
@@ -120,7 +123,11 @@ public final class Daemon implements AutoCloseable {
   }
 
   private static Agent startAgent(DaemonConfig config) throws IOException {
-    return Agent.start(config.source(), store -> config.inputs().forEach(it -> it.addFeeds(store)));
+    return Agent.start(config.source(), store -> {
+Checkpointer.restore(store, config);
+store.recordGauges();
+config.inputs().forEach(it -> it.addFeeds(store));
+});
   }
 
   private Agent handOver(SourceConfig source, List<Input> added) throws IOException {

@@ -1,5 +1,7 @@
 package io.leeway.agent;
 
+import java.util.BitSet;
+import java.util.TreeSet;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.agent.series.Feed;
@@ -29,7 +31,11 @@ final class GaugeSeries {
   private final SeriesStore store;
   private final Feed feed;
   private final GaugesAtInstant atInstant;
-  private long dueUs = Long.MIN_VALUE;
+  
+/** The gauges that have had no value in this process, whose windows may bridge a restart. */
+private final BitSet awaited = new BitSet();
+
+private long dueUs = Long.MIN_VALUE;
 
   /** Goes on with the predecessor's feed, and so with its windows, if the gauges are the same. */
   GaugeSeries(
@@ -48,6 +54,8 @@ final class GaugeSeries {
       this.feed =
           store.addFeedOfGauges(
               FeedConfig.of(InstrumentSampler.MAX_AGE).withOnly(config.gauges()::contains));
+feed.outlastRestartsAs("gauges " + new TreeSet<>(config.gauges()));
+awaited.set(0, predecessor == null ? gauges.size() : 0);
       if (predecessor != null) {
         predecessor.feed.close();
       }
@@ -95,18 +103,20 @@ final class GaugeSeries {
 
   /** With no other input, only this can find out that the server has no series of a metric. */
   private boolean isNeeded() {
-    return store.hasExpressions()
-        && (store.feedCount() == 1 || config.gauges().stream().anyMatch(feed::wants));
+    return store.recordsGauges() || (store.hasExpressions() && (store.feedCount() == 1 || config.gauges().stream().anyMatch(feed::wants)));
   }
 
   private Scrape sample(long nowUs) {
     Scrape.Builder scrape = new Scrape.Builder(feed::wants);
     for (int i = 0; i < gauges.size(); i++) {
       double value = gauges.get(i).history().latest(nowUs, config.maxAgeUs());
-      if (Double.isNaN(value)) {
+      if (Double.isNaN(value) && awaited.get(i)) {
+scrape.withhold(config.gauges().get(i));
+} else if (Double.isNaN(value)) {
         scrape.unknown(config.gauges().get(i), Unknown.INPUT_FAILED);
       } else {
         scrape.add(config.gauges().get(i), Labels.NONE, Gauge.valueOf(value));
+awaited.clear(i);
       }
     }
     return scrape.build();

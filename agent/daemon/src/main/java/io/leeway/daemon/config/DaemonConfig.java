@@ -12,6 +12,7 @@ import java.util.Optional;
  * All that a config file says.
  *
  * @param inputs not yet opened, and good for one daemon
+ * @param stateDir where windows are kept for the next run
  * @param metricsListen where to serve the agent's own metrics
  * @param relay one of the zone's relays, to run in the same process
  */
@@ -20,6 +21,7 @@ public record DaemonConfig(
     Sampling sampling,
     List<Input> inputs,
     boolean retireOnStop,
+Optional<Path> stateDir,
     Optional<InetSocketAddress> metricsListen,
     Optional<Relay> relay) {
 

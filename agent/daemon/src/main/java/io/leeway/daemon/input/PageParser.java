@@ -33,9 +33,11 @@ final class PageParser {
   private int[] lineCount = {0};
   private String metric = "";
   private boolean wanted;
+  private boolean isSpare;
   private boolean hasText;
   private boolean hasSample;
   private long parsedBytes;
+  private long spareBytes;
   private boolean isBlank = true;
   private @Nullable String problem;
 
@@ -67,8 +69,7 @@ final class PageParser {
       try {
         readSeries(line, nameEnd);
       } catch (IllegalArgumentException e) {
-        problem = "a line of " + metric + " is wrong: " + e.getMessage();
-        scrape.unknown(metric, Unknown.MALFORMED);
+        refuse(Unknown.MALFORMED, "a line of " + metric + " is wrong: " + e.getMessage());
       }
       wanted = scrape.accepts(metric);
     }
@@ -99,6 +100,11 @@ final class PageParser {
     return problem;
   }
 
+  private void refuse(Unknown reason, String explanation) {
+    problem = isSpare ? problem : explanation;
+    scrape.unknown(metric, reason);
+  }
+
   private int readName(String line) {
     if (metric.isEmpty() || !line.startsWith(metric) || isNamePart(line, metric.length())) {
       int end = 0;
@@ -122,6 +128,7 @@ final class PageParser {
   private void beginMetric(String name) {
     metric = name;
     wanted = scrape.accepts(name);
+    isSpare = !scrape.wants(name);
     lineCount = lineCounts.getOrDefault(name.hashCode(), new int[1]);
     if (lineCounts.size() < 2 * SeriesLimits.SERIES_PER_INPUT) {
       lineCounts.put(name.hashCode(), lineCount);
@@ -143,8 +150,7 @@ final class PageParser {
     Sample sample =
         new Sample(labelsOf(series), number(value), isStamped ? seconds(timestamp) : Double.NaN);
     if (isStamped && !isCurrent(sample.stampS())) {
-      problem = "a sample of " + metric + " is stamped over five minutes from now";
-      scrape.unknown(metric, Unknown.INPUT_FAILED);
+      refuse(Unknown.INPUT_FAILED, "a sample of " + metric + " is stamped over five minutes from now");
     } else if (!sample.equals(remember(series, sample))) {
       scrape.add(metric, sample.labels(), sample.value());
       if (isStamped) {
@@ -199,9 +205,10 @@ final class PageParser {
   /** Returns what an earlier line of this page said of the series, if that is known. */
   private @Nullable Sample remember(String series, Sample sample) {
     // Counting the text again leaves room for the page before, which is held beside this one.
-    parsedBytes += sample.labels().bytes() + series.length();
-    boolean hasRoom =
-        parsed.size() < SeriesLimits.SERIES_PER_INPUT && parsedBytes <= scrape.maxBytes();
+    long bytes = sample.labels().bytes() + (long) series.length();
+    spareBytes += isSpare ? bytes : 0;
+    parsedBytes += isSpare ? 0 : bytes;
+    boolean hasRoom = isSpare ? spareBytes <= scrape.maxBytes() / 2 : parsedBytes <= scrape.maxBytes();
     return hasRoom ? parsed.put(series, sample) : null;
   }
 

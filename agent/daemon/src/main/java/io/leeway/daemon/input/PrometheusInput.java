@@ -1,5 +1,9 @@
 package io.leeway.daemon.input;
 
+import java.util.UUID;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.Set;
 import static io.leeway.daemon.input.PageParser.UP;
 import static java.util.Objects.requireNonNull;
 
@@ -36,9 +40,15 @@ public final class PrometheusInput implements Input {
   /** The page's own feed is added once the page has been read. */
   private record Feeds(SeriesStore store, Feed up, UnknownMetrics unseen) {}
 
+  private static final int READS_PER_RETRY = 60;
+
   private final List<?> settings;
   private final Endpoint endpoint;
   private final Page page;
+
+/** What tells this page from others in a checkpoint. It is a digest, as a URL may be secret. */
+private final UUID identity;
+
   private final MetricNames expected;
   private final Sampling sampling;
   private final FeedConfig feedConfig;
@@ -48,6 +58,10 @@ public final class PrometheusInput implements Input {
   private @Nullable Feeds feeds;
   private volatile @Nullable Feed pageFeed;
   private Duration lastReadTook = Duration.ZERO;
+  private long reads;
+
+  /** The metrics that no query needs and that could not be recorded, which are seldom tried. */
+  private Set<String> leftOut = Set.of();
 
   /** The series named {@code up} on the last page that was read, as a federated one has. */
   private Family pagesUp = Scrape.EMPTY.family(UP);
@@ -74,7 +88,8 @@ public final class PrometheusInput implements Input {
     this.endpoint = endpoint;
     this.settings = List.of(endpoint, asksForUtf8Names, labels, expected, gauges, rates, sampling);
     this.page = new Page(endpoint, asksForUtf8Names ? Page.UTF8_NAMES : Page.CLASSIC_NAMES);
-    this.expected = expected;
+    this.identity = UUID.nameUUIDFromBytes(List.of(endpoint.url(), asksForUtf8Names, labels).toString().getBytes(StandardCharsets.UTF_8));
+this.expected = expected;
     this.sampling = sampling;
     this.health = new ExporterHealth(expected);
     this.feedConfig =
@@ -119,6 +134,7 @@ public final class PrometheusInput implements Input {
   @Override
   public void addFeeds(SeriesStore store) {
     Feed up = store.addFeed(feedConfig.withOnly(UP::equals));
+up.outlastRestartsAs("up " + identity);
     // A read that has not ended has not failed, so the last verdict stands until it does.
     up.standFor(sampling.maxAge().plus(endpoint.timeout()));
     feeds = new Feeds(store, up, new UnknownMetrics(store, feedConfig.labels()));
@@ -139,12 +155,16 @@ public final class PrometheusInput implements Input {
 
   @Override
   public void check() throws IOException {
-    fetch(new PageParser(new Scrape.Builder(metric -> false, maxBytes), Map.of(), 0));
+    fetch(new PageParser(new Scrape.Builder(any -> false, any -> false, maxBytes), Map.of(), 0));
   }
 
   @Override
   public void read(InputSample sample) throws IOException {
-    Scrape.Builder builder = new Scrape.Builder(this::wants, maxBytes);
+    if (++reads % READS_PER_RETRY == 0) {
+      leftOut = Set.of();
+    }
+    Scrape.Builder builder =
+        new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes);
     PageParser parser = new PageParser(builder, lastSamples, sample.wallUs());
     TimeInterval when = sample.time(() -> fetch(parser));
     lastSamples = parser.samples();
@@ -158,11 +178,14 @@ public final class PrometheusInput implements Input {
     if (parser.problem() != null) {
       problems.add(parser.problem());
     }
+    leftOut = new HashSet<>();
     scrape
         .metrics()
         .forEach(
             (metric, family) -> {
-              if (family.problem() != null && family.problem() != Unknown.NOT_EVALUATED) {
+              if (family.problem() != null && !wants(metric)) {
+                leftOut.add(metric);
+              } else if (family.problem() != null && family.problem() != Unknown.NOT_EVALUATED) {
                 problems.add(metric + " is unknown, because " + family.problem().explanation());
               }
             });
@@ -207,7 +230,8 @@ public final class PrometheusInput implements Input {
     Feed feed = pageFeed;
     if (feed == null) {
       feed = requireNonNull(feeds).store().addFeed(feedConfig.withOnly(it -> !it.equals(UP)));
-      pageFeed = feed;
+      feed.outlastRestartsAs("page " + identity);
+pageFeed = feed;
     }
     Duration untilNext = sampling.interval().plus(lastReadTook.multipliedBy(2));
     feed.standFor(Collections.max(List.of(sampling.maxAge(), untilNext)));

@@ -45,6 +45,8 @@ class ExactReferenceTest {
   private long checked;
   private long values;
   private long narrow;
+private long asked;
+private long answered;
 
   @AfterEach
   void close() {
@@ -60,7 +62,8 @@ class ExactReferenceTest {
         "Of %d readings, %d were known. Of their %d values, %d were narrow.%n",
         readings, checked, values, narrow);
     assertThat(checked).as("readings that were known").isGreaterThan(readings * 4 / 10);
-    assertThat(narrow).as("values within a billionth").isGreaterThan(values * 8 / 10);
+    assertThat(answered).as("questions that were answered at once").isGreaterThan(asked / 4);
+assertThat(narrow).as("values within a billionth").isGreaterThan(values * 8 / 10);
   }
 
   /** In these some counters are missing from the sender's first collections. */
@@ -127,8 +130,19 @@ class ExactReferenceTest {
     List<ServerExpression> expressions =
         Stream.generate(() -> random.next(wild.random.nextInt(4))).limit(EXPRESSIONS).toList();
     agent.store.setExpressions(expressions);
+    Wild asker = new Wild(-seed, false);
+    RandomExpressions questions = new RandomExpressions(asker, inputs.get(0).maySkipSamples());
     for (; agent.nowUs < HISTORY_US; agent.nowUs += wild.random.nextLong(300_000, 1_500_000)) {
+      // A question is new at each step, so it can be answered only from the recordings.
+      ServerExpression question = questions.next(asker.random.nextInt(3));
+      agent.store.setExpressions(Stream.concat(expressions.stream(), Stream.of(question)).toList());
       inputs.forEach(input -> input.advanceTo(agent.nowUs));
+      ExpressionReading answer = agent.store.read(question, agent.nowUs + 1, agent.nowUs + 1);
+      if (answer.reason() == null) {
+        answered++;
+        assertIsTrue(question, answer, inputs, agent.nowUs, seed);
+      }
+      asked++;
       for (ServerExpression expression : expressions) {
         if (wild.oneIn(CHECKED_ONE_IN)) {
           long justAfterUs = agent.nowUs + 1;
@@ -155,6 +169,10 @@ class ExactReferenceTest {
         reading.values().stream()
             .filter(it -> it.hi() - it.lo() <= 1e-9 * Math.min(Math.abs(it.hi()), Double.MAX_VALUE))
             .count();
+    assertIsTrue(expression, reading, inputs, nowUs, seed);
+  }
+
+  private static void assertIsTrue(ServerExpression expression, ExpressionReading reading, List<MessyInput> inputs, long nowUs, long seed) {
     Choices choices = new Choices();
     Set<String> differences = new LinkedHashSet<>();
     do {

@@ -35,6 +35,11 @@ final class Delay implements Stage {
   }
 
   @Override
+  public void transfer(Transfer state) {
+past.transfer(state);
+  }
+
+  @Override
   public int cellsPerSeries() {
     return past.capacity() * past.cells().cellsPerValue();
   }

@@ -1,5 +1,9 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.wire.WireReader;
+import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.Objects;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings;
@@ -99,9 +103,28 @@ final class Evaluator {
     change(
         () -> {
           if (!feed.isClosed()) {
-            feed.onRead(scrape, clock.monotonicUs());
+            graph.beforeScrape(feed);
+feed.onRead(scrape, context, clock.monotonicUs());
+            keepRecordingsWithinMemory();
             evaluate(feed, leaf -> leaf.take(feed, scrape, context));
           }
+        });
+  }
+
+  List<byte[]> save() {
+    List<byte[]> parts = new ArrayList<>();
+    change(() -> parts.addAll(graph.save()));
+    return parts;
+  }
+
+  void restore(List<byte[]> saved, boolean wasLast) {
+    Iterator<byte[]> parts = saved.iterator();
+    List<Feed> earlier =
+        WireReader.ofTrusted(parts.next()).list(in -> Feed.read(in, parts, this, wasLast));
+    change(
+        () -> {
+          earlier.forEach(graph::add);
+          earlier.forEach(graph::remove);
         });
   }
 
@@ -133,6 +156,7 @@ final class Evaluator {
       if (isChanging) {
         roots.clear();
         graph.keepOnly(List.of());
+        feeds().forEach(Feed::forgetRecording);
         adopted = null;
       }
       isChanging = true;
@@ -173,6 +197,7 @@ final class Evaluator {
     }
     if (node instanceof SelectorNode leaf) {
       change.accept(leaf);
+      leaf.catchUp(nowUs);
       leaf.forgetClosedFeeds(nowUs);
     }
     budget.spend(node.pendingWork());
@@ -196,6 +221,20 @@ final class Evaluator {
               .orElseThrow();
       suspend(newest, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
       cells = Node.cellsOf(graph.nodes());
+    }
+  }
+
+  private void keepRecordingsWithinMemory() {
+    long bytes = 0;
+    for (Feed feed : feeds()) {
+      Recording recording = feed.recording();
+      bytes += recording == null ? 0 : recording.weight();
+    }
+    if (bytes > SeriesLimits.RECORDED_BYTES) {
+      // Freeing a little more than it must saves doing this at every scrape.
+      Recording.fit(
+          graph.recordings(),
+          SeriesLimits.RECORDED_BYTES * 31 / 32);
     }
   }
 

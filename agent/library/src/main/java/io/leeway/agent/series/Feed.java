@@ -1,5 +1,10 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.wire.WireReader;
+import java.util.List;
+import java.util.Iterator;
+import io.leeway.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Unknown;
@@ -22,9 +27,14 @@ public final class Feed implements AutoCloseable {
   // Only the evaluator changes these, under its lock.
   private boolean failed;
   private boolean closed;
+private boolean hasBeenRead;
   private volatile boolean listsAllItsMetrics;
   private volatile boolean hasHadTooManyMetrics;
   private long readAtUs;
+  private volatile @Nullable Recording recording;
+  private volatile String lastingName = "";
+  private boolean isOfEarlierRun;
+  private boolean hasLostScrapes;
 
   /** Every metric that the input has had, because a page that lacks one may only be incomplete. */
   private volatile Set<String> metrics = Set.of();
@@ -36,7 +46,7 @@ public final class Feed implements AutoCloseable {
     this.maxAgeUs = MICROSECONDS.convert(config.maxAge());
   }
 
-  /** Whether some expression needs the metric. An input may skip the series of any other. */
+  /** Whether some expression needs the metric. The series of any other are only recorded. */
   public boolean wants(String metric) {
     return evaluator.wants(metric);
   }
@@ -54,7 +64,7 @@ public final class Feed implements AutoCloseable {
   /** Replaces all the input's series with values that were taken at some time in a span. */
   public void publish(Scrape scrape, long earliestUs, long doubtUs) {
     evaluator.publish(
-        this, scrape, new ScrapeContext(this, earliestUs, doubtUs, evaluator.wallUs()));
+        this, scrape, new ScrapeContext(this, earliestUs, doubtUs, evaluator.wallUs(), maxAgeUs, false));
   }
 
   /**
@@ -62,6 +72,14 @@ public final class Feed implements AutoCloseable {
    */
   public boolean tryToPublish(Scrape scrape, long sampledAtUs) {
     return evaluator.runIfIdle(() -> publish(scrape, sampledAtUs));
+  }
+
+  /**
+   * Lets the feed go on from one of this name in a {@linkplain SeriesStore#restore restored} store.
+   * Call it before the first scrape, and only if the input loses nothing while nobody reads it.
+   */
+  public void outlastRestartsAs(String name) {
+    lastingName = name;
   }
 
   /** Changes how long a scrape stands if no other follows. */
@@ -85,8 +103,59 @@ public final class Feed implements AutoCloseable {
     evaluator.remove(this);
   }
 
-  void onRead(Scrape scrape, long nowUs) {
+  /** Reads a feed of an earlier run. It is closed, so windows that reach back to it are unknown. */
+  static Feed read(WireReader in, Iterator<byte[]> parts, Evaluator evaluator, boolean wasLast) {
+    Feed feed = new Feed(evaluator, FeedConfig.of(Duration.ZERO).withLabels(Labels.read(in)), in.flag());
+    feed.onClose();
+    feed.isOfEarlierRun = true;
+    feed.hasLostScrapes = in.flag() || !wasLast;
+    feed.lastingName = in.text();
+    feed.readAtUs = in.signed();
+    feed.metrics = Set.copyOf(in.texts());
+    feed.recording = in.optional(one -> Recording.read(one, parts, feed));
+    return feed;
+  }
+
+  void write(WireWriter out, List<byte[]> parts, List<SavedWindow> longWindows) {
+    config.labels().write(out);
+    out.flag(isOfGauges).flag(hasLostScrapes).text(lastingName).signed(readAtUs).texts(metrics);
+    out.optional(outlastsRestarts() ? recording : null, (it, to) -> it.write(to, parts, longWindows));
+  }
+
+  boolean outlastsRestarts() {
+    return !lastingName.isEmpty();
+  }
+
+  /** Takes over the samples of an earlier run's feed, if that is of the same input. */
+  void inheritFrom(Feed earlier) {
+    Recording inherited = earlier.recording;
+    if (recording == null && inherited != null && lastingName.equals(earlier.lastingName)) {
+      recording = inherited;
+      hasLostScrapes = earlier.hasLostScrapes;
+      metrics = Set.copyOf(earlier.metrics.stream().filter(inherited::has).toList());
+      earlier.recording = null;
+      earlier.metrics = Set.of();
+    }
+  }
+
+  boolean isOfEarlierRun() {
+    return isOfEarlierRun;
+  }
+
+  boolean hasBeenRead() {
+    return hasBeenRead;
+  }
+
+  void onRead(Scrape scrape, ScrapeContext context, long nowUs) {
+    Recording kept = recording;
+    if (kept == null) {
+      kept = new Recording();
+      recording = kept;
+    }
+    kept.add(scrape, hasLostScrapes ? context.afterLoss() : context);
+hasLostScrapes = false;
     failed = false;
+hasBeenRead = true;
     readAtUs = nowUs;
     listsAllItsMetrics = scrape.others().problem() == null;
     if (!hasHadTooManyMetrics && !metrics.containsAll(scrape.metrics().keySet())) {
@@ -110,12 +179,26 @@ public final class Feed implements AutoCloseable {
   void onClose() {
     failed = true;
     closed = true;
+    forgetRecording();
+  }
+
+  void forgetRecording() {
+    recording = null;
+  }
+
+  /** Returns its recent scrapes, or null if it has none. */
+  @Nullable Recording recording() {
+    return recording;
   }
 
   /** Whether the input has ever had the metric, or nothing rules out that it has. */
   boolean mayHave(String metric) {
     return config.mayHave().test(metric)
         && (!listsAllItsMetrics || hasHadTooManyMetrics || hasHad(metric));
+  }
+
+  Set<String> metrics() {
+    return metrics;
   }
 
   boolean hasHad(String metric) {

@@ -1,5 +1,10 @@
 package io.leeway.agent.series;
 
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import io.leeway.protocol.wire.WireWriter;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import java.util.ArrayList;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
@@ -22,11 +27,16 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The nodes of all the expressions that are evaluated, with one node for equal parts. */
 final class Graph {
+private static final int MOST_CLOSED_METRICS = 100_000;
+
   private final Clock clock;
   private Labels server;
   private final WorkBudget budget;
   private final Map<ServerExpression, Node> nodes = new HashMap<>();
   private final List<Feed> feeds = new CopyOnWriteArrayList<>();
+
+  /** The closed feeds whose samples a new window could reach back to, and until when it could. */
+private final Map<Feed, Long> closed = new LinkedHashMap<>();
 
   Graph(Clock clock, Labels server, WorkBudget budget) {
     this.clock = clock;
@@ -56,9 +66,53 @@ final class Graph {
     }
   }
 
-  /** Keeps new leaves from following a feed. Those that follow it already notice that it closed. */
+  /** Takes a feed out of use. A window that lacks its samples is unknown, even a later one. */
   void remove(Feed feed) {
     feeds.remove(feed);
+    if (feed.metrics().isEmpty() && !feed.isOfEarlierRun()) {
+      return;
+    }
+    closed.putIfAbsent(feed, nowUs() + 2 * Recording.KEPT_US);
+    if (closed.keySet().stream().mapToLong(it -> it.metrics().size()).sum() > MOST_CLOSED_METRICS) {
+      closed.clear();
+      recordings().forEach(Recording::startAgain);
+    }
+  }
+
+  /** Returns the recordings of the feeds that are in use. */
+  List<Recording> recordings() {
+    return feeds.stream().map(Feed::recording).filter(Objects::nonNull).toList();
+  }
+
+  /** Prepares for a feed's scrape, which may be the first of an input that an earlier run had. */
+  void beforeScrape(Feed feed) {
+    if (!closed.isEmpty()) {
+      long nowUs = nowUs();
+      closed.values().removeIf(untilUs -> untilUs < nowUs);
+      if (!feed.hasBeenRead()) {
+        closed.keySet().forEach(feed::inheritFrom);
+      }
+    }
+  }
+
+  /** Returns the parts of a checkpoint, of which the first says what the others are. */
+  List<byte[]> save() {
+    Map<Feed, List<SavedWindow>> windows = new LinkedHashMap<>();
+    feeds.forEach(feed -> windows.put(feed, new ArrayList<>()));
+    closed.keySet().forEach(feed -> windows.put(feed, new ArrayList<>()));
+    for (Node node : nodes.values()) {
+      if (node instanceof SelectorNode leaf) {
+        leaf.saveLongWindows(windows);
+      }
+    }
+    long oldestUs = nowUs() - MICROSECONDS.convert(SeriesSelector.LONGEST_HISTORY);
+    windows.keySet().removeIf(feed -> feed.readAtUs() < oldestUs);
+    windows.keySet().removeIf(feed -> feed.metrics().isEmpty() && feed.recording() == null);
+    WireWriter index = new WireWriter();
+    List<byte[]> parts = new ArrayList<>();
+    index.list(windows.entrySet(), (it, out) -> it.getKey().write(out, parts, it.getValue()));
+    parts.add(0, index.toBytes());
+    return parts;
   }
 
   /** Returns an expression's nodes, each after its operands, and makes those that are new. */
@@ -146,6 +200,7 @@ final class Graph {
     SelectorNode leaf =
         new SelectorNode(new Selection(expression, selector, isGauge, server, budget));
     feeds.forEach(leaf::follow);
+    closed.keySet().forEach(leaf::follow);
     return leaf;
   }
 }

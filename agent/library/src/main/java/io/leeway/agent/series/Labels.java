@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -74,6 +75,17 @@ public final class Labels {
               }
             });
     return kept.isEmpty() ? NONE : new Labels(kept.toArray(String[]::new), NO_PAIRS);
+  }
+
+  static Labels read(WireReader in) {
+    return of(in.labels());
+  }
+
+  void write(WireWriter out) {
+    out.unsigned(size());
+    for (String text : pairs()) {
+      out.text(text);
+    }
   }
 
   /** The label's value, or the empty string. */

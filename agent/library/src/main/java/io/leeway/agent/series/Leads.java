@@ -67,9 +67,19 @@ final class Leads {
   }
 
   void rearrange(int[] origins) {
-    leadsUs = Stamps.rearranged(leadsUs, origins);
-    stampedSinceUs = Stamps.rearranged(stampedSinceUs, origins);
-    rows.replaceAll(row -> new Row(row.atUs(), Stamps.rearranged(row.leadsUs(), origins)));
+    leadsUs = Origins.rearranged(leadsUs, origins);
+    stampedSinceUs = Origins.rearranged(stampedSinceUs, origins);
+    rows.replaceAll(row -> new Row(row.atUs(), Origins.rearranged(row.leadsUs(), origins)));
+  }
+
+  void transfer(Transfer state) {
+leadsUs = state.of(leadsUs);
+stampedSinceUs = state.of(stampedSinceUs);
+int count = state.of(rows.size());
+while (rows.size() < count) {
+keep(0);
+}
+rows.replaceAll(row -> new Row(state.of(row.atUs()), state.of(row.leadsUs())));
   }
 
   int cellsPerSeries() {

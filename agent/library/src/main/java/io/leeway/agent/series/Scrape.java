@@ -43,9 +43,9 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       List<Labels> falls,
       Map<Integer, Long> stampsUs,
       @Nullable Unknown problem) {
-    private static final Family NONE = of(List.of(), new double[0]);
+    static final Family NONE = of(List.of(), new double[0]);
     private static final Family SKIPPED = unknown(Unknown.NOT_EVALUATED);
-    private static final Family WITHHELD = unknown(Unknown.INPUT_FAILED);
+    static final Family WITHHELD = unknown(Unknown.INPUT_FAILED);
 
     public static Family of(List<Labels> series, double[] values) {
       return new Family(series, values, values, Map.of(), List.of(), Map.of(), null);
@@ -99,7 +99,13 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     /** The names of the metrics that are left out may take one part in so many of the bytes. */
     private static final int NAMES_SHARE = 8;
 
+    /** The metrics that are not wanted may take one part in so many, on top of the bytes. */
+    private static final int SPARE_SHARE = 2;
+
+    private static final int BYTES_PER_METRIC = 300;
+
     private final Predicate<String> wanted;
+    private final Predicate<String> welcome;
     private final Map<String, Gathered> gathered = new HashMap<>();
     private final Map<String, Family> unknown = new HashMap<>();
     private Family others = Family.NONE;
@@ -108,16 +114,27 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     private int seriesCount;
     private long seriesBytes;
     private long nameBytes;
+    private int spareCount;
+    private long spareBytes;
 
-    /** Of a metric that is not wanted, only the name is kept. */
+    /** A metric that is not wanted is gathered if it fits in a room of its own, or else named. */
     public Builder(Predicate<String> wanted) {
-      this(wanted, Long.MAX_VALUE);
+      this(wanted, metric -> true, Long.MAX_VALUE);
     }
 
-    /** Gathers series whose labels nothing else holds, and so must be kept within a size. */
-    public Builder(Predicate<String> wanted, long maxBytes) {
+    /**
+     * Gathers series whose labels nothing else holds, and so must be kept within a size. Of a metric
+     * that is neither wanted nor welcome, only the name is kept.
+     */
+    public Builder(Predicate<String> wanted, Predicate<String> welcome, long maxBytes) {
       this.wanted = wanted;
+      this.welcome = welcome;
       this.maxBytes = maxBytes;
+    }
+
+    /** Returns whether the metric is wanted, and not just gathered while there is room. */
+    public boolean wants(String metric) {
+      return wanted.test(metric);
     }
 
     /** Notes that the input has the metric, and says whether its series are worth adding. */
@@ -125,8 +142,13 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       if (gathered.containsKey(metric)) {
         return true;
       }
-      if (!unknown.containsKey(metric) && wanted.test(metric)) {
-        gathered.put(metric, new Gathered());
+      if (unknown.containsKey(metric)) {
+        return false;
+      }
+      boolean isSpare = !wanted.test(metric);
+      if (!isSpare || (hasSpareRoom() && welcome.test(metric) && !SeriesLimits.isBeyondQueries(metric))) {
+        gathered.put(metric, new Gathered(isSpare));
+        spareBytes += isSpare ? BYTES_PER_METRIC + metric.length() : 0;
         return true;
       }
       leaveOut(metric, Family.SKIPPED);
@@ -134,17 +156,19 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     }
 
     public Builder add(String metric, Labels labels, double value) {
-      Gathered family = accepts(metric) ? gathered.get(metric) : null;
+      Gathered family = gathered.get(metric);
+      family = family == null && accepts(metric) ? gathered.get(metric) : family;
       if (family == null) {
         return this;
       }
       family.add(labels, value);
-      seriesCount++;
-      seriesBytes += labels.bytes();
+      count(family, 1, labels.bytes());
       if (!labels.areWellFormed()) {
         unknown(metric, Unknown.MALFORMED);
       } else if (family.series.size() > SeriesLimits.SERIES_PER_METRIC || labels.areTooLong()) {
         unknown(metric, Unknown.TOO_MANY_SERIES);
+      } else if (family.isSpare && !hasSpareRoom()) {
+        unknown(metric, Unknown.NOT_EVALUATED);
       } else if (seriesCount > SeriesLimits.SERIES_PER_INPUT) {
         unknown(largestMetric(it -> it.series.size()), Unknown.TOO_MANY_SERIES);
       }
@@ -193,8 +217,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       if (dropped == null) {
         leaveOut(metric, Family.unknown(reason));
       } else {
-        seriesCount -= dropped.series.size();
-        seriesBytes -= dropped.bytes;
+        count(dropped, -dropped.series.size(), -dropped.bytes);
         unknown.put(metric, Family.unknown(reason));
       }
       return this;
@@ -265,9 +288,26 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       }
     }
 
+    private void count(Gathered family, int series, long bytes) {
+      if (family.isSpare) {
+        spareCount += series;
+        spareBytes += bytes;
+      } else {
+        seriesCount += series;
+        seriesBytes += bytes;
+      }
+    }
+
+    private boolean hasSpareRoom() {
+      return spareCount <= SeriesLimits.SPARE_SERIES_PER_INPUT
+          && spareBytes <= Math.min(maxBytes, SeriesLimits.INPUT_BYTES) / SPARE_SHARE;
+    }
+
     private String largestMetric(ToLongFunction<Gathered> size) {
-      return Collections.max(
-              gathered.entrySet(), Comparator.comparingLong(it -> size.applyAsLong(it.getValue())))
+      return gathered.entrySet().stream()
+          .filter(it -> !it.getValue().isSpare)
+          .max(Comparator.comparingLong(it -> size.applyAsLong(it.getValue())))
+          .orElseThrow()
           .getKey();
     }
   }
@@ -278,7 +318,12 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     final List<Labels> falls = new ArrayList<>();
     final Map<Integer, Long> stampsUs = new HashMap<>();
     double[] values = new double[4];
+    final boolean isSpare;
     long bytes;
+
+    Gathered(boolean isSpare) {
+      this.isSpare = isSpare;
+    }
 
     void add(Labels labels, double value) {
       if (series.size() == values.length) {

@@ -6,8 +6,14 @@ package io.leeway.agent.series;
  * @param atUs when the samples were taken, on the input's own clock
  * @param doubtUs how much later than that they may have been taken
  * @param wallUs the host's wall clock when the scrape was published
+ * @param maxAgeUs how long a scrape of the feed then stood
+ * @param followsLoss whether a crash may have lost some scrapes just before it
  */
-record ScrapeContext(Feed feed, long atUs, long doubtUs, long wallUs) {
+record ScrapeContext(Feed feed, long atUs, long doubtUs, long wallUs, long maxAgeUs, boolean followsLoss) {
+  ScrapeContext afterLoss() {
+    return new ScrapeContext(feed, atUs, doubtUs, wallUs, maxAgeUs, true);
+  }
+
   /** Converts seconds since 1970 to the input's clock. The result may be early, and is not late. */
   long timeOf(double unixSeconds) {
     return atUs + doubtUs - (wallUs - (long) (unixSeconds * 1e6));

@@ -1,5 +1,8 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.wire.WireReader;
+import java.util.stream.IntStream;
+import io.leeway.protocol.wire.WireWriter;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.expression.Unknown;
 import java.util.ArrayList;
@@ -34,6 +37,12 @@ final class SelectedSeries {
 
   private static final long[] NO_TIMES = {};
 
+  /** Playing a scrape takes about as long as so many of its samples do. */
+  private static final int SAMPLES_PER_SCRAPE = 10;
+
+  private static final long UNBEGUN = -1;
+  private static final long UP_TO_DATE = Long.MAX_VALUE;
+
   private Selection selection;
   private final Feed feed;
   private final long reachUs;
@@ -56,6 +65,9 @@ final class SelectedSeries {
   private boolean sampled;
   private long sampledAtUs;
 
+  /** The number of the recorded scrape that it needs next, while it is being filled. */
+  private long needed = UNBEGUN;
+
   SelectedSeries(Selection selection, Feed feed) {
     this.selection = selection;
     this.feed = feed;
@@ -63,8 +75,120 @@ final class SelectedSeries {
     this.stages = selection.newStages(feed.maxAgeUs());
   }
 
-  /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
+  /** Takes the feed's newest scrape, unless that must wait its turn in {@link #catchUp}. */
   Change take(Scrape samples, ScrapeContext scrape, boolean keepsSpans) {
+    if (isBehind()) {
+      if (stages.length > 0 && recordingOfMetric() != null) {
+        return Change.NONE;
+      }
+      giveUp(Unknown.NOT_EVALUATED);
+      takeNext(samples, scrape, keepsSpans);
+      needed = UP_TO_DATE;
+      return Change.SERIES;
+    }
+    return takeNext(samples, scrape, keepsSpans);
+  }
+
+  /** An older recording might reach back to a feed that has closed and been forgotten. */
+  boolean canCatchUp(long nowUs) {
+    return isBehind()
+        && !feed.isClosed()
+        && nowUs - feed.readAtUs() <= Recording.KEPT_US
+        && recordingOfMetric() != null;
+  }
+
+  private boolean isBehind() {
+    return needed != UP_TO_DATE;
+  }
+
+  /** Takes as many of the recorded scrapes that it lacks as the budget allows. */
+  void catchUp(boolean keepsSpans) {
+    Recording recording = recordingOfMetric();
+    WorkBudget budget = selection.budget();
+    if (recording == null || !budget.mayFill()) {
+      return;
+    }
+    if (needed < recording.knownFrom(selection.metric())) {
+      giveUp(Unknown.NOT_EVALUATED);
+      SavedWindow saved = recording.takeWindow(selection.expression());
+      needed =
+          saved != null && restore(saved)
+              ? saved.needed()
+              : recording.startFor(selection.metric(), lookBackUs(), feed);
+    }
+    recording.play(
+        selection.metric(),
+        needed,
+        feed,
+        (samples, scrape) -> {
+          int count = Math.max(series.length, samples.family(selection.metric()).series().size());
+          boolean isRearranged = takeNext(samples, scrape, keepsSpans) == Change.SERIES;
+          needed++;
+          budget.spendOnFilling(SAMPLES_PER_SCRAPE + count * (isRearranged ? SAMPLES_PER_SCRAPE : 1));
+          return budget.mayFill();
+        });
+    needed = needed == recording.next() ? UP_TO_DATE : needed;
+  }
+
+  /** Adds the window's state to a list, unless the recording could fill it again. */
+  void saveIfLong(List<SavedWindow> windows) {
+    Recording recording = feed.outlastsRestarts() && sampled ? feed.recording() : null;
+    String metric = selection.metric();
+    if (recording == null || reachUs == 0 || recording.reaches(metric, lookBackUs(), feed)) {
+      return;
+    }
+    WireWriter out = new WireWriter().list(Arrays.asList(series), Labels::write);
+    transfer(Transfer.to(out));
+    long next = Math.min(needed, recording.next());
+    windows.add(
+        new SavedWindow(selection.expression().text(), metric, next, selection.server(), out.toBytes()));
+  }
+
+  /** Takes up a saved state, and returns false if the server's labels have changed too much. */
+  private boolean restore(SavedWindow saved) {
+    Selection present = selection;
+    if (!present.isUnaffectedBy(saved.server())) {
+      return false;
+    }
+    WireReader in = WireReader.ofTrusted(saved.state());
+    series = in.list(Labels::read).toArray(Labels[]::new);
+    values = new Values(series.length);
+    lastSeenUs = new long[series.length];
+    int[] origins = Origins.of(Arrays.asList(series), List.of());
+    Arrays.stream(stages).forEach(stage -> stage.rearrange(origins));
+    lastSeenUs = transfer(Transfer.from(in));
+    sampled = true;
+    selection = present.withServer(saved.server());
+    relabel(present);
+    return sampled;
+  }
+
+  /** Saves or restores the history, and returns when each series was last seen. */
+  private long[] transfer(Transfer state) {
+    sampledAtUs = state.of(sampledAtUs);
+    Arrays.stream(stages).forEach(stage -> stage.transfer(state));
+    return state.of(IntStream.range(0, series.length).mapToLong(this::seenUs).toArray());
+  }
+
+  private long seenUs(int place) {
+    return place < indexes.length ? sampledAtUs : lastSeenUs[place - indexes.length];
+  }
+
+  /** Returns the feed's recording, if that has what the newest scrape said of the metric. */
+  private @Nullable Recording recordingOfMetric() {
+    Recording recording = feed.recording();
+    return recording != null && recording.knownFrom(selection.metric()) < recording.next()
+        ? recording
+        : null;
+  }
+
+  /** A window and an offset each begin at a kept sample, which may be a little further back. */
+  private long lookBackUs() {
+    return reachUs == 0 ? 0 : reachUs + reachUs / 16 + feed.maxAgeUs();
+  }
+
+  /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
+  private Change takeNext(Scrape samples, ScrapeContext scrape, boolean keepsSpans) {
     Family family = samples.family(selection.metric());
     if (family.isWithheld()) {
       problem = family.problem();
@@ -74,10 +198,10 @@ final class SelectedSeries {
     }
     long atUs = scrape.atUs();
     Labels[] before = series;
-    boolean restarts = sampled && (!continuesAt(atUs) || wouldBeMisledBy(family));
+    boolean restarts = sampled && (!continuesAt(scrape) || wouldBeMisledBy(family));
     boolean same = !restarts && family.series().equals(offered) && !hasExpired(atUs);
     if (!same) {
-      Map<Labels, Integer> selected = selection.select(family.series(), feed.config());
+      Map<Labels, Integer> selected = select(family.series());
       if (selected == null) {
         return giveUp(Unknown.AMBIGUOUS);
       } else if (restarts) {
@@ -108,8 +232,9 @@ final class SelectedSeries {
     selection = next;
     if (renamed.length == series.length) {
       series = renamed;
-    } else {
-      giveUp(Unknown.NOT_EVALUATED);
+} else {
+giveUp(Unknown.NOT_EVALUATED);
+needed = UNBEGUN;
     }
   }
 
@@ -129,12 +254,19 @@ final class SelectedSeries {
 
   /** Whether the feed has closed, and the window can no longer see any of its samples. */
   boolean isOver(long nowUs) {
-    return feed.isClosed()
-        && !(feed.hasHad(selection.metric()) && isWithinReach(feed.readAtUs(), nowUs));
+    if (!feed.isClosed()) {
+      return false;
+    }
+    boolean isSeen =
+        feed.isOfEarlierRun() ? nowUs - feed.readAtUs() < reachUs : isWithinReach(feed.readAtUs(), nowUs);
+    return !(isSeen && feed.hasHad(selection.metric()));
   }
 
   @Nullable Unknown problem() {
-    return feed.hasFailed() ? Unknown.INPUT_FAILED : problem;
+    if (feed.hasFailed()) {
+      return Unknown.INPUT_FAILED;
+    }
+    return isBehind() && sampled ? Unknown.WINDOW_FILLING : problem;
   }
 
   Feed feed() {
@@ -158,10 +290,10 @@ final class SelectedSeries {
     return cells;
   }
 
-  private boolean continuesAt(long atUs) {
-    long gapUs = atUs - sampledAtUs;
-    long longestUs = Math.max(feed.maxAgeUs(), reachUs / LONGEST_GAP_DIVISOR);
-    return stages.length == 0 || (gapUs > 0 && gapUs <= longestUs);
+  private boolean continuesAt(ScrapeContext scrape) {
+    long gapUs = scrape.atUs() - sampledAtUs;
+    long longestUs = Math.max(scrape.maxAgeUs(), reachUs / LONGEST_GAP_DIVISOR);
+    return stages.length == 0 || (gapUs > 0 && gapUs <= longestUs && !(scrape.followsLoss() && stages[0].needsEverySample()));
   }
 
   private boolean wouldBeMisledBy(Family family) {
@@ -172,8 +304,18 @@ final class SelectedSeries {
   }
 
   private boolean selectsAnyOf(List<Labels> some) {
-    Map<Labels, Integer> selected = selection.select(some, feed.config());
+    Map<Labels, Integer> selected = select(some);
     return selected == null || !selected.isEmpty();
+  }
+
+  /** Tests only the series that the last scrape did not offer. */
+  private @Nullable Map<Labels, Integer> select(List<Labels> some) {
+    List<Labels> tested = offered == null ? List.of() : offered;
+    @Nullable Labels[] outcomes = new @Nullable Labels[tested.size()];
+    for (int i = 0; i < indexes.length; i++) {
+      outcomes[indexes[i]] = series[i];
+    }
+    return selection.select(some, feed.config(), Origins.of(some, tested), outcomes);
   }
 
   private Change giveUp(Unknown reason) {
@@ -230,7 +372,7 @@ final class SelectedSeries {
     Map<Labels, Integer> places = new HashMap<>();
     for (int i = 0; i < series.length; i++) {
       places.put(series[i], i);
-      long seenUs = i < indexes.length ? sampledAtUs : lastSeenUs[i - indexes.length];
+      long seenUs = seenUs(i);
       boolean hasRoom = seen.size() < selected.size() + SPARE_ROOM;
       boolean isKept = isWithinReach(seenUs, atUs) || (hasRoom && isRecent(seenUs, atUs));
       if (isKept && !selected.containsKey(series[i])) {

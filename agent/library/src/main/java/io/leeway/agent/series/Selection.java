@@ -87,13 +87,24 @@ record Selection(
    * Returns the labels of the series that match, each with its index among those offered. Returns
    * null if two of them have equal labels, since their samples could not be told apart, or if a
    * test of {@code bucket} could mean either a histogram's edges or its own label of that name.
+   *
+   * @param origins for each series its index when it was last offered, or -1 if it is untested
+   * @param outcomes by those indexes, the labels of the series that matched
    */
-  @Nullable Map<Labels, Integer> select(List<Labels> offered, FeedConfig feed) {
+  @Nullable Map<Labels, Integer> select(
+      List<Labels> offered, FeedConfig feed, int[] origins, @Nullable Labels[] outcomes) {
     Labels origin = feed.labels().from(server).inOneArray();
     Predicate<Labels> matches = compile();
     boolean testsBucket = selector.matchers().stream().anyMatch(it -> it.label().equals(BUCKET));
     Map<Labels, Integer> selected = new LinkedHashMap<>();
     for (int i = 0; i < offered.size(); i++) {
+      if (origins[i] >= 0) {
+        Labels known = outcomes[origins[i]];
+        if (known != null && selected.put(known, i) != null) {
+          return null;
+        }
+        continue;
+      }
       Labels labels = offered.get(i).withNormalNumbers().from(origin);
       budget.spend(labels.size() + selector.matchers().size());
       if (testsBucket && hasDisplacedBucket(labels)) {

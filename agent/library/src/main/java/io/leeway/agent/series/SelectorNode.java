@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.Map;
 import io.leeway.protocol.expression.Unknown;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +51,23 @@ final class SelectorNode extends Node {
         changed |= problem != null;
         note(selected.take(scrape, context, keepsSpans));
       }
+    }
+  }
+
+  /** Fills what is new from the feeds' recordings, without waiting for their next scrapes. */
+  void catchUp(long nowUs) {
+    for (SelectedSeries selected : byFeed) {
+      if (selected.canCatchUp(nowUs)) {
+        note(SelectedSeries.Change.SERIES);
+        selected.catchUp(keepsSpans);
+      }
+    }
+  }
+
+  /** Adds each feed that it follows, with its window if a recording could not fill that again. */
+  void saveLongWindows(Map<Feed, List<SavedWindow>> windows) {
+    for (SelectedSeries selected : byFeed) {
+      selected.saveIfLong(windows.computeIfAbsent(selected.feed(), feed -> new ArrayList<>()));
     }
   }
 

@@ -9,6 +9,12 @@ public final class SeriesLimits {
   /** Beyond this, the input's largest metric is given up. */
   public static final int SERIES_PER_INPUT = 20_000;
 
+  /** A scrape also has room for so many series that no expression needs, to be recorded. */
+  public static final int SPARE_SERIES_PER_INPUT = 10_000;
+
+  /** For the recordings of all feeds. Beyond it, the largest metrics lose their oldest samples. */
+  static final long RECORDED_BYTES = 16 << 20;
+
   /** In the names and values of one series' labels. */
   public static final int LABEL_CHARACTERS = 1_000;
 

@@ -1,5 +1,10 @@
 package io.leeway.agent.series;
 
+import java.util.stream.Stream;
+import java.util.HashSet;
+import io.leeway.protocol.datagram.Reading;
+import java.util.Set;
+import java.util.List;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -24,11 +29,12 @@ public final class SeriesStore {
   }
 
   private final Clock clock;
-  private Labels server;
+  private volatile Labels server;
   private final Evaluator evaluator;
   private final WorkBudget readingBudget;
   private Map<ServerExpression, ResultLog> logs = Map.of();
   private volatile boolean hasInputs;
+private volatile boolean recordsGauges;
   private volatile Runnable inputListener = () -> {};
 
   /** The server's labels, and its id as {@code instance}, are labels of every series. */
@@ -60,6 +66,57 @@ public final class SeriesStore {
       server = next;
       evaluator.relabel(next);
     }
+  }
+
+  /** Returns the metrics that the server's inputs have or have had. It never waits. */
+  public Set<String> metrics() {
+    Set<String> metrics = new HashSet<>();
+    evaluator.feeds().forEach(feed -> metrics.addAll(feed.metrics()));
+    return metrics;
+  }
+
+  /**
+   * Returns the series that a metric had when it was last read, with their inputs' and the server's
+   * labels. There are none while it is unknown, or has no room to be recorded. It never waits.
+   */
+  public Stream<Labels> seriesOf(String metric) {
+    return evaluator.feeds().stream()
+        .flatMap(
+            feed -> {
+              Recording recording = feed.recording();
+              Labels origin = feed.config().labels().from(server).inOneArray();
+              List<Labels> own = recording == null ? List.of() : recording.seriesOf(metric);
+              return feed.mayHave(metric)
+                  ? own.stream().map(labels -> labels.withNormalNumbers().from(origin))
+                  : Stream.empty();
+            });
+  }
+
+  /** Returns all that a later run needs to go on with the windows. No part may be changed. */
+  public List<byte[]> save() {
+    return evaluator.save();
+  }
+
+  /**
+   * Takes what an earlier run saved, before any feed has published. The caller vouches that the
+   * parts are whole, and are of this server and of this monotonic clock.
+   *
+   * @param wasLast whether that run took no scrape after it saved them
+   */
+  public void restore(List<byte[]> parts, boolean wasLast) {
+    evaluator.restore(parts, wasLast);
+  }
+
+  // This lets a new window over a gauge be filled at once. It is off by default because the agent's
+  // thread must then wake once more in each second. Turn it on where the agent has a process of its
+  // own, as the daemon does. See journal/agents-remember.md.
+  /** Has the declared gauges sampled and recorded even while no expression names one. */
+  public void recordGauges() {
+    recordsGauges = true;
+  }
+
+  public boolean recordsGauges() {
+    return recordsGauges;
   }
 
   public int feedCount() {

@@ -20,6 +20,14 @@ interface Stage {
   /** Follows a change in the list of series: each has its old index, or -1 if it is new. */
   void rearrange(int[] origins);
 
+  /** Whether its result could be far off if it lacked some samples between two that it has. */
+  default boolean needsEverySample() {
+    return false;
+  }
+
+  /** Saves all that it has gathered, or restores that once it has as many series as it had. */
+  void transfer(Transfer state);
+
   /** Counts the numbers that it holds for each series now. */
   int cellsPerSeries();
 }

@@ -32,12 +32,11 @@ final class Stamps {
     return stampUs > beforeUs ? Order.LATER : Order.EARLIER;
   }
 
-  void rearrange(int[] origins) {
-    lastUs = rearranged(lastUs, origins);
+  void transfer(Transfer state) {
+lastUs = state.of(lastUs);
   }
 
-  /** Lays times out for a new list of series. A new series has {@link SampleNotes#NO_STAMP}. */
-  static long[] rearranged(long[] timesUs, int[] origins) {
-    return Arrays.stream(origins).mapToLong(old -> old < 0 ? NO_STAMP : timesUs[old]).toArray();
+  void rearrange(int[] origins) {
+    lastUs = Origins.rearranged(lastUs, origins);
   }
 }

@@ -118,9 +118,9 @@ final class StepWindow implements Stage {
     totals = totals.rearranged(origins, 1);
     lastResiduals = lastResiduals == null ? null : lastResiduals.rearranged(origins, 1);
     lastResults = lengthUs == 0 ? lastResults.rearranged(origins, 1) : lastResults;
-    lastValues = rearranged(lastValues, origins, 0);
-    creationsS = rearranged(creationsS, origins, Double.NaN);
-    lastSeenUs = Stamps.rearranged(lastSeenUs, origins);
+    lastValues = Origins.rearranged(lastValues, origins, 0);
+    creationsS = Origins.rearranged(creationsS, origins, Double.NaN);
+    lastSeenUs = Origins.rearranged(lastSeenUs, origins);
     stamps.rearrange(origins);
     if (leads != null) {
       leads.rearrange(origins);
@@ -128,13 +128,36 @@ final class StepWindow implements Stage {
   }
 
   @Override
+  public void transfer(Transfer state) {
+past.transfer(state);
+stamps.transfer(state);
+totals.transfer(state);
+lastResults.transfer(state);
+lastValues = state.of(lastValues);
+lastSeenUs = state.of(lastSeenUs);
+lastAtUs = state.of(lastAtUs);
+creationsS = state.of(creationsS);
+if (state.of(leads != null)) {
+leads = leads == null ? new Leads(totals.size()) : leads;
+leads.transfer(state);
+}
+if (state.of(lastResiduals != null)) {
+lastResiduals = lastResiduals == null ? new Values(totals.size()) : lastResiduals;
+lastResiduals.transfer(state);
+}
+}
+
+@Override
+public boolean needsEverySample() {
+return scale == Scale.NONE;
+  }
+
+  @Override
   public int cellsPerSeries() {
     return (past.capacity() + 3) * Values.CELLS + (leads == null ? 0 : leads.cellsPerSeries());
   }
 
-  private static double[] rearranged(double[] numbers, int[] origins, double ofNew) {
-    return Arrays.stream(origins).mapToDouble(old -> old < 0 ? ofNew : numbers[old]).toArray();
-  }
+  
 
   private void followStamps(SampleNotes notes, boolean isKept) {
     if (leads == null && notes.hasStamps()) {

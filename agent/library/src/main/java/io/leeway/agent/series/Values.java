@@ -134,6 +134,14 @@ final class Values {
     }
   }
 
+  /** Saves or restores the values. A restored quotient has lost its span, which only widens it. */
+  void transfer(Transfer state) {
+    state.of(lows);
+    if (state.of(highs != lows)) {
+      highs = state.of(highs == lows ? lows.clone() : highs);
+    }
+  }
+
   /** Counts the numbers that each value takes. */
   int cellsPerValue() {
     return amounts == null ? CELLS : 2 * CELLS + 1;

@@ -34,6 +34,15 @@ final class WorkBudget {
   /** A new expression may take so many steps even if the allowance is spent. Most need far less. */
   private static final long FEW_STEPS = 2_000;
 
+  /** New windows are filled with so many samples in a microsecond, and so many at once. */
+  private static final long FILLING_PER_US = 3;
+
+  private static final long MOST_FILLING = 1_000_000;
+
+  /** While a report waits, filling leaves this much unspent. */
+  private static final long FILLING_HELD_BACK = MOST_FILLING * 9 / 10;
+
+  private long filling = MOST_FILLING;
   private long steps = MOST_STEPS;
   private long accruedAtUs;
   private long share;
@@ -57,6 +66,7 @@ final class WorkBudget {
   /** Gives the next expression its share. */
   void beginTurn(boolean mayUseReserve, long nowUs) {
     steps = Math.min(MOST_STEPS, Math.max(0, steps - spent) + (nowUs - accruedAtUs) * STEPS_PER_US);
+    filling = Math.min(MOST_FILLING, filling + (nowUs - accruedAtUs) * FILLING_PER_US);
     accruedAtUs = nowUs;
     share = Math.max(0, mayUseReserve ? steps : steps - MOST_STEPS / 2) / 2;
     allowance -= drawsOnAllowance ? spent : 0;
@@ -75,6 +85,15 @@ final class WorkBudget {
     if (spent > share) {
       throw new Overrun();
     }
+  }
+
+  /** Returns whether a new window may take recorded samples now. If not, it goes on later. */
+  boolean mayFill() {
+    return filling > (delaysReport ? FILLING_HELD_BACK : 0);
+  }
+
+  void spendOnFilling(int samples) {
+    filling -= samples;
   }
 
   /** Whether this turn has fewer steps than it would have if no report waited for it. */

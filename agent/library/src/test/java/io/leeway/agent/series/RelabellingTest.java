@@ -33,7 +33,7 @@ class RelabellingTest extends StoreFixture {
   }
 
   @Test
-  void aWindowStartsAgainIfTheNewLabelsSelectOtherSeries() {
+  void aWindowIsFilledAgainIfTheNewLabelsSelectOtherSeries() {
     SeriesSelector notTest =
         SeriesSelector.of("x", new LabelMatcher("env", LabelMatcher.Kind.NOT_EQUAL, "test"));
     ServerExpression lowest =
@@ -45,9 +45,7 @@ class RelabellingTest extends StoreFixture {
 
     store.relabel(Map.of("env", "prod"));
     scrape("x env test 5", "x env prod 7");
-    assertThat(store.read(lowest, nowUs + 1, nowUs + 1).reason()).isEqualTo(Unknown.WINDOW_FILLING);
-
-    fill("x env test 5", "x env prod 7");
+    
     assertIsCloseTo(lowest, 12, 0);
   }
 
@@ -60,9 +58,7 @@ class RelabellingTest extends StoreFixture {
 
     store.relabel(Map.of());
     scrape("x env test 5");
-    assertThat(store.read(byEnv, nowUs + 1, nowUs + 1).reason()).isEqualTo(Unknown.WINDOW_FILLING);
-
-    fill("x env test 5");
+    
     assertThat(valueOf(byEnv)).isEqualTo(KeyedValue.of(new Key(List.of("test")), 5, 5));
   }
 

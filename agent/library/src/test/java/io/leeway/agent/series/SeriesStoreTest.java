@@ -181,7 +181,7 @@ class SeriesStoreTest extends StoreFixture {
   void aMetricThatWasSkippedIsUnknownAndNotAbsent() {
     assertThat(feed.wants("x")).isFalse();
     want(X);
-    feed.publish(new Scrape.Builder(metric -> false).add("x", Labels.NONE, 1).build(), nowUs);
+    feed.publish(new Scrape.Builder(metric -> false, metric -> false, 1_000).add("x", Labels.NONE, 1).build(), nowUs);
     assertThat(read(X)).isEqualTo("NOT_EVALUATED");
     assertThat(feed.wants("x")).isTrue();
   }
@@ -239,9 +239,9 @@ class SeriesStoreTest extends StoreFixture {
       newest.add(read(large.get(9)));
     }
     assertThat(newest).containsOnly("WINDOW_FILLING", "TOO_MANY_SERIES");
-    // Each holds 4,000 series of about 66 intervals and their results: over a seventh of the limit.
-    assertThat(large.subList(0, 6).stream().map(this::read)).containsOnly("4000.0");
-    assertThat(large.subList(6, 10).stream().map(this::read))
+    // Each holds 4,000 series of about 66 intervals and their results: over an eighth of the limit.
+    assertThat(large.subList(0, 7).stream().map(this::read)).containsOnly("4000.0");
+    assertThat(large.subList(7, 10).stream().map(this::read))
         .isSubsetOf("WINDOW_FILLING", "TOO_MANY_SERIES");
     assertThat(read(small)).isEqualTo("0.0");
 

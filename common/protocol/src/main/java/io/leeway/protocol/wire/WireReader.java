@@ -61,6 +61,11 @@ public final class WireReader {
     }
   }
 
+  /** Returns a reader of bytes that this process wrote, for a caller that reads them bit by bit. */
+  public static WireReader ofTrusted(byte[] bytes) {
+    return new WireReader(ByteBuffer.wrap(bytes), Integer.MAX_VALUE);
+  }
+
   public static void require(boolean condition, String problem) {
     if (!condition) {
       throw new MalformedMessageException(problem);

@@ -1,0 +1,110 @@
+package io.leeway.daemon;
+
+import java.nio.file.attribute.PosixFilePermissions;
+import io.leeway.agent.series.SeriesStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.zip.CheckedOutputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.DataInputStream;
+import java.util.zip.CRC32C;
+import java.io.BufferedOutputStream;
+import io.leeway.protocol.time.Clock;
+import java.nio.file.Path;
+import java.util.zip.CheckedInputStream;
+import java.util.ArrayList;
+import java.nio.file.Files;
+import java.io.BufferedInputStream;
+import java.nio.file.StandardCopyOption;
+/**
+ * The file in which a daemon keeps its store for its next run. Samples are dated by the monotonic
+ * clock, so the file is believed only by the same server, and only while that clock runs on.
+ *
+ * <p>It has a mark, a version, the server's id, the boot's id, both clocks, whether the run then
+ * ended, the store's parts with their lengths, and a CRC-32C of all that.
+ */
+record CheckpointFile(Path path, String id, String boot, Clock clock) {
+  private static final int MARK = 0x4c57_4350;
+  private static final int VERSION = 1;
+  private static final long OLDEST_US = 15 * 60_000_000L;
+
+  /** The two clocks must agree this well on the file's age, or else the host has slept. */
+  private static final long AGREEMENT_US = 1_000_000;
+
+  /** Replaces the file. It is not forced to disk, since no later boot would believe it. */
+  void save(SeriesStore store, boolean isLast) throws IOException {
+    List<byte[]> parts = store.save();
+    Path draft = path.resolveSibling(path.getFileName() + ".new");
+    Files.createDirectories(path.resolveSibling(""));
+    Files.deleteIfExists(draft);
+    if (draft.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      Files.createFile(
+          draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
+    CRC32C checksum = new CRC32C();
+    try (DataOutputStream out =
+        new DataOutputStream(
+            new CheckedOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)), checksum))) {
+      out.writeInt(MARK);
+      out.writeInt(VERSION);
+      out.writeUTF(id);
+      out.writeUTF(boot);
+      out.writeLong(clock.monotonicUs());
+      out.writeLong(clock.wallUs());
+      out.writeBoolean(isLast);
+      out.writeInt(parts.size());
+      for (byte[] part : parts) {
+        out.writeInt(part.length);
+        out.write(part);
+      }
+      out.writeLong(checksum.getValue());
+    }
+    Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /**
+   * Hands the file's contents to a store that has had no scrape, and deletes the file, since what it
+   * says of the run's end is true only once.
+   *
+   * @throws IOException to say why it is not believed, in which case the store is as it was
+   */
+  void restore(SeriesStore store) throws IOException {
+    CRC32C checksum = new CRC32C();
+    List<byte[]> parts = new ArrayList<>();
+    boolean wasLast;
+    try (DataInputStream in =
+        new DataInputStream(
+            new CheckedInputStream(new BufferedInputStream(Files.newInputStream(path)), checksum))) {
+      checkHeader(in);
+      wasLast = in.readBoolean();
+      for (int left = in.readInt(); left > 0; left--) {
+        parts.add(in.readNBytes(Math.max(0, in.readInt())));
+      }
+      require(checksum.getValue() == in.readLong(), "it is damaged");
+    } catch (EOFException e) {
+      throw new IOException("it is cut short", e);
+    }
+    Files.delete(path);
+    store.restore(parts, wasLast);
+  }
+
+  private void checkHeader(DataInputStream in) throws IOException {
+    require(in.readInt() == MARK, "it is no checkpoint");
+    require(in.readInt() == VERSION, "it is of another version of Leeway");
+    require(in.readUTF().equals(id), "it is another server's");
+    require(in.readUTF().equals(boot), "it is from another boot");
+    long ageUs = clock.monotonicUs() - in.readLong();
+    long wallAgeUs = clock.wallUs() - in.readLong();
+    require(
+        ageUs >= 0 && Math.abs(ageUs - wallAgeUs) <= AGREEMENT_US,
+        "the host has slept or its clock has been set, so its age is unknown");
+    require(ageUs <= OLDEST_US, "it is over 15 minutes old");
+  }
+
+  private static void require(boolean condition, String problem) throws IOException {
+    if (!condition) {
+      throw new IOException(problem);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.leeway.daemon;
+
+import io.leeway.agent.series.SeriesStore;
+import io.leeway.daemon.config.DaemonConfig;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import io.leeway.protocol.time.Clock;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import java.nio.file.Files;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a daemon's windows in its {@code state_dir}. Windows can always fill again, so no trouble
+ * with that folder stops the daemon.
+ */
+final class Checkpointer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+
+  /** After a crash, this and the restart must fit in the minute that a rate of 5m can bridge. */
+  private static final long PERIOD_S = 30;
+
+  private static final long PATIENCE_S = 5;
+
+  private final SeriesStore store;
+  private final Supplier<DaemonConfig> config;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(Checkpointer::newThread);
+  private boolean isFailing;
+
+  /** Starts saving a store, to the folder that the config of the moment names. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure to save is logged.
+  Checkpointer(SeriesStore store, Supplier<DaemonConfig> config) {
+    this.store = store;
+    this.config = config;
+    thread.scheduleWithFixedDelay(() -> save(false), 0, PERIOD_S, TimeUnit.SECONDS);
+  }
+
+  /** Gives a new store what the last run saved, if that can be believed. */
+  static void restore(SeriesStore store, DaemonConfig config) {
+    CheckpointFile file = fileOf(config);
+    if (file != null && Files.isRegularFile(file.path())) {
+      try {
+        file.restore(store);
+        LOG.info("Windows go on from {}", file.path());
+      } catch (IOException | RuntimeException e) {
+        LOG.warn("Windows start again, without {}: {}", file.path(), e.getMessage());
+      }
+    }
+  }
+
+  /** Saves for the last time. Every input must have stopped. */
+  @Override
+  public void close() {
+    if (thread.isShutdown()) {
+      return;
+    }
+    thread.execute(() -> save(true));
+    thread.shutdown();
+    try {
+      thread.awaitTermination(PATIENCE_S, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void save(boolean isLast) {
+    CheckpointFile file = fileOf(config.get());
+    try {
+      if (file != null) {
+        file.save(store, isLast);
+      }
+      isFailing = false;
+    } catch (IOException | RuntimeException e) {
+      if (!isFailing) {
+        LOG.warn("Windows will not outlast a restart, as state_dir cannot be written: {}", e.toString());
+      }
+      isFailing = true;
+    }
+  }
+
+  private static @Nullable CheckpointFile fileOf(DaemonConfig config) {
+    return config
+        .stateDir()
+        .map(it -> new CheckpointFile(it.resolve("checkpoint"), config.source().id(), bootId(), Clock.SYSTEM))
+        .orElse(null);
+  }
+
+  /** Where the system names no boot, the clocks' disagreement shows a new one. */
+  private static String bootId() {
+    try {
+      return String.join("", Files.readAllLines(BOOT_ID));
+    } catch (IOException e) {
+      return "";
+    }
+  }
+
+  private static Thread newThread(Runnable task) {
+    Thread thread = new Thread(task, "checkpoints");
+    thread.setDaemon(true);
+    return thread;
+  }
+}

@@ -1,0 +1,137 @@
+package io.leeway.daemon;
+
+import io.leeway.agent.series.Scrape;
+import org.junit.jupiter.api.io.TempDir;
+import java.time.Duration;
+import java.util.Objects;
+import io.leeway.agent.series.SeriesProbe;
+import io.leeway.protocol.expression.ServerExpression;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.nio.file.StandardCopyOption;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.agent.series.Feed;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.time.Clock;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.leeway.agent.series.FeedConfig;
+import java.nio.file.Files;
+import io.leeway.agent.series.Labels;
+import java.io.InputStream;
+import io.leeway.protocol.expression.SeriesSelector;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+class CheckpointFileTest {
+  /** The first release of the format wrote this, after {@link #runForAnHour}. Never replace it. */
+  private static final String STORED = "checkpoint-1";
+
+  private static final List<ServerExpression> EXPRESSIONS =
+      List.of(
+          sumOf(WindowCall.Function.RATE, 5, 0),
+          sumOf(WindowCall.Function.RATE, 60, 0),
+          sumOf(WindowCall.Function.AVG_OVER_TIME, 30, 20));
+
+  @TempDir Path folder;
+  private final SeriesProbe before = new SeriesProbe();
+  private final SeriesProbe after = new SeriesProbe();
+  private final Feed feedBefore = pageOf(before);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void windowsGoOnFromTheFileOfThisBuildAndOfTheFirst(boolean isStored) throws IOException {
+    runForAnHour();
+    if (isStored) {
+      try (InputStream stored = Objects.requireNonNull(getClass().getResourceAsStream(STORED))) {
+        Files.write(path(), stored.readAllBytes());
+      }
+    }
+    new CheckpointFile(path(), "s1", "boot", after).restore(after.store);
+    after.store.setExpressions(EXPRESSIONS);
+    publish(after, pageOf(after), 3_730);
+    publish(before, feedBefore, 3_730);
+
+    assertThat(after.read(EXPRESSIONS.get(1))).isEqualTo("1.25");
+    for (ServerExpression expression : EXPRESSIONS) {
+      assertThat(after.read(expression)).matches("[\\d.]+").isEqualTo(before.read(expression));
+    }
+    assertThat(path()).doesNotExist();
+  }
+
+  @Test
+  void aFileThatIsTornOrDamagedAnywhereIsNotBelieved() throws IOException {
+    runForAnHour();
+    byte[] whole = Files.readAllBytes(path());
+    for (int at = 0; at < whole.length; at += at < 60 || at > whole.length - 200 ? 1 : 97) {
+      Files.write(path(), Arrays.copyOf(whole, at));
+      assertRefused("s1", "boot", after, "cut short");
+      byte[] damaged = whole.clone();
+      damaged[at] ^= 0x40;
+      Files.write(path(), damaged);
+      assertRefused("s1", "boot", after, "");
+    }
+  }
+
+  @Test
+  void norIsOneOfAnotherServerOrBootOrOfAnUnknownOrGreatAge() throws IOException {
+    runForAnHour();
+    assertRefused("s2", "boot", after, "another server's");
+    assertRefused("s1", "later", after, "another boot");
+    SeriesProbe slept =
+        new SeriesProbe() {
+          @Override
+          public long wallUs() {
+            return super.wallUs() + 1_000_001;
+          }
+        };
+    slept.nowUs = after.nowUs;
+    assertRefused("s1", "boot", slept, "age is unknown");
+    after.nowUs--;
+    assertRefused("s1", "boot", after, "age is unknown");
+    after.nowUs += 900_000_002;
+    assertRefused("s1", "boot", after, "15 minutes old");
+  }
+
+  private void assertRefused(String id, String boot, Clock clock, String reason) {
+    assertThatIOException()
+        .isThrownBy(() -> new CheckpointFile(path(), id, boot, clock).restore(after.store))
+        .withMessageContaining(reason);
+    assertThat(after.store.save()).hasSize(1);
+  }
+
+  private void runForAnHour() throws IOException {
+    before.store.setExpressions(EXPRESSIONS);
+    for (int second = 10; second <= 3_700; second += 10) {
+      publish(before, feedBefore, second);
+    }
+    new CheckpointFile(path(), "s1", "boot", before).save(before.store, true);
+    after.nowUs = before.nowUs;
+  }
+
+  private Path path() {
+    return folder.resolve("checkpoint");
+  }
+
+  private static Feed pageOf(SeriesProbe server) {
+    Feed feed = server.store.addFeed(FeedConfig.of(Duration.ofSeconds(20)));
+    feed.outlastRestartsAs("page");
+    return feed;
+  }
+
+  private static void publish(SeriesProbe server, Feed feed, int second) {
+    server.nowUs = second * 1_000_000L;
+    Scrape.Builder scrape = new Scrape.Builder(feed::wants).add("x", Labels.NONE, second / 4.0);
+    scrape.add("x", Labels.of("k", "stamped"), second).stampLast("x", server.wallUs());
+    feed.publish(scrape.build(), server.nowUs);
+  }
+
+  private static ServerExpression sumOf(WindowCall.Function function, int minutes, int ago) {
+    SeriesSelector selector = new SeriesSelector("x", List.of(), Duration.ofMinutes(ago));
+    return Aggregation.of(
+        Aggregation.Function.SUM, WindowCall.of(function, selector, Duration.ofMinutes(minutes)));
+  }
+}

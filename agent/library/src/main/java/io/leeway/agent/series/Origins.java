@@ -1,0 +1,70 @@
+package io.leeway.agent.series;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+/** Matches a new list of series with the one before it. */
+final class Origins {
+  /** A series that has not moved further than this is found without a hash table. */
+  private static final int NEAR = 4;
+
+  /** So many others are found by a search of the whole list. */
+  private static final int FEW = 8;
+
+  private Origins() {}
+
+  /** Returns for each series its index in the earlier list, or -1 if it is new. */
+  static int[] of(List<Labels> series, List<Labels> earlier) {
+    int[] origins = new int[series.size()];
+    Map<Labels, Integer> places = null;
+    int expected = 0;
+    int searches = 0;
+    for (int i = 0; i < origins.length; i++) {
+      int origin = find(series.get(i), earlier, expected, expected + NEAR);
+      if (origin < 0 && searches++ < FEW) {
+        origin = find(series.get(i), earlier, 0, earlier.size());
+      } else if (origin < 0) {
+        places = places == null ? placesOf(earlier) : places;
+        origin = places.getOrDefault(series.get(i), -1);
+      }
+      origins[i] = origin;
+      expected = origin < 0 ? expected : origin + 1;
+    }
+    return origins;
+  }
+
+  /** Lays numbers out for a new list of series. */
+  static double[] rearranged(double[] numbers, int[] origins, double ofNew) {
+    double[] next = new double[origins.length];
+    for (int i = 0; i < next.length; i++) {
+      next[i] = origins[i] < 0 ? ofNew : numbers[origins[i]];
+    }
+    return next;
+  }
+
+  /** Lays times out for a new list of series. A new series has {@link SampleNotes#NO_STAMP}. */
+  static long[] rearranged(long[] timesUs, int[] origins) {
+    long[] next = new long[origins.length];
+    for (int i = 0; i < next.length; i++) {
+      next[i] = origins[i] < 0 ? SampleNotes.NO_STAMP : timesUs[origins[i]];
+    }
+    return next;
+  }
+
+  private static int find(Labels labels, List<Labels> list, int from, int until) {
+    for (int i = from; i < Math.min(until, list.size()); i++) {
+      if (labels.equals(list.get(i))) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  private static Map<Labels, Integer> placesOf(List<Labels> series) {
+    Map<Labels, Integer> places = new HashMap<>();
+    for (int i = 0; i < series.size(); i++) {
+      places.put(series.get(i), i);
+    }
+    return places;
+  }
+}

@@ -1,0 +1,158 @@
+package io.leeway.agent.series;
+
+import java.util.Iterator;
+import io.leeway.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import io.leeway.agent.series.Scrape.Family;
+import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
+/**
+ * The part of a {@link Recording} that is about one metric. It knows every scrape from some number
+ * on, and in those before its first chunk the metric had no series.
+ */
+final class Track {
+  private static final int OVERHEAD_BYTES = 200;
+
+  private final String metric;
+  private final List<Chunk> chunks = new ArrayList<>(0);
+  private Chunk.@Nullable Writer open;
+  private long knownFrom;
+
+  /** The number of the last scrape in which the metric had series, or may have had. */
+  private long lastUsed;
+
+  private long closedWeight;
+  private volatile List<Labels> series = List.of();
+
+  Track(String metric, long knownFrom) {
+    this.metric = metric;
+    this.knownFrom = knownFrom;
+    this.closedWeight = OVERHEAD_BYTES + (long) metric.length();
+  }
+
+  static Track read(WireReader in, Iterator<byte[]> parts) {
+    Track track = new Track(in.text(), in.unsigned());
+    track.lastUsed = in.unsigned();
+    in.list(one -> Chunk.read(one, parts)).forEach(track::keep);
+    return track;
+  }
+
+  void write(WireWriter out, List<byte[]> parts) {
+    out.text(metric).unsigned(knownFrom).unsigned(lastUsed);
+out.list(allChunks(), (chunk, to) -> chunk.write(to, parts));
+  }
+
+  String metric() {
+    return metric;
+  }
+
+  /** Returns the metric's present series. Any thread may call. */
+  List<Labels> series() {
+    return series;
+  }
+
+  long knownFrom() {
+    return knownFrom;
+  }
+
+  /** Returns about how many bytes it keeps in memory. */
+  long weight() {
+    return closedWeight + (open == null ? 0 : open.weight());
+  }
+
+  /** Adds a scrape. One that would start the metric's windows again ends all that came before. */
+  void add(long number, Family family, boolean mayBeOld) {
+    if (family.problem() != null || !family.series().isEmpty()) {
+      lastUsed = number;
+    }
+    if (family.problem() == null ? family.upperValues() != family.values() : !family.isWithheld()) {
+      forgetAllBefore(number + 1);
+      series = List.of();
+      return;
+    }
+    if (open != null && number % Timeline.SCRAPES_PER_CHUNK == 0) {
+      open.chargeForGone(family.series());
+      keep(open.toChunk());
+      open = null;
+    }
+    open = open == null ? new Chunk.Writer(number) : open;
+    open.add(family, mayBeOld);
+    if (series != open.series()) {
+      series = open.series();
+    }
+  }
+
+  /** Frees the chunks that end before a scrape, and returns whether nothing of use is left. */
+  boolean expire(long number) {
+    while (chunks.size() > 1 && chunks.get(1).first() <= number) {
+      dropOldestChunk();
+    }
+    return lastUsed < number;
+  }
+
+  /** Frees its oldest samples, and returns false if it has none. */
+  boolean shorten(long nextNumber) {
+    int count = chunks.size() + (open == null ? 0 : 1);
+    if (count > 1) {
+      dropOldestChunk();
+    } else if (count == 1) {
+      forgetAllBefore(nextNumber);
+    }
+    return count > 0;
+  }
+
+  private void dropOldestChunk() {
+    closedWeight -= chunks.remove(0).weight();
+    knownFrom = (chunks.isEmpty() ? allChunks() : chunks).get(0).first();
+  }
+
+  private void forgetAllBefore(long number) {
+    chunks.forEach(chunk -> closedWeight -= chunk.weight());
+    chunks.clear();
+    open = null;
+    knownFrom = number;
+  }
+
+  private void keep(Chunk chunk) {
+    chunks.add(chunk);
+    closedWeight += chunk.weight();
+  }
+
+  private List<Chunk> allChunks() {
+    List<Chunk> all = new ArrayList<>(chunks);
+    if (open != null) {
+      all.add(open.toChunk());
+    }
+    return all;
+  }
+
+  /** Reads the scrapes that the track has now, in their order. */
+  final class Cursor {
+    private final List<Chunk> all = allChunks();
+    private int index = -1;
+    private Chunk.@Nullable Reader reader;
+    private long next;
+
+    /** Returns what a scrape said, which must be later than the last one asked for. */
+    Family read(long number) {
+      for (; index + 1 < all.size() && all.get(index + 1).first() <= number; index++) {
+        reader = null;
+      }
+      if (index < 0) {
+        return Family.NONE;
+      } else if (reader == null) {
+        reader = new Chunk.Reader(all.get(index));
+        next = all.get(index).first();
+      }
+      while (next++ < number) {
+        reader.next();
+      }
+      return reader.next();
+    }
+
+    boolean mayBeOld() {
+      return reader != null && reader.mayBeOld();
+    }
+  }
+}

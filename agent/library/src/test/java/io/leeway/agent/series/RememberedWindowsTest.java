@@ -1,0 +1,240 @@
+package io.leeway.agent.series;
+
+import java.time.Duration;
+import io.leeway.protocol.expression.ServerExpression;
+import java.util.Arrays;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.agent.series.Scrape.Family;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.util.HashSet;
+import io.leeway.protocol.expression.WindowCall;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import java.util.Set;
+import io.leeway.protocol.expression.SeriesSelector;
+import java.util.Random;
+import static io.leeway.protocol.expression.WindowCall.Function.INCREASE;
+import static io.leeway.protocol.expression.WindowCall.Function.MAX_OVER_TIME;
+import static io.leeway.protocol.expression.WindowCall.Function.RATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Windows that are filled from the recording, and windows that outlast a restart. */
+class RememberedWindowsTest extends StoreFixture {
+  private final StoreFixture next = new StoreFixture() {};
+
+  RememberedWindowsTest() {
+    feed.outlastRestartsAs("page");
+    next.feed.outlastRestartsAs("page");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNewWindowIsAtOnceWhatAStandingOneIs(WindowCall.Function function) {
+    ServerExpression[] all = {call(function, 7, 0), call(function, 900, 0), call(function, 300, 600), sum(ago(900))};
+    want(all);
+    Random random = new Random(1);
+    for (int second = 0; second < 1_500; second++) {
+      publishUnevenly(second, random, List.of(this, next));
+    }
+    next.want(all);
+    for (int second = 1_500; second < 1_600; second++) {
+      publishUnevenly(second, random, List.of(this, next));
+      assertSame(next, this, all);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRestartIsOnlyAGapToAWindowOfAnyLength(WindowCall.Function function) {
+    ServerExpression[] all = {call(function, 300, 0), call(function, 3_600, 0), call(function, 600, 1_800), sum(ago(3_000))};
+    StoreFixture unbroken = new StoreFixture() {};
+    want(all);
+    unbroken.want(all);
+    Random random = new Random(2);
+    for (int second = 0; second < 4_000; second++) {
+      publishUnevenly(second, random, List.of(this, unbroken));
+    }
+    restart(true);
+    for (int second = 4_020; second < 4_200; second++) {
+      publishUnevenly(second, random, List.of(next, unbroken));
+      if (second == 4_100) {
+        next.want(all);
+      } else if (second > 4_100) {
+        assertSame(next, unbroken, all);
+      }
+    }
+  }
+
+  @Test
+  void aCounterThatFirstAppearedInTheWindowCountsByItsCreation() {
+    IntStream.range(0, 100).forEach(second -> scrape("y 1"));
+    scrape("x 5", "x_created " + (wallUs() + 500_000) / 1e6);
+    want(over(INCREASE, 60));
+    scrape("x 6");
+
+    assertThat(read(over(INCREASE, 60))).isEqualTo("6.0");
+  }
+
+  @Test
+  void aNewExpressionDoesNotWaitForASlowInputsNextScrape() {
+    count(this, 0, 100);
+    want(over(RATE, 60), X);
+    store.addFeedOfGauges(EXPORTER).publish(Scrape.EMPTY, nowUs);
+
+    assertThat(read(over(RATE, 60))).isEqualTo("1.0");
+    assertThat(read(X)).isEqualTo("99.0");
+  }
+
+  @Test
+  void noWindowIsFilledAcrossWhatWouldHaveStartedItAgain() {
+    count(this, 0, 100);
+    feed.publish(new Scrape.Builder(feed::wants).unknown("x", Unknown.MALFORMED).build(), nowUs + 1);
+    count(this, 100, 120);
+    want(over(RATE, 60), over(RATE, 10));
+    count(this, 120, 121);
+    assertThat(read(over(RATE, 60))).isEqualTo("WINDOW_FILLING");
+    assertThat(read(over(RATE, 10))).isEqualTo("1.0");
+
+    feed.forgetHistory();
+    want(over(RATE, 15));
+    count(this, 121, 123);
+    assertThat(read(over(RATE, 15))).isEqualTo("WINDOW_FILLING");
+  }
+
+  @Test
+  void aNewWindowThatReachesBackToAClosedInputIsUnknown() {
+    Feed other = store.addFeed(EXPORTER);
+    count(this, 0, 100);
+    other.publish(scrapeOf("x k b 1"), nowUs);
+    other.close();
+    count(this, 100, 130);
+    want(over(RATE, 60), over(RATE, 10));
+    count(this, 130, 131);
+
+    assertThat(read(over(RATE, 60))).isEqualTo("INPUT_FAILED");
+    assertThat(read(over(RATE, 10))).isEqualTo("1.0");
+  }
+
+  @Test
+  void aWindowThatReachesBackToAnInputWhichTheRestartLostIsUnknown() {
+    count(this, 0, 100);
+    store.addFeed(EXPORTER).publish(scrapeOf("x k b 1"), nowUs);
+    restart(true);
+    next.want(over(RATE, 60));
+    count(next, 105, 159);
+    assertThat(next.read(over(RATE, 60))).isEqualTo("INPUT_FAILED");
+    count(next, 159, 160);
+    assertThat(next.read(over(RATE, 60))).isEqualTo("1.0");
+  }
+
+  @Test
+  void afterACrashARateGoesOnButAPeakThatMayHaveBeenLostIsUnknown() {
+    count(this, 0, 400);
+    restart(false);
+    next.want(over(RATE, 300), over(MAX_OVER_TIME, 300), over(RATE, 60));
+    count(next, 430, 432);
+
+    assertThat(next.read(over(RATE, 300))).isEqualTo("1.0");
+    assertThat(next.read(over(MAX_OVER_TIME, 300))).isEqualTo("WINDOW_FILLING");
+    assertThat(next.read(over(RATE, 60))).isEqualTo("WINDOW_FILLING");
+  }
+
+  @Test
+  void aLongWindowOutlastsTwoRestartsInARowAndTakesNewLabels() {
+    ServerExpression bySite = sum(over(RATE, 3_600), "site");
+    want(bySite);
+    count(this, 0, 4_000);
+    StoreFixture brief = new StoreFixture() {};
+    brief.nowUs = nowUs;
+    brief.store.restore(store.save(), true);
+    next.nowUs = nowUs;
+    next.store.relabel(Map.of("site", "fra"));
+    next.store.restore(brief.store.save(), true);
+    next.want(bySite);
+    count(next, 4_010, 4_011);
+
+    assertThat(next.read(bySite)).isEqualTo("[fra]=1.0");
+  }
+
+  @Test
+  void aFloodOfNewWindowsIsFilledInTurnAndSuspendsNothing() {
+    List<Labels> many = IntStream.range(0, 1_000).mapToObj(k -> Labels.of("k", "" + k)).toList();
+    List<ServerExpression> flood = IntStream.range(600, 610).mapToObj(length -> sum(over(RATE, length))).toList();
+    Set<String> seen = new HashSet<>();
+    for (int second = 0; second < 720; second++) {
+      double[] values = new double[many.size()];
+      Arrays.fill(values, second);
+      store.setExpressions(second < 700 ? List.of() : flood);
+      feed.publish(new Scrape(Map.of("x", Family.of(many, values))), nowUs += 1_000_000);
+      flood.stream().map(this::read).forEach(seen::add);
+    }
+
+    assertThat(seen).containsOnly("NOT_EVALUATED", "WINDOW_FILLING", "1000.0");
+    assertThat(flood.stream().map(this::read)).containsOnly("1000.0");
+  }
+
+  @Test
+  void seriesThatNobodyWantsAreKeptButNeverTakeTheRoomOfWantedOnes() {
+    Scrape.Builder scrape = new Scrape.Builder(metric -> metric.startsWith("wanted"));
+    for (String kind : List.of("spare", "wanted")) {
+      for (int i = 0; i < SeriesLimits.SERIES_PER_INPUT; i++) {
+        scrape.add(kind + i / 4_000, Labels.of("k", "" + i), 1);
+      }
+    }
+    feed.publish(scrape.build(), 1);
+
+    assertThat(store.metrics()).hasSize(10);
+    assertThat(store.metrics().stream().filter(it -> store.seriesOf(it).count() == 4_000))
+        .containsOnly("spare0", "spare1", "wanted0", "wanted1", "wanted2", "wanted3", "wanted4");
+    assertThat(store.seriesOf("spare2")).isEmpty();
+    assertThat(store.seriesOf("spare0")).contains(Labels.of("k", "7", "site", "ams", "instance", "s1"));
+  }
+
+  private void restart(boolean wasLast) {
+    next.nowUs = nowUs;
+    next.store.restore(store.save(), wasLast);
+  }
+
+  private static void count(StoreFixture server, int from, int until) {
+    server.nowUs = from * 1_000_000L;
+    IntStream.range(from, until).forEach(second -> server.scrape("x " + second));
+  }
+
+  /** The series are a counter that is reset, one that is replaced, and one from a cache. */
+  private static void publishUnevenly(int second, Random random, List<StoreFixture> servers) {
+    Scrape scrape =
+        new Scrape.Builder(metric -> false)
+            .add("x", Labels.of("k", "reset"), second % 170 * 10 + random.nextDouble())
+            .add("x", Labels.of("k", "build" + second / 200), second % 200)
+            .add("x", Labels.of("k", "cached"), second - second % 2)
+            .stampLast("x", 1_000_000L * (1_000 + second - second % 2))
+            .build();
+    long atUs = second * 1_000_000L + random.nextInt(100_000);
+    for (StoreFixture server : servers) {
+      server.nowUs = atUs;
+      server.feed.publish(scrape, atUs);
+    }
+  }
+
+  private static void assertSame(StoreFixture actual, StoreFixture expected, ServerExpression[] all) {
+    for (ServerExpression expression : all) {
+      KeyedValue value = expected.valueOf(expression);
+      assertThat(value.lo()).isFinite();
+      assertThat(actual.valueOf(expression).lo()).isCloseTo(value.lo(), within(1e-4));
+      assertThat(actual.valueOf(expression).hi()).isCloseTo(value.hi(), within(1e-4));
+    }
+  }
+
+  private static ServerExpression call(WindowCall.Function function, int lengthS, int offsetS) {
+    return sum(WindowCall.of(function, ago(offsetS), Duration.ofSeconds(lengthS)));
+  }
+
+  private static SeriesSelector ago(int seconds) {
+    return new SeriesSelector("x", List.of(), Duration.ofSeconds(seconds));
+  }
+}
