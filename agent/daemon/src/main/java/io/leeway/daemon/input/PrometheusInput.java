@@ -16,6 +16,7 @@ import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.daemon.input.ExporterHealth.FailedParts;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
@@ -38,7 +39,8 @@ public final class PrometheusInput implements Input {
   private record Choice(String gauge, SeriesName selector, @Nullable Rate rate) {}
 
   /** The page's own feed is added once the page has been read. */
-  private record Feeds(SeriesStore store, Feed up, UnknownMetrics unseen) {}
+  private record Feeds(
+      SeriesStore store, Feed up, UnknownMetrics unseen, UnknownMetrics failedParts) {}
 
   private static final int READS_PER_RETRY = 60;
 
@@ -137,7 +139,12 @@ this.expected = expected;
 up.outlastRestartsAs("up " + identity);
     // A read that has not ended has not failed, so the last verdict stands until it does.
     up.standFor(sampling.maxAge().plus(endpoint.timeout()));
-    feeds = new Feeds(store, up, new UnknownMetrics(store, feedConfig.labels()));
+    feeds =
+        new Feeds(
+            store,
+            up,
+            new UnknownMetrics(store, feedConfig.labels()),
+            new UnknownMetrics(store, feedConfig.labels()));
     feeds.unseen().changeTo(expected.and(metric -> !metric.equals(UP)), () -> {});
   }
 
@@ -151,6 +158,7 @@ up.outlastRestartsAs("up " + identity);
     Optional.ofNullable(pageFeed).ifPresent(Feed::close);
     requireNonNull(feeds).up().close();
     feeds.unseen().close();
+    feeds.failedParts().close();
   }
 
   @Override
@@ -205,7 +213,14 @@ up.outlastRestartsAs("up " + identity);
   public void publish(InputSample sample) {
     Feed up = requireNonNull(feeds).up();
     if (sample.hasSeries()) {
-      feeds.unseen().changeTo(health.unseen(), () -> publishPage(sample));
+      UnknownMetrics unseen = feeds.unseen();
+      FailedParts parts = health.failedParts();
+      feeds
+          .failedParts()
+          .changeTo(
+              parts.equals(FailedParts.NONE) ? null : parts.metrics(),
+              parts.labels(),
+              () -> unseen.changeTo(health.unseen(), () -> publishPage(sample)));
     } else {
       Optional.ofNullable(pageFeed).ifPresent(Feed::fail);
     }
@@ -260,7 +275,7 @@ pageFeed = feed;
   }
 
   private boolean wants(String metric) {
-    return ExporterHealth.mayBeFlag(metric)
+    return FailureFlag.mayBe(metric)
         || requireNonNull(feeds).up().wants(metric)
         || choices.stream().anyMatch(choice -> choice.selector().name().equals(metric));
   }
