@@ -63,7 +63,7 @@ parts.add(bytes);
         out.octet(WITHHELD);
         return;
       }
-      boolean isSame = family.series() == series || family.series().equals(series);
+      boolean isSame =  family.series().equals(series);
       boolean hasNotes =
           !family.stampsUs().isEmpty() || !family.residuals().isEmpty() || !family.falls().isEmpty();
       out.octet((isSame ? 0 : REARRANGED) | (mayBeOld ? MAY_BE_OLD : 0) | (hasNotes ? HAS_NOTES : 0));

@@ -28,7 +28,10 @@ final class Recording {
   /** This is enough for the shortest interval at which the daemon reads. */
   private static final int MOST_SCRAPES = 10_240;
 
-  /** The same tracks twice: for any thread to look up, and for each scrape to walk. */
+  /** So many samples can be skimmed in the time that a window needs to take one. */
+private static final int SKIMMED_PER_SAMPLE = 4;
+
+/** The same tracks twice: for any thread to look up, and for each scrape to walk. */
   private final Map<String, Track> byMetric = new ConcurrentHashMap<>();
 
   private final List<Track> tracks = new ArrayList<>(0);
@@ -169,8 +172,19 @@ forgetStrandedWindows();
     return Math.max(timeline.first(), track == null ? othersKnownFrom : track.knownFrom());
   }
 
-  /** Returns the scrape with which a window must begin if it is to look back so far. */
-  long startFor(String metric, long reachUs, Feed feed) {
+  /** Returns the scrape with which a window must begin if it is to look back so far, and to know each series that has come back after so long an absence. */
+  long startFor(String metric, long reachUs, long absenceUs, Feed feed, WorkBudget budget) {
+    long start = startFor(metric, reachUs, feed);
+    Track track = byMetric.get(metric);
+    if (reachUs == 0 || track == null || !track.hasChangedSince(start)) {
+      return start;
+    }
+    long earliest = startFor(metric, reachUs + absenceUs, feed);
+    budget.spendOnFilling((next() - earliest) * track.series().size() / SKIMMED_PER_SAMPLE);
+    return track.startBeforeAbsences(earliest, start, next());
+  }
+
+  private long startFor(String metric, long reachUs, Feed feed) {
     long start =
         timeline.lastUntil(timeline.lastAtUs() - Math.min(reachUs, KEPT_US), knownFrom(metric), feed);
     return start < next() && ageUs(start, feed) > KEPT_US ? start + 1 : start;

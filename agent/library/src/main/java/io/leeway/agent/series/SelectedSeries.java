@@ -114,7 +114,7 @@ final class SelectedSeries {
       needed =
           saved != null && restore(saved)
               ? saved.needed()
-              : recording.startFor(selection.metric(), lookBackUs(), feed);
+              : recording.startFor(selection.metric(), lookBackUs(), Math.max(MEMORY_US, reachUs * 3 / 2), feed, budget);
     }
     recording.play(
         selection.metric(),

@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Iterator;
 import io.leeway.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
  * The part of a {@link Recording} that is about one metric. It knows every scrape from some number
  * on, and in those before its first chunk the metric had no series.
  */
+@SuppressWarnings("ReferenceEquality") // A list of series is replaced only when it may differ.
 final class Track {
   private static final int OVERHEAD_BYTES = 200;
 
@@ -22,7 +25,10 @@ final class Track {
   /** The number of the last scrape in which the metric had series, or may have had. */
   private long lastUsed;
 
-  private long closedWeight;
+  /** The number of the last scrape that withheld its series, or had others than the one before. */
+private long lastChanged;
+
+private long closedWeight;
   private volatile List<Labels> series = List.of();
 
   Track(String metric, long knownFrom) {
@@ -34,6 +40,7 @@ final class Track {
   static Track read(WireReader in, Iterator<byte[]> parts) {
     Track track = new Track(in.text(), in.unsigned());
     track.lastUsed = in.unsigned();
+track.lastChanged = track.lastUsed;
     in.list(one -> Chunk.read(one, parts)).forEach(track::keep);
     return track;
   }
@@ -78,9 +85,41 @@ out.list(allChunks(), (chunk, to) -> chunk.write(to, parts));
     }
     open = open == null ? new Chunk.Writer(number) : open;
     open.add(family, mayBeOld);
-    if (series != open.series()) {
+    if (family.isWithheld()) {
+lastChanged = number;
+} else if (series != open.series()) {
+lastChanged = series.equals(open.series()) ? lastChanged : number;
       series = open.series();
     }
+  }
+
+  boolean hasChangedSince(long number) {
+    return lastChanged >= number;
+  }
+
+  /**
+   * Moves a window's first scrape back to the last sample of each series that was away then and has
+   * come back since, which would otherwise pass for a new one.
+   */
+  long startBeforeAbsences(long earliest, long start, long end) {
+    Cursor cursor = new Cursor();
+    Map<Labels, Long> lastSeen = new HashMap<>();
+    List<Labels> before = List.of();
+    long moved = start;
+    for (long number = earliest; number < end; number++) {
+      List<Labels> present = cursor.read(number).series();
+      if (present != before && number <= start) {
+        Long previous = number - 1;
+        before.forEach(labels -> lastSeen.put(labels, previous));
+        present.forEach(lastSeen::remove);
+      } else if (present != before) {
+        for (Labels labels : present) {
+          moved = Math.min(moved, lastSeen.getOrDefault(labels, moved));
+        }
+      }
+      before = present;
+    }
+    return moved;
   }
 
   /** Frees the chunks that end before a scrape, and returns whether nothing of use is left. */

@@ -92,7 +92,7 @@ final class WorkBudget {
     return filling > (delaysReport ? FILLING_HELD_BACK : 0);
   }
 
-  void spendOnFilling(int samples) {
+  void spendOnFilling(long samples) {
     filling -= samples;
   }
 

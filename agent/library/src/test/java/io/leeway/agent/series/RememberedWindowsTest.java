@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.keyed.KeyedValue;
 import java.time.Duration;
 import io.leeway.protocol.expression.ServerExpression;
 import java.util.Arrays;
