@@ -1,22 +1,23 @@
 package io.leeway.daemon;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import io.leeway.agent.series.SeriesStore;
-import java.io.IOException;
-import java.util.List;
-import java.util.zip.CheckedOutputStream;
+import io.leeway.protocol.time.Clock;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
-import java.io.DataInputStream;
-import java.util.zip.CRC32C;
-import java.io.BufferedOutputStream;
-import io.leeway.protocol.time.Clock;
-import java.nio.file.Path;
-import java.util.zip.CheckedInputStream;
-import java.util.ArrayList;
+import java.io.IOException;
 import java.nio.file.Files;
-import java.io.BufferedInputStream;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
+
 /**
  * The file in which a daemon keeps its store for its next run. Samples are dated by the monotonic
  * clock, so the file is believed only by the same server, and only while that clock runs on.
@@ -40,12 +41,14 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
     Files.deleteIfExists(draft);
     if (draft.getFileSystem().supportedFileAttributeViews().contains("posix")) {
       Files.createFile(
-          draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+          draft,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
     CRC32C checksum = new CRC32C();
     try (DataOutputStream out =
         new DataOutputStream(
-            new CheckedOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)), checksum))) {
+            new CheckedOutputStream(
+                new BufferedOutputStream(Files.newOutputStream(draft)), checksum))) {
       out.writeInt(MARK);
       out.writeInt(VERSION);
       out.writeUTF(id);
@@ -64,8 +67,8 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
   }
 
   /**
-   * Hands the file's contents to a store that has had no scrape, and deletes the file, since what it
-   * says of the run's end is true only once.
+   * Hands the file's contents to a store that has had no scrape, and deletes the file, since what
+   * it says of the run's end is true only once.
    *
    * @throws IOException to say why it is not believed, in which case the store is as it was
    */
@@ -75,7 +78,8 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
     boolean wasLast;
     try (DataInputStream in =
         new DataInputStream(
-            new CheckedInputStream(new BufferedInputStream(Files.newInputStream(path)), checksum))) {
+            new CheckedInputStream(
+                new BufferedInputStream(Files.newInputStream(path)), checksum))) {
       checkHeader(in);
       wasLast = in.readBoolean();
       for (int left = in.readInt(); left > 0; left--) {

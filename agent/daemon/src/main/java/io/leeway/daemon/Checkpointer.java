@@ -2,15 +2,15 @@ package io.leeway.daemon;
 
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.daemon.config.DaemonConfig;
-import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 import io.leeway.protocol.time.Clock;
-import java.nio.file.Path;
-import java.util.function.Supplier;
+import java.io.IOException;
 import java.nio.file.Files;
-import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,7 +78,8 @@ final class Checkpointer implements AutoCloseable {
       isFailing = false;
     } catch (IOException | RuntimeException e) {
       if (!isFailing) {
-        LOG.warn("Windows will not outlast a restart, as state_dir cannot be written: {}", e.toString());
+        LOG.warn(
+            "Windows will not outlast a restart, as state_dir cannot be written: {}", e.toString());
       }
       isFailing = true;
     }
@@ -87,7 +88,10 @@ final class Checkpointer implements AutoCloseable {
   private static @Nullable CheckpointFile fileOf(DaemonConfig config) {
     return config
         .stateDir()
-        .map(it -> new CheckpointFile(it.resolve("checkpoint"), config.source().id(), bootId(), Clock.SYSTEM))
+        .map(
+            it ->
+                new CheckpointFile(
+                    it.resolve("checkpoint"), config.source().id(), bootId(), Clock.SYSTEM))
         .orElse(null);
   }
 

@@ -31,13 +31,13 @@ public final class Daemon implements AutoCloseable {
   private final List<Input> stopped = new ArrayList<>();
 
   private final Checkpointer checkpointer;
-private volatile DaemonConfig config;
+  private volatile DaemonConfig config;
   private volatile Agent agent;
 
   private Daemon(DaemonConfig config, Agent agent) {
     this.config = config;
     this.agent = agent;
-this.checkpointer = new Checkpointer(agent.series(), () -> this.config);
+    this.checkpointer = new Checkpointer(agent.series(), () -> this.config);
   }
 
   /** Fails only for errors that retrying cannot fix, such as a port in use. Inputs may be down. */
@@ -79,7 +79,7 @@ this.checkpointer = new Checkpointer(agent.series(), () -> this.config);
     }
     collectors.forEach(Collector::stop);
     agent.close();
-checkpointer.close();
+    checkpointer.close();
   }
 
   /**
@@ -123,11 +123,13 @@ checkpointer.close();
   }
 
   private static Agent startAgent(DaemonConfig config) throws IOException {
-    return Agent.start(config.source(), store -> {
-Checkpointer.restore(store, config);
-store.recordGauges();
-config.inputs().forEach(it -> it.addFeeds(store));
-});
+    return Agent.start(
+        config.source(),
+        store -> {
+          Checkpointer.restore(store, config);
+          store.recordGauges();
+          config.inputs().forEach(it -> it.addFeeds(store));
+        });
   }
 
   private Agent handOver(SourceConfig source, List<Input> added) throws IOException {

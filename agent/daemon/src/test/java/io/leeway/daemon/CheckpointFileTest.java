@@ -1,30 +1,30 @@
 package io.leeway.daemon;
 
-import io.leeway.agent.series.Scrape;
-import org.junit.jupiter.api.io.TempDir;
-import java.time.Duration;
-import java.util.Objects;
-import io.leeway.agent.series.SeriesProbe;
-import io.leeway.protocol.expression.ServerExpression;
-import java.nio.file.Path;
-import java.util.Arrays;
-import java.nio.file.StandardCopyOption;
-import io.leeway.protocol.expression.Aggregation;
-import io.leeway.agent.series.Feed;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import io.leeway.protocol.expression.WindowCall;
-import io.leeway.protocol.time.Clock;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.leeway.agent.series.FeedConfig;
-import java.nio.file.Files;
-import io.leeway.agent.series.Labels;
-import java.io.InputStream;
-import io.leeway.protocol.expression.SeriesSelector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.SeriesProbe;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.time.Clock;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointFileTest {
   /** The first release of the format wrote this, after {@link #runForAnHour}. Never replace it. */

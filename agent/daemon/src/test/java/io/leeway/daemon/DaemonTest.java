@@ -77,7 +77,13 @@ class DaemonTest {
     try (Daemon ignored =
         Daemon.start(
             new DaemonConfig(
-                source, sampling, List.of(input), false, Optional.empty(), Optional.empty(), Optional.empty()))) {
+                source,
+                sampling,
+                List.of(input),
+                false,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty()))) {
       relay.await(report -> value(report, 0) == 1);
       input.stuck = true;
       relay.await(report -> Double.isNaN(value(report, 0)));
@@ -162,7 +168,8 @@ class DaemonTest {
             good.sampling(),
             List.of(input),
             false,
-            Optional.empty(), Optional.empty(),
+            Optional.empty(),
+            Optional.empty(),
             Optional.empty());
     try (Daemon daemon = Daemon.start(stuck);
         DatagramSocket sender = new DatagramSocket()) {

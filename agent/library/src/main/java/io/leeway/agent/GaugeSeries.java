@@ -1,7 +1,5 @@
 package io.leeway.agent;
 
-import java.util.BitSet;
-import java.util.TreeSet;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.agent.series.Feed;
@@ -12,8 +10,10 @@ import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +31,11 @@ final class GaugeSeries {
   private final SeriesStore store;
   private final Feed feed;
   private final GaugesAtInstant atInstant;
-  
-/** The gauges that have had no value in this process, whose windows may bridge a restart. */
-private final BitSet awaited = new BitSet();
 
-private long dueUs = Long.MIN_VALUE;
+  /** The gauges that have had no value in this process, whose windows may bridge a restart. */
+  private final BitSet awaited = new BitSet();
+
+  private long dueUs = Long.MIN_VALUE;
 
   /** Goes on with the predecessor's feed, and so with its windows, if the gauges are the same. */
   GaugeSeries(
@@ -54,8 +54,8 @@ private long dueUs = Long.MIN_VALUE;
       this.feed =
           store.addFeedOfGauges(
               FeedConfig.of(InstrumentSampler.MAX_AGE).withOnly(config.gauges()::contains));
-feed.outlastRestartsAs("gauges " + new TreeSet<>(config.gauges()));
-awaited.set(0, predecessor == null ? gauges.size() : 0);
+      feed.outlastRestartsAs("gauges " + new TreeSet<>(config.gauges()));
+      awaited.set(0, predecessor == null ? gauges.size() : 0);
       if (predecessor != null) {
         predecessor.feed.close();
       }
@@ -103,7 +103,9 @@ awaited.set(0, predecessor == null ? gauges.size() : 0);
 
   /** With no other input, only this can find out that the server has no series of a metric. */
   private boolean isNeeded() {
-    return store.recordsGauges() || (store.hasExpressions() && (store.feedCount() == 1 || config.gauges().stream().anyMatch(feed::wants)));
+    return store.recordsGauges()
+        || (store.hasExpressions()
+            && (store.feedCount() == 1 || config.gauges().stream().anyMatch(feed::wants)));
   }
 
   private Scrape sample(long nowUs) {
@@ -111,12 +113,12 @@ awaited.set(0, predecessor == null ? gauges.size() : 0);
     for (int i = 0; i < gauges.size(); i++) {
       double value = gauges.get(i).history().latest(nowUs, config.maxAgeUs());
       if (Double.isNaN(value) && awaited.get(i)) {
-scrape.withhold(config.gauges().get(i));
-} else if (Double.isNaN(value)) {
+        scrape.withhold(config.gauges().get(i));
+      } else if (Double.isNaN(value)) {
         scrape.unknown(config.gauges().get(i), Unknown.INPUT_FAILED);
       } else {
         scrape.add(config.gauges().get(i), Labels.NONE, Gauge.valueOf(value));
-awaited.clear(i);
+        awaited.clear(i);
       }
     }
     return scrape.build();

@@ -87,7 +87,7 @@ public final class ConfigFile {
         "clock_error",
         "retire_on_stop",
         "state_dir",
-"metrics_listen",
+        "metrics_listen",
         "interval",
         "window",
         "host",
@@ -117,7 +117,7 @@ public final class ConfigFile {
         // it on where only your monitoring can reach the port. No journal entry weighs it;
         // SECURITY.md has the risk.
         root.optional("state_dir", folder::resolve),
-root.optional("metrics_listen", this::address),
+        root.optional("metrics_listen", this::address),
         // [relay] runs one of the zone's relays here and saves a process, a gain that was not
         // measured. It is off because a zone needs only two. Turn it on for two servers of a site
         // that has no hosts to spare. No journal entry weighs it; journal/packages-and-reloading.md

@@ -21,7 +21,7 @@ public record DaemonConfig(
     Sampling sampling,
     List<Input> inputs,
     boolean retireOnStop,
-Optional<Path> stateDir,
+    Optional<Path> stateDir,
     Optional<InetSocketAddress> metricsListen,
     Optional<Relay> relay) {
 

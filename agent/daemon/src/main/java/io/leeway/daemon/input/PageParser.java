@@ -150,7 +150,8 @@ final class PageParser {
     Sample sample =
         new Sample(labelsOf(series), number(value), isStamped ? seconds(timestamp) : Double.NaN);
     if (isStamped && !isCurrent(sample.stampS())) {
-      refuse(Unknown.INPUT_FAILED, "a sample of " + metric + " is stamped over five minutes from now");
+      refuse(
+          Unknown.INPUT_FAILED, "a sample of " + metric + " is stamped over five minutes from now");
     } else if (!sample.equals(remember(series, sample))) {
       scrape.add(metric, sample.labels(), sample.value());
       if (isStamped) {
@@ -208,7 +209,8 @@ final class PageParser {
     long bytes = sample.labels().bytes() + (long) series.length();
     spareBytes += isSpare ? bytes : 0;
     parsedBytes += isSpare ? 0 : bytes;
-    boolean hasRoom = isSpare ? spareBytes <= scrape.maxBytes() / 2 : parsedBytes <= scrape.maxBytes();
+    boolean hasRoom =
+        isSpare ? spareBytes <= scrape.maxBytes() / 2 : parsedBytes <= scrape.maxBytes();
     return hasRoom ? parsed.put(series, sample) : null;
   }
 

@@ -1,9 +1,5 @@
 package io.leeway.daemon.input;
 
-import java.util.UUID;
-import java.nio.charset.StandardCharsets;
-import java.util.HashSet;
-import java.util.Set;
 import static io.leeway.daemon.input.PageParser.UP;
 import static java.util.Objects.requireNonNull;
 
@@ -20,14 +16,18 @@ import io.leeway.daemon.input.ExporterHealth.FailedParts;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +48,8 @@ public final class PrometheusInput implements Input {
   private final Endpoint endpoint;
   private final Page page;
 
-/** What tells this page from others in a checkpoint. It is a digest, as a URL may be secret. */
-private final UUID identity;
+  /** What tells this page from others in a checkpoint. It is a digest, as a URL may be secret. */
+  private final UUID identity;
 
   private final MetricNames expected;
   private final Sampling sampling;
@@ -90,8 +90,12 @@ private final UUID identity;
     this.endpoint = endpoint;
     this.settings = List.of(endpoint, asksForUtf8Names, labels, expected, gauges, rates, sampling);
     this.page = new Page(endpoint, asksForUtf8Names ? Page.UTF8_NAMES : Page.CLASSIC_NAMES);
-    this.identity = UUID.nameUUIDFromBytes(List.of(endpoint.url(), asksForUtf8Names, labels).toString().getBytes(StandardCharsets.UTF_8));
-this.expected = expected;
+    this.identity =
+        UUID.nameUUIDFromBytes(
+            List.of(endpoint.url(), asksForUtf8Names, labels)
+                .toString()
+                .getBytes(StandardCharsets.UTF_8));
+    this.expected = expected;
     this.sampling = sampling;
     this.health = new ExporterHealth(expected);
     this.feedConfig =
@@ -136,7 +140,7 @@ this.expected = expected;
   @Override
   public void addFeeds(SeriesStore store) {
     Feed up = store.addFeed(feedConfig.withOnly(UP::equals));
-up.outlastRestartsAs("up " + identity);
+    up.outlastRestartsAs("up " + identity);
     // A read that has not ended has not failed, so the last verdict stands until it does.
     up.standFor(sampling.maxAge().plus(endpoint.timeout()));
     feeds =
@@ -246,7 +250,7 @@ up.outlastRestartsAs("up " + identity);
     if (feed == null) {
       feed = requireNonNull(feeds).store().addFeed(feedConfig.withOnly(it -> !it.equals(UP)));
       feed.outlastRestartsAs("page " + identity);
-pageFeed = feed;
+      pageFeed = feed;
     }
     Duration untilNext = sampling.interval().plus(lastReadTook.multipliedBy(2));
     feed.standFor(Collections.max(List.of(sampling.maxAge(), untilNext)));

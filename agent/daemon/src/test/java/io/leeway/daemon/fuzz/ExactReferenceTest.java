@@ -45,8 +45,8 @@ class ExactReferenceTest {
   private long checked;
   private long values;
   private long narrow;
-private long asked;
-private long answered;
+  private long asked;
+  private long answered;
 
   @AfterEach
   void close() {
@@ -63,7 +63,7 @@ private long answered;
         readings, checked, values, narrow);
     assertThat(checked).as("readings that were known").isGreaterThan(readings * 4 / 10);
     assertThat(answered).as("questions that were answered at once").isGreaterThan(asked / 4);
-assertThat(narrow).as("values within a billionth").isGreaterThan(values * 8 / 10);
+    assertThat(narrow).as("values within a billionth").isGreaterThan(values * 8 / 10);
   }
 
   /** In these some counters are missing from the sender's first collections. */
@@ -172,7 +172,12 @@ assertThat(narrow).as("values within a billionth").isGreaterThan(values * 8 / 10
     assertIsTrue(expression, reading, inputs, nowUs, seed);
   }
 
-  private static void assertIsTrue(ServerExpression expression, ExpressionReading reading, List<MessyInput> inputs, long nowUs, long seed) {
+  private static void assertIsTrue(
+      ServerExpression expression,
+      ExpressionReading reading,
+      List<MessyInput> inputs,
+      long nowUs,
+      long seed) {
     Choices choices = new Choices();
     Set<String> differences = new LinkedHashSet<>();
     do {

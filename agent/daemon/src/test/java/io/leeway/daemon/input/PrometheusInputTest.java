@@ -248,7 +248,8 @@ class PrometheusInputTest {
 
   @Test
   void longLabelsCostOnlyTheLargestMetrics() {
-    Scrape.Builder scrape = new Scrape.Builder(metric -> true, metric -> true, SeriesLimits.INPUT_BYTES);
+    Scrape.Builder scrape =
+        new Scrape.Builder(metric -> true, metric -> true, SeriesLimits.INPUT_BYTES);
     PageParser parser = new PageParser(scrape, Map.of(), 0);
     for (String metric : List.of("a", "b", "c", "d")) {
       for (int i = 0; i < 4_900; i++) {

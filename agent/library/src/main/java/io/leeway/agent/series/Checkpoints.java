@@ -66,18 +66,18 @@ final class Checkpoints {
       return false;
     }
     append(row);
-return true;
-}
+    return true;
+  }
 
-private void append(Values row) {
-if (size == timesUs.length) {
-grow();
-}
-timesUs[slot(size)] = nowUs;
-doubtsUs[slot(size)] = nowDoubtUs;
-cells.copy(indexOf(size, 0), row, 0, width);
-size++;
-}
+  private void append(Values row) {
+    if (size == timesUs.length) {
+      grow();
+    }
+    timesUs[slot(size)] = nowUs;
+    doubtsUs[slot(size)] = nowDoubtUs;
+    cells.copy(indexOf(size, 0), row, 0, width);
+    size++;
+  }
 
   /** Follows a change in the list of series. A new series is absent from every row. */
   void rearrange(int[] origins) {
@@ -91,21 +91,21 @@ size++;
   }
 
   void transfer(Transfer state) {
-nowUs = state.of(nowUs);
-nowDoubtUs = state.of(nowDoubtUs);
-filled = state.of(filled);
-int count = state.of(size);
-Values one = new Values(width);
-for (int row = 0; row < count; row++) {
-if (row == size) {
-append(one);
-}
-timesUs[slot(row)] = state.of(timeUs(row));
-doubtsUs[slot(row)] = state.of(doubtUs(row));
-one.copy(0, cells, indexOf(row, 0), width);
-one.transfer(state);
-cells.copy(indexOf(row, 0), one, 0, width);
-}
+    nowUs = state.of(nowUs);
+    nowDoubtUs = state.of(nowDoubtUs);
+    filled = state.of(filled);
+    int count = state.of(size);
+    Values one = new Values(width);
+    for (int row = 0; row < count; row++) {
+      if (row == size) {
+        append(one);
+      }
+      timesUs[slot(row)] = state.of(timeUs(row));
+      doubtsUs[slot(row)] = state.of(doubtUs(row));
+      one.copy(0, cells, indexOf(row, 0), width);
+      one.transfer(state);
+      cells.copy(indexOf(row, 0), one, 0, width);
+    }
   }
 
   /** Returns the rows that it has room for. */

@@ -1,15 +1,16 @@
 package io.leeway.agent.series;
 
-import java.util.HashMap;
-import java.util.Arrays;
+import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
-import io.leeway.agent.series.Scrape.Family;
 import java.util.List;
+import java.util.Map;
+
 /**
  * What some consecutive scrapes said of one metric, compressed. It can be read without any other.
  * Each scrape is an octet of flags, any change in the list of series, the values, and any notes.
@@ -42,7 +43,7 @@ record Chunk(long first, List<Labels> labels, byte[] bytes, long weight) {
   void write(WireWriter out, List<byte[]> parts) {
     out.unsigned(first).list(labels, (one, to) -> to.shared(one, Labels::write));
     out.unsigned(weight);
-parts.add(bytes);
+    parts.add(bytes);
   }
 
   /** Makes a chunk, one scrape at a time. */
@@ -63,10 +64,13 @@ parts.add(bytes);
         out.octet(WITHHELD);
         return;
       }
-      boolean isSame =  family.series().equals(series);
+      boolean isSame = family.series().equals(series);
       boolean hasNotes =
-          !family.stampsUs().isEmpty() || !family.residuals().isEmpty() || !family.falls().isEmpty();
-      out.octet((isSame ? 0 : REARRANGED) | (mayBeOld ? MAY_BE_OLD : 0) | (hasNotes ? HAS_NOTES : 0));
+          !family.stampsUs().isEmpty()
+              || !family.residuals().isEmpty()
+              || !family.falls().isEmpty();
+      out.octet(
+          (isSame ? 0 : REARRANGED) | (mayBeOld ? MAY_BE_OLD : 0) | (hasNotes ? HAS_NOTES : 0));
       if (!isSame) {
         rearrange(List.copyOf(family.series()));
       }
@@ -133,7 +137,8 @@ parts.add(bytes);
         out.unsigned(stamp.getKey()).signed(stamp.getValue() - lastUs);
         lastUs = stamp.getValue();
       }
-      out.list(family.residuals().entrySet(), (it, to) -> to.unsigned(it.getKey()).range(it.getValue()));
+      out.list(
+          family.residuals().entrySet(), (it, to) -> to.unsigned(it.getKey()).range(it.getValue()));
       out.unsigned(family.falls().size());
       Arrays.stream(Origins.of(family.falls(), series)).forEach(out::unsigned);
     }

@@ -36,7 +36,7 @@ final class Delay implements Stage {
 
   @Override
   public void transfer(Transfer state) {
-past.transfer(state);
+    past.transfer(state);
   }
 
   @Override

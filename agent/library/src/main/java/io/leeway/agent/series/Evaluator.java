@@ -1,14 +1,13 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.wire.WireReader;
-import java.util.Iterator;
-import java.util.ArrayList;
-import java.util.Objects;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +103,7 @@ final class Evaluator {
         () -> {
           if (!feed.isClosed()) {
             graph.beforeScrape(feed);
-feed.onRead(scrape, context, clock.monotonicUs());
+            feed.onRead(scrape, context, clock.monotonicUs());
             keepRecordingsWithinMemory();
             evaluate(feed, leaf -> leaf.take(feed, scrape, context));
           }
@@ -232,9 +231,7 @@ feed.onRead(scrape, context, clock.monotonicUs());
     }
     if (bytes > SeriesLimits.RECORDED_BYTES) {
       // Freeing a little more than it must saves doing this at every scrape.
-      Recording.fit(
-          graph.recordings(),
-          SeriesLimits.RECORDED_BYTES * 31 / 32);
+      Recording.fit(graph.recordings(), SeriesLimits.RECORDED_BYTES * 31 / 32);
     }
   }
 

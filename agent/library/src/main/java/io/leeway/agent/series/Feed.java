@@ -1,16 +1,16 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.wire.WireReader;
-import java.util.List;
-import java.util.Iterator;
-import io.leeway.protocol.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one input hands its series to a {@link SeriesStore}. Any thread may call. The expressions
@@ -27,7 +27,7 @@ public final class Feed implements AutoCloseable {
   // Only the evaluator changes these, under its lock.
   private boolean failed;
   private boolean closed;
-private boolean hasBeenRead;
+  private boolean hasBeenRead;
   private volatile boolean listsAllItsMetrics;
   private volatile boolean hasHadTooManyMetrics;
   private long readAtUs;
@@ -64,7 +64,9 @@ private boolean hasBeenRead;
   /** Replaces all the input's series with values that were taken at some time in a span. */
   public void publish(Scrape scrape, long earliestUs, long doubtUs) {
     evaluator.publish(
-        this, scrape, new ScrapeContext(this, earliestUs, doubtUs, evaluator.wallUs(), maxAgeUs, false));
+        this,
+        scrape,
+        new ScrapeContext(this, earliestUs, doubtUs, evaluator.wallUs(), maxAgeUs, false));
   }
 
   /**
@@ -105,7 +107,8 @@ private boolean hasBeenRead;
 
   /** Reads a feed of an earlier run. It is closed, so windows that reach back to it are unknown. */
   static Feed read(WireReader in, Iterator<byte[]> parts, Evaluator evaluator, boolean wasLast) {
-    Feed feed = new Feed(evaluator, FeedConfig.of(Duration.ZERO).withLabels(Labels.read(in)), in.flag());
+    Feed feed =
+        new Feed(evaluator, FeedConfig.of(Duration.ZERO).withLabels(Labels.read(in)), in.flag());
     feed.onClose();
     feed.isOfEarlierRun = true;
     feed.hasLostScrapes = in.flag() || !wasLast;
@@ -119,7 +122,8 @@ private boolean hasBeenRead;
   void write(WireWriter out, List<byte[]> parts, List<SavedWindow> longWindows) {
     config.labels().write(out);
     out.flag(isOfGauges).flag(hasLostScrapes).text(lastingName).signed(readAtUs).texts(metrics);
-    out.optional(outlastsRestarts() ? recording : null, (it, to) -> it.write(to, parts, longWindows));
+    out.optional(
+        outlastsRestarts() ? recording : null, (it, to) -> it.write(to, parts, longWindows));
   }
 
   boolean outlastsRestarts() {
@@ -153,9 +157,9 @@ private boolean hasBeenRead;
       recording = kept;
     }
     kept.add(scrape, hasLostScrapes ? context.afterLoss() : context);
-hasLostScrapes = false;
+    hasLostScrapes = false;
     failed = false;
-hasBeenRead = true;
+    hasBeenRead = true;
     readAtUs = nowUs;
     listsAllItsMetrics = scrape.others().problem() == null;
     if (!hasHadTooManyMetrics && !metrics.containsAll(scrape.metrics().keySet())) {

@@ -1,10 +1,7 @@
 package io.leeway.agent.series;
 
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import io.leeway.protocol.wire.WireWriter;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import java.util.ArrayList;
+
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
@@ -16,18 +13,22 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The nodes of all the expressions that are evaluated, with one node for equal parts. */
 final class Graph {
-private static final int MOST_CLOSED_METRICS = 100_000;
+  private static final int MOST_CLOSED_METRICS = 100_000;
 
   private final Clock clock;
   private Labels server;
@@ -36,7 +37,7 @@ private static final int MOST_CLOSED_METRICS = 100_000;
   private final List<Feed> feeds = new CopyOnWriteArrayList<>();
 
   /** The closed feeds whose samples a new window could reach back to, and until when it could. */
-private final Map<Feed, Long> closed = new LinkedHashMap<>();
+  private final Map<Feed, Long> closed = new LinkedHashMap<>();
 
   Graph(Clock clock, Labels server, WorkBudget budget) {
     this.clock = clock;

@@ -1,7 +1,7 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.expression.NumericLabels;
+import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -73,13 +73,13 @@ final class Leads {
   }
 
   void transfer(Transfer state) {
-leadsUs = state.of(leadsUs);
-stampedSinceUs = state.of(stampedSinceUs);
-int count = state.of(rows.size());
-while (rows.size() < count) {
-keep(0);
-}
-rows.replaceAll(row -> new Row(state.of(row.atUs()), state.of(row.leadsUs())));
+    leadsUs = state.of(leadsUs);
+    stampedSinceUs = state.of(stampedSinceUs);
+    int count = state.of(rows.size());
+    while (rows.size() < count) {
+      keep(0);
+    }
+    rows.replaceAll(row -> new Row(state.of(row.atUs()), state.of(row.leadsUs())));
   }
 
   int cellsPerSeries() {

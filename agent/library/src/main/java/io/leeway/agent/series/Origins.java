@@ -3,6 +3,7 @@ package io.leeway.agent.series;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+
 /** Matches a new list of series with the one before it. */
 final class Origins {
   /** A series that has not moved further than this is found without a hash table. */

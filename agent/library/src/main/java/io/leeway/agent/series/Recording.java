@@ -1,22 +1,22 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.expression.ServerExpression;
-import java.util.function.BiPredicate;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Comparator;
 import java.util.ArrayList;
-import java.util.Collection;
-import io.leeway.agent.series.Scrape.Family;
-import java.util.Set;
 import java.util.Collections;
-import java.util.PriorityQueue;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One feed's recent scrapes, compressed without loss. A new window is filled by playing them to it,
  * so it holds just what it would if its query had been put that much earlier.
@@ -29,9 +29,9 @@ final class Recording {
   private static final int MOST_SCRAPES = 10_240;
 
   /** So many samples can be skimmed in the time that a window needs to take one. */
-private static final int SKIMMED_PER_SAMPLE = 4;
+  private static final int SKIMMED_PER_SAMPLE = 4;
 
-/** The same tracks twice: for any thread to look up, and for each scrape to walk. */
+  /** The same tracks twice: for any thread to look up, and for each scrape to walk. */
   private final Map<String, Track> byMetric = new ConcurrentHashMap<>();
 
   private final List<Track> tracks = new ArrayList<>(0);
@@ -83,7 +83,8 @@ private static final int SKIMMED_PER_SAMPLE = 4;
 
   /** Returns whether it holds anything of a metric. */
   boolean has(String metric) {
-    return byMetric.containsKey(metric) || windows.stream().anyMatch(it -> it.metric().equals(metric));
+    return byMetric.containsKey(metric)
+        || windows.stream().anyMatch(it -> it.metric().equals(metric));
   }
 
   private void forgetStrandedWindows() {
@@ -129,7 +130,7 @@ private static final int SKIMMED_PER_SAMPLE = 4;
     if (number % Timeline.SCRAPES_PER_CHUNK == 0) {
       timeline.expire(context.atUs() - KEPT_US, MOST_SCRAPES);
       tracks.removeIf(it -> it.expire(timeline.first()) && byMetric.remove(it.metric(), it));
-forgetStrandedWindows();
+      forgetStrandedWindows();
     }
     weight = 0;
     int listed = 0;
@@ -158,8 +159,6 @@ forgetStrandedWindows();
     return weight;
   }
 
-  
-
   /** Returns a metric's present series. Any thread may call. */
   List<Labels> seriesOf(String metric) {
     Track track = byMetric.get(metric);
@@ -172,7 +171,10 @@ forgetStrandedWindows();
     return Math.max(timeline.first(), track == null ? othersKnownFrom : track.knownFrom());
   }
 
-  /** Returns the scrape with which a window must begin if it is to look back so far, and to know each series that has come back after so long an absence. */
+  /**
+   * Returns the scrape with which a window must begin if it is to look back so far, and to know
+   * each series that has come back after so long an absence.
+   */
   long startFor(String metric, long reachUs, long absenceUs, Feed feed, WorkBudget budget) {
     long start = startFor(metric, reachUs, feed);
     Track track = byMetric.get(metric);
@@ -186,7 +188,8 @@ forgetStrandedWindows();
 
   private long startFor(String metric, long reachUs, Feed feed) {
     long start =
-        timeline.lastUntil(timeline.lastAtUs() - Math.min(reachUs, KEPT_US), knownFrom(metric), feed);
+        timeline.lastUntil(
+            timeline.lastAtUs() - Math.min(reachUs, KEPT_US), knownFrom(metric), feed);
     return start < next() && ageUs(start, feed) > KEPT_US ? start + 1 : start;
   }
 

@@ -1,7 +1,8 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.wire.WireWriter;
 import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
 /**
  * Writes or reads one metric's values, scrape after scrape, each as its change and without loss.
  * Most series stand still, and most others are short decimals. So a run of values that are as they

@@ -1,9 +1,10 @@
 package io.leeway.agent.series;
 
-import java.util.List;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Iterator;
+import java.util.List;
+
 /**
  * The state of a window or an offset that looks further back than its feed's recording.
  *

@@ -4,7 +4,6 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -123,8 +122,8 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     }
 
     /**
-     * Gathers series whose labels nothing else holds, and so must be kept within a size. Of a metric
-     * that is neither wanted nor welcome, only the name is kept.
+     * Gathers series whose labels nothing else holds, and so must be kept within a size. Of a
+     * metric that is neither wanted nor welcome, only the name is kept.
      */
     public Builder(Predicate<String> wanted, Predicate<String> welcome, long maxBytes) {
       this.wanted = wanted;
@@ -146,7 +145,8 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
         return false;
       }
       boolean isSpare = !wanted.test(metric);
-      if (!isSpare || (hasSpareRoom() && welcome.test(metric) && !SeriesLimits.isBeyondQueries(metric))) {
+      if (!isSpare
+          || (hasSpareRoom() && welcome.test(metric) && !SeriesLimits.isBeyondQueries(metric))) {
         gathered.put(metric, new Gathered(isSpare));
         spareBytes += isSpare ? BYTES_PER_METRIC + metric.length() : 0;
         return true;

@@ -9,7 +9,8 @@ package io.leeway.agent.series;
  * @param maxAgeUs how long a scrape of the feed then stood
  * @param followsLoss whether a crash may have lost some scrapes just before it
  */
-record ScrapeContext(Feed feed, long atUs, long doubtUs, long wallUs, long maxAgeUs, boolean followsLoss) {
+record ScrapeContext(
+    Feed feed, long atUs, long doubtUs, long wallUs, long maxAgeUs, boolean followsLoss) {
   ScrapeContext afterLoss() {
     return new ScrapeContext(feed, atUs, doubtUs, wallUs, maxAgeUs, true);
   }

@@ -1,16 +1,16 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.wire.WireReader;
-import java.util.stream.IntStream;
-import io.leeway.protocol.wire.WireWriter;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,7 +114,12 @@ final class SelectedSeries {
       needed =
           saved != null && restore(saved)
               ? saved.needed()
-              : recording.startFor(selection.metric(), lookBackUs(), Math.max(MEMORY_US, reachUs * 3 / 2), feed, budget);
+              : recording.startFor(
+                  selection.metric(),
+                  lookBackUs(),
+                  Math.max(MEMORY_US, reachUs * 3 / 2),
+                  feed,
+                  budget);
     }
     recording.play(
         selection.metric(),
@@ -124,7 +129,8 @@ final class SelectedSeries {
           int count = Math.max(series.length, samples.family(selection.metric()).series().size());
           boolean isRearranged = takeNext(samples, scrape, keepsSpans) == Change.SERIES;
           needed++;
-          budget.spendOnFilling(SAMPLES_PER_SCRAPE + count * (isRearranged ? SAMPLES_PER_SCRAPE : 1));
+          budget.spendOnFilling(
+              SAMPLES_PER_SCRAPE + count * (isRearranged ? SAMPLES_PER_SCRAPE : 1));
           return budget.mayFill();
         });
     needed = needed == recording.next() ? UP_TO_DATE : needed;
@@ -141,7 +147,8 @@ final class SelectedSeries {
     transfer(Transfer.to(out));
     long next = Math.min(needed, recording.next());
     windows.add(
-        new SavedWindow(selection.expression().text(), metric, next, selection.server(), out.toBytes()));
+        new SavedWindow(
+            selection.expression().text(), metric, next, selection.server(), out.toBytes()));
   }
 
   /** Takes up a saved state, and returns false if the server's labels have changed too much. */
@@ -232,9 +239,9 @@ final class SelectedSeries {
     selection = next;
     if (renamed.length == series.length) {
       series = renamed;
-} else {
-giveUp(Unknown.NOT_EVALUATED);
-needed = UNBEGUN;
+    } else {
+      giveUp(Unknown.NOT_EVALUATED);
+      needed = UNBEGUN;
     }
   }
 
@@ -258,7 +265,9 @@ needed = UNBEGUN;
       return false;
     }
     boolean isSeen =
-        feed.isOfEarlierRun() ? nowUs - feed.readAtUs() < reachUs : isWithinReach(feed.readAtUs(), nowUs);
+        feed.isOfEarlierRun()
+            ? nowUs - feed.readAtUs() < reachUs
+            : isWithinReach(feed.readAtUs(), nowUs);
     return !(isSeen && feed.hasHad(selection.metric()));
   }
 
@@ -293,7 +302,10 @@ needed = UNBEGUN;
   private boolean continuesAt(ScrapeContext scrape) {
     long gapUs = scrape.atUs() - sampledAtUs;
     long longestUs = Math.max(scrape.maxAgeUs(), reachUs / LONGEST_GAP_DIVISOR);
-    return stages.length == 0 || (gapUs > 0 && gapUs <= longestUs && !(scrape.followsLoss() && stages[0].needsEverySample()));
+    return stages.length == 0
+        || (gapUs > 0
+            && gapUs <= longestUs
+            && !(scrape.followsLoss() && stages[0].needsEverySample()));
   }
 
   private boolean wouldBeMisledBy(Family family) {

@@ -1,10 +1,10 @@
 package io.leeway.agent.series;
 
-import java.util.Map;
 import io.leeway.protocol.expression.Unknown;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

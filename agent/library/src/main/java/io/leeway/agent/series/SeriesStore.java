@@ -1,18 +1,17 @@
 package io.leeway.agent.series;
 
-import java.util.stream.Stream;
-import java.util.HashSet;
-import io.leeway.protocol.datagram.Reading;
-import java.util.Set;
-import java.util.List;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.time.Clock;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,7 @@ public final class SeriesStore {
   private final WorkBudget readingBudget;
   private Map<ServerExpression, ResultLog> logs = Map.of();
   private volatile boolean hasInputs;
-private volatile boolean recordsGauges;
+  private volatile boolean recordsGauges;
   private volatile Runnable inputListener = () -> {};
 
   /** The server's labels, and its id as {@code instance}, are labels of every series. */

@@ -67,18 +67,18 @@ final class SlidingWindow implements Stage {
 
   @Override
   public void transfer(Transfer state) {
-panes.transfer(state);
-stamps.transfer(state);
-back.transfer(state);
-open.transfer(state);
-frontEndUs = state.of(frontEndUs);
-originUs = state.of(originUs);
-wallOriginUs = state.of(wallOriginUs);
-}
+    panes.transfer(state);
+    stamps.transfer(state);
+    back.transfer(state);
+    open.transfer(state);
+    frontEndUs = state.of(frontEndUs);
+    originUs = state.of(originUs);
+    wallOriginUs = state.of(wallOriginUs);
+  }
 
-@Override
-public boolean needsEverySample() {
-return true;
+  @Override
+  public boolean needsEverySample() {
+    return true;
   }
 
   @Override

@@ -2,8 +2,6 @@ package io.leeway.agent.series;
 
 import static io.leeway.agent.series.SampleNotes.NO_STAMP;
 
-import java.util.Arrays;
-
 /** The latest timestamp of each series whose input dates its samples, as one with a cache does. */
 final class Stamps {
   /** How a sample's timestamp compares with that of the series' sample before. */
@@ -33,7 +31,7 @@ final class Stamps {
   }
 
   void transfer(Transfer state) {
-lastUs = state.of(lastUs);
+    lastUs = state.of(lastUs);
   }
 
   void rearrange(int[] origins) {

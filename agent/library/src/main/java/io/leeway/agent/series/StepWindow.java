@@ -5,7 +5,6 @@ import static io.leeway.agent.series.Arithmetic.ZERO;
 import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,35 +128,33 @@ final class StepWindow implements Stage {
 
   @Override
   public void transfer(Transfer state) {
-past.transfer(state);
-stamps.transfer(state);
-totals.transfer(state);
-lastResults.transfer(state);
-lastValues = state.of(lastValues);
-lastSeenUs = state.of(lastSeenUs);
-lastAtUs = state.of(lastAtUs);
-creationsS = state.of(creationsS);
-if (state.of(leads != null)) {
-leads = leads == null ? new Leads(totals.size()) : leads;
-leads.transfer(state);
-}
-if (state.of(lastResiduals != null)) {
-lastResiduals = lastResiduals == null ? new Values(totals.size()) : lastResiduals;
-lastResiduals.transfer(state);
-}
-}
+    past.transfer(state);
+    stamps.transfer(state);
+    totals.transfer(state);
+    lastResults.transfer(state);
+    lastValues = state.of(lastValues);
+    lastSeenUs = state.of(lastSeenUs);
+    lastAtUs = state.of(lastAtUs);
+    creationsS = state.of(creationsS);
+    if (state.of(leads != null)) {
+      leads = leads == null ? new Leads(totals.size()) : leads;
+      leads.transfer(state);
+    }
+    if (state.of(lastResiduals != null)) {
+      lastResiduals = lastResiduals == null ? new Values(totals.size()) : lastResiduals;
+      lastResiduals.transfer(state);
+    }
+  }
 
-@Override
-public boolean needsEverySample() {
-return scale == Scale.NONE;
+  @Override
+  public boolean needsEverySample() {
+    return scale == Scale.NONE;
   }
 
   @Override
   public int cellsPerSeries() {
     return (past.capacity() + 3) * Values.CELLS + (leads == null ? 0 : leads.cellsPerSeries());
   }
-
-  
 
   private void followStamps(SampleNotes notes, boolean isKept) {
     if (leads == null && notes.hasStamps()) {

@@ -1,9 +1,10 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.wire.WireWriter;
-import java.util.List;
 import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.List;
+
 /** When each of a feed's recent scrapes was taken. Scrapes are numbered in their order. */
 final class Timeline {
   static final int SCRAPES_PER_CHUNK = 64;
@@ -101,7 +102,7 @@ final class Timeline {
     for (WireReader in = WireReader.ofTrusted(chunk); in.hasRemaining(); ) {
       atUs += in.signed();
       long doubtUs = in.signed();
-boolean followsLoss = in.flag();
+      boolean followsLoss = in.flag();
       wallLeadUs += in.signed();
       maxAgeUs += in.signed();
       scrapes.add(new ScrapeContext(feed, atUs, doubtUs, atUs + wallLeadUs, maxAgeUs, followsLoss));

@@ -1,14 +1,15 @@
 package io.leeway.agent.series;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Iterator;
-import io.leeway.protocol.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The part of a {@link Recording} that is about one metric. It knows every scrape from some number
  * on, and in those before its first chunk the metric had no series.
@@ -26,9 +27,9 @@ final class Track {
   private long lastUsed;
 
   /** The number of the last scrape that withheld its series, or had others than the one before. */
-private long lastChanged;
+  private long lastChanged;
 
-private long closedWeight;
+  private long closedWeight;
   private volatile List<Labels> series = List.of();
 
   Track(String metric, long knownFrom) {
@@ -40,14 +41,14 @@ private long closedWeight;
   static Track read(WireReader in, Iterator<byte[]> parts) {
     Track track = new Track(in.text(), in.unsigned());
     track.lastUsed = in.unsigned();
-track.lastChanged = track.lastUsed;
+    track.lastChanged = track.lastUsed;
     in.list(one -> Chunk.read(one, parts)).forEach(track::keep);
     return track;
   }
 
   void write(WireWriter out, List<byte[]> parts) {
     out.text(metric).unsigned(knownFrom).unsigned(lastUsed);
-out.list(allChunks(), (chunk, to) -> chunk.write(to, parts));
+    out.list(allChunks(), (chunk, to) -> chunk.write(to, parts));
   }
 
   String metric() {
@@ -86,9 +87,9 @@ out.list(allChunks(), (chunk, to) -> chunk.write(to, parts));
     open = open == null ? new Chunk.Writer(number) : open;
     open.add(family, mayBeOld);
     if (family.isWithheld()) {
-lastChanged = number;
-} else if (series != open.series()) {
-lastChanged = series.equals(open.series()) ? lastChanged : number;
+      lastChanged = number;
+    } else if (series != open.series()) {
+      lastChanged = series.equals(open.series()) ? lastChanged : number;
       series = open.series();
     }
   }

@@ -1,8 +1,9 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.wire.WireReader;
-import java.util.Arrays;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.Arrays;
+
 /**
  * Saves or restores the fields of a window. Each method takes a field's value and returns what the
  * field is to be, so one list of fields serves both ways. The order of that list is stored data.

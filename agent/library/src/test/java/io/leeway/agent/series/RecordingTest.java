@@ -1,28 +1,39 @@
 package io.leeway.agent.series;
 
-import java.util.TreeMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.series.Scrape.Family;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.number.Range;
+import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.time.Duration;
-import java.util.Objects;
-import io.leeway.protocol.expression.ServerExpression;
-import java.util.Arrays;
-import io.leeway.protocol.wire.WireReader;
-import io.leeway.agent.series.Scrape.Family;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import io.leeway.protocol.expression.WindowCall;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
-import io.leeway.protocol.number.Range;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordingTest extends StoreFixture {
   private static final double[] ODD = {
-    0.0, -0.0, Double.NaN, Double.POSITIVE_INFINITY, Double.MIN_VALUE, -Double.MAX_VALUE, 0x1p53, 0x1p53 - 1, 0.1 + 0.2, 1e-9, -12.34
+    0.0,
+    -0.0,
+    Double.NaN,
+    Double.POSITIVE_INFINITY,
+    Double.MIN_VALUE,
+    -Double.MAX_VALUE,
+    0x1p53,
+    0x1p53 - 1,
+    0.1 + 0.2,
+    1e-9,
+    -12.34
   };
 
   private final Recording recording = new Recording();
@@ -43,7 +54,8 @@ class RecordingTest extends StoreFixture {
     WireWriter out = new WireWriter();
     List<byte[]> parts = new ArrayList<>();
     recording.write(out, parts, List.of());
-    Recording restored = Recording.read(WireReader.ofTrusted(out.toBytes()), parts.iterator(), feed);
+    Recording restored =
+        Recording.read(WireReader.ofTrusted(out.toBytes()), parts.iterator(), feed);
 
     for (int from : List.of(0, 63, 64, 69, 70, 129, 299)) {
       for (Recording one : List.of(recording, restored)) {
@@ -57,7 +69,8 @@ class RecordingTest extends StoreFixture {
   @Test
   void aBusyCounterTakesAboutTwoBytesASampleAndItsOldSamplesGo() {
     for (int second = 0; second < 5_000; second++) {
-      Scrape.Builder scrape = new Scrape.Builder(metric -> true).add("gone_" + second / 100, Labels.NONE, 1);
+      Scrape.Builder scrape =
+          new Scrape.Builder(metric -> true).add("gone_" + second / 100, Labels.NONE, 1);
       for (int k = 0; k < 100; k++) {
         scrape.add("x", Labels.of("k", "" + k), (1_000_000.0 + second * (50 + k)) / 100);
       }
@@ -81,7 +94,8 @@ class RecordingTest extends StoreFixture {
           .isLessThanOrEqualTo(SeriesLimits.RECORDED_BYTES);
     }
     ServerExpression small = over(WindowCall.Function.RATE, 600);
-    ServerExpression large = sum(WindowCall.of(WindowCall.Function.DELTA, Y, Duration.ofSeconds(600)));
+    ServerExpression large =
+        sum(WindowCall.of(WindowCall.Function.DELTA, Y, Duration.ofSeconds(600)));
     want(small, large);
     IntStream.range(700, 710).forEach(second -> scrape("x " + second));
 
@@ -102,7 +116,8 @@ class RecordingTest extends StoreFixture {
           };
       if (random.nextInt(60) > 0) {
         Range residual = random.nextInt(99) == 0 ? new Range(1e-9, 2e-9) : Arithmetic.ZERO;
-        scrape.addTotal("x", Labels.of("k", "" + (isShuffled ? random.nextInt(50) : k)), value, residual);
+        scrape.addTotal(
+            "x", Labels.of("k", "" + (isShuffled ? random.nextInt(50) : k)), value, residual);
         if (random.nextInt(99) == 0) {
           scrape.stampLast("x", random.nextLong()).noteLastFall("x");
         }
@@ -119,9 +134,18 @@ class RecordingTest extends StoreFixture {
   private static String textOf(Scrape scrape, ScrapeContext context) {
     Family family = scrape.family("x");
     List<Long> bits =
-        Arrays.stream(family.values(), 0, family.series().size()).mapToObj(Double::doubleToRawLongBits).toList();
-    return List.of(context, scrape.mayBeOld(), family.isWithheld(), family.series(), bits,
-            new TreeMap<>(family.residuals()), new TreeMap<>(family.stampsUs()), family.falls())
+        Arrays.stream(family.values(), 0, family.series().size())
+            .mapToObj(Double::doubleToRawLongBits)
+            .toList();
+    return List.of(
+            context,
+            scrape.mayBeOld(),
+            family.isWithheld(),
+            family.series(),
+            bits,
+            new TreeMap<>(family.residuals()),
+            new TreeMap<>(family.stampsUs()),
+            family.falls())
         .toString();
   }
 }

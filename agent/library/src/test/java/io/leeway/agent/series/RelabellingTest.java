@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -45,7 +44,7 @@ class RelabellingTest extends StoreFixture {
 
     store.relabel(Map.of("env", "prod"));
     scrape("x env test 5", "x env prod 7");
-    
+
     assertIsCloseTo(lowest, 12, 0);
   }
 
@@ -58,7 +57,7 @@ class RelabellingTest extends StoreFixture {
 
     store.relabel(Map.of());
     scrape("x env test 5");
-    
+
     assertThat(valueOf(byEnv)).isEqualTo(KeyedValue.of(new Key(List.of("test")), 5, 5));
   }
 

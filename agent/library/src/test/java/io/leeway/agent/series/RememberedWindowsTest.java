@@ -1,27 +1,27 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.keyed.KeyedValue;
-import java.time.Duration;
-import io.leeway.protocol.expression.ServerExpression;
-import java.util.Arrays;
-import io.leeway.protocol.expression.Unknown;
-import io.leeway.agent.series.Scrape.Family;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.util.HashSet;
-import io.leeway.protocol.expression.WindowCall;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import java.util.Set;
-import io.leeway.protocol.expression.SeriesSelector;
-import java.util.Random;
 import static io.leeway.protocol.expression.WindowCall.Function.INCREASE;
 import static io.leeway.protocol.expression.WindowCall.Function.MAX_OVER_TIME;
 import static io.leeway.protocol.expression.WindowCall.Function.RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.leeway.agent.series.Scrape.Family;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Windows that are filled from the recording, and windows that outlast a restart. */
@@ -36,7 +36,9 @@ class RememberedWindowsTest extends StoreFixture {
   @ParameterizedTest
   @EnumSource
   void aNewWindowIsAtOnceWhatAStandingOneIs(WindowCall.Function function) {
-    ServerExpression[] all = {call(function, 7, 0), call(function, 900, 0), call(function, 300, 600), sum(ago(900))};
+    ServerExpression[] all = {
+      call(function, 7, 0), call(function, 900, 0), call(function, 300, 600), sum(ago(900))
+    };
     want(all);
     Random random = new Random(1);
     for (int second = 0; second < 1_500; second++) {
@@ -52,7 +54,9 @@ class RememberedWindowsTest extends StoreFixture {
   @ParameterizedTest
   @EnumSource
   void aRestartIsOnlyAGapToAWindowOfAnyLength(WindowCall.Function function) {
-    ServerExpression[] all = {call(function, 300, 0), call(function, 3_600, 0), call(function, 600, 1_800), sum(ago(3_000))};
+    ServerExpression[] all = {
+      call(function, 300, 0), call(function, 3_600, 0), call(function, 600, 1_800), sum(ago(3_000))
+    };
     StoreFixture unbroken = new StoreFixture() {};
     want(all);
     unbroken.want(all);
@@ -94,7 +98,8 @@ class RememberedWindowsTest extends StoreFixture {
   @Test
   void noWindowIsFilledAcrossWhatWouldHaveStartedItAgain() {
     count(this, 0, 100);
-    feed.publish(new Scrape.Builder(feed::wants).unknown("x", Unknown.MALFORMED).build(), nowUs + 1);
+    feed.publish(
+        new Scrape.Builder(feed::wants).unknown("x", Unknown.MALFORMED).build(), nowUs + 1);
     count(this, 100, 120);
     want(over(RATE, 60), over(RATE, 10));
     count(this, 120, 121);
@@ -165,7 +170,8 @@ class RememberedWindowsTest extends StoreFixture {
   @Test
   void aFloodOfNewWindowsIsFilledInTurnAndSuspendsNothing() {
     List<Labels> many = IntStream.range(0, 1_000).mapToObj(k -> Labels.of("k", "" + k)).toList();
-    List<ServerExpression> flood = IntStream.range(600, 610).mapToObj(length -> sum(over(RATE, length))).toList();
+    List<ServerExpression> flood =
+        IntStream.range(600, 610).mapToObj(length -> sum(over(RATE, length))).toList();
     Set<String> seen = new HashSet<>();
     for (int second = 0; second < 720; second++) {
       double[] values = new double[many.size()];
@@ -193,7 +199,8 @@ class RememberedWindowsTest extends StoreFixture {
     assertThat(store.metrics().stream().filter(it -> store.seriesOf(it).count() == 4_000))
         .containsOnly("spare0", "spare1", "wanted0", "wanted1", "wanted2", "wanted3", "wanted4");
     assertThat(store.seriesOf("spare2")).isEmpty();
-    assertThat(store.seriesOf("spare0")).contains(Labels.of("k", "7", "site", "ams", "instance", "s1"));
+    assertThat(store.seriesOf("spare0"))
+        .contains(Labels.of("k", "7", "site", "ams", "instance", "s1"));
   }
 
   private void restart(boolean wasLast) {
@@ -222,7 +229,8 @@ class RememberedWindowsTest extends StoreFixture {
     }
   }
 
-  private static void assertSame(StoreFixture actual, StoreFixture expected, ServerExpression[] all) {
+  private static void assertSame(
+      StoreFixture actual, StoreFixture expected, ServerExpression[] all) {
     for (ServerExpression expression : all) {
       KeyedValue value = expected.valueOf(expression);
       assertThat(value.lo()).isFinite();

@@ -181,7 +181,11 @@ class SeriesStoreTest extends StoreFixture {
   void aMetricThatWasSkippedIsUnknownAndNotAbsent() {
     assertThat(feed.wants("x")).isFalse();
     want(X);
-    feed.publish(new Scrape.Builder(metric -> false, metric -> false, 1_000).add("x", Labels.NONE, 1).build(), nowUs);
+    feed.publish(
+        new Scrape.Builder(metric -> false, metric -> false, 1_000)
+            .add("x", Labels.NONE, 1)
+            .build(),
+        nowUs);
     assertThat(read(X)).isEqualTo("NOT_EVALUATED");
     assertThat(feed.wants("x")).isTrue();
   }
