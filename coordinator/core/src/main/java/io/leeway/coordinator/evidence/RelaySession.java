@@ -9,6 +9,7 @@ import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tallies;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
@@ -178,8 +179,15 @@ public final class RelaySession {
     check(digest);
     instantUs = digest.instantUs();
     layout.scale(digest.changes().factors());
-    return new Claims(
-        this, digestedZone, digest, layout.apply(digest.changes(), digest.covered(), listener));
+    var bySubject = layout.apply(digest.changes(), digest.covered(), listener);
+    Tallies claims = new Tallies(new io.leeway.protocol.keyed.KeyTable());
+    for (int number = 0; number < bySubject.length; number++) {
+      var tally = bySubject[number];
+      if (tally != null) {
+        claims.put(number, tally);
+      }
+    }
+    return new Claims(this, digestedZone, digest, claims);
   }
 
   /** Returns the {@linkplain Layout#steps work} that its digests have caused. */
