@@ -1,5 +1,7 @@
 package io.leeway.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Rule;
@@ -76,12 +78,12 @@ final class DigestProposal implements DigestChecker.Proposal {
                 updates.add(update);
               }
             });
-    return Update.fitting(updates);
+    return updates;
   }
 
   private boolean needsUpdate(int number) {
     Tally tally = truth.of(number);
-    Tally filter = layout.filter(number);
+    Tally filter = requireNonNull(layout.filters().get(number));
     Rule rule = layout.rule(number);
     return !filter.contains(tally)
         || hasNewPeak(tally, rule)
@@ -92,10 +94,10 @@ final class DigestProposal implements DigestChecker.Proposal {
   private boolean isWorthSending(Update update) {
     List<KeyedValue> values = update.values().listed();
     Rule rule = layout.rule(update.number());
-    if (values.isEmpty() || rule.isExact() || values.equals(layout.centres(update.number()))) {
+    if (values.isEmpty() || rule.isExact() || values.equals(KeyedSummary.of(layout.centres(), update.number()).listed())) {
       return false;
     }
-    return !areRoaming(values, rule) || !areRoaming(layout.centres(update.number()), rule);
+    return !areRoaming(values, rule) || !areRoaming(KeyedSummary.of(layout.centres(), update.number()).listed(), rule);
   }
 
   private static boolean areRoaming(List<KeyedValue> values, Rule rule) {
@@ -117,7 +119,7 @@ final class DigestProposal implements DigestChecker.Proposal {
           peak,
           KeyedValueCodec.MOST_BITS);
     }
-    KeyedSummary filters = layout.filter(number).summary();
+    KeyedSummary filters = requireNonNull(layout.filters().get(number)).summary();
     List<KeyedValue> changes =
         tally.subject().combination().adds()
                 && filters.listed().size() > 1

@@ -45,13 +45,13 @@ final class ScaleFactors {
             number -> {
               Tally tally = truth.of(number);
               if (tally.subject().combination() == Combination.SUM
-                  && !layout.centres(number).isEmpty()
+                  && !KeyedSummary.of(layout.centres(), number).listed().isEmpty()
                   && !layout.rule(number).isExact()) {
                 Ratios ratios =
                     byQuestion.computeIfAbsent(
                         tally.subject().question(),
                         first -> new Ratios(number, new DoubleArrayList()));
-                addRatio(layout.centres(number).get(0), tally.summary(), ratios.values());
+                addRatio(KeyedSummary.of(layout.centres(), number).listed().get(0), tally.summary(), ratios.values());
               }
             });
     return byQuestion.values().stream()

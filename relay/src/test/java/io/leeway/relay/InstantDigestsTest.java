@@ -124,7 +124,7 @@ class InstantDigestsTest {
     Digest digest = beat(900, -400, 30, 700, -800);
 
     assertThat(digest.reports()).isOne();
-    Update update = Update.decode(digest.changes().updates(), new KeyPool()).get(0);
+    Update update = Update.decode(digest.changes().updates()).get(0);
     KeyedValue median = new Distribution(update.values()).quantile(new BigDecimal("0.5"));
     assertThat(requireNonNull(median).range()).isEqualTo(Range.exactly(1_030));
   }

@@ -30,8 +30,8 @@ public final class ScriptedRelay {
   private final Layout layout;
 
   public ScriptedRelay(Roster roster, int zone) {
-    this.session = new RelaySession(1, roster.zones().get(zone), roster.metrics(), new KeyPool());
-    this.layout = new Layout(session.zone().slots(), session.zone().size(), new KeyPool());
+    this.session = new RelaySession(1, roster.zones().get(zone), roster.metrics());
+    this.layout = new Layout(session.zone().slots(), session.zone().size());
   }
 
   /** Returns an update that gives a subject's one value. */

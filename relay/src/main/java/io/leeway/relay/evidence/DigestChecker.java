@@ -1,5 +1,7 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.link.evidence.Tallies;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
@@ -50,7 +52,7 @@ public final class DigestChecker {
   public DigestChecker(Assignment assignment, KeyPool keys, ZoneBudget budget) {
     this(
         assignment,
-        new Layout(assignment.sources().size(), assignment.occupied().cardinality(), keys),
+        new Layout(assignment.sources().size(), assignment.occupied().cardinality()),
         budget,
         null);
   }
@@ -104,6 +106,7 @@ public final class DigestChecker {
   /** Works out the tallies of the subjects that have a listing, which is null for the others. */
   public TrueTallies tally(InstantReports reports, @Nullable Listing[] listings) {
     ZoneBudget left = budget.besides(columns.memberBytes());
+    layout.renewKeys(Long.MAX_VALUE);
     return new TrueTallies(reports, layout, columns, outliers, lastValues, left, listings);
   }
 
@@ -133,17 +136,11 @@ public final class DigestChecker {
     layout.scale(factors);
     List<Update> updates = proposal.updates();
     boolean isBeat = assignment.timetable().isBeat(reports.instantUs());
-    Digest.Changes changes =
-        new Digest.Changes(
-            layout.plans(),
-            factors,
-            Update.encode(updates),
-            isBeat,
-            layout.countGroups(factors, updates));
     BitSet covered = truth.numbers();
-    @Nullable Tally[] claims = layout.apply(changes, covered, Layout.Listener.NONE);
+    Tallies claims = new Tallies(layout.keys());
+    Digest.Changes changes = layout.apply(factors, Update.encode(updates), isBeat, covered, claims);
     for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
-      covered.set(number, requireNonNull(claims[number]).contains(truth.of(number)));
+      covered.set(number, requireNonNull(claims.get(number)).contains(truth.of(number)));
     }
     boolean first = !reports.isDigested();
     reports.markDigested();

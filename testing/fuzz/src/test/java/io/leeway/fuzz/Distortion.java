@@ -116,7 +116,7 @@ record Distortion(Choices choices) {
   private Digest.Changes distortUpdates(Digest.Changes changes) {
     try {
       List<Update> updates = new ArrayList<>();
-      for (Update update : Update.decode(changes.updates(), new KeyPool())) {
+      for (Update update : Update.decode(changes.updates())) {
         updates.add(choices.below(2) == 0 ? (Update) distort(update) : update);
       }
       return new Digest.Changes(

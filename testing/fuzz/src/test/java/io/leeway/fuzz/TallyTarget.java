@@ -32,7 +32,7 @@ final class TallyTarget implements Target {
   public void accept(byte[] input) {
     List<Update> updates;
     try {
-      updates = Update.decode(Bytes.of(input), new KeyPool());
+      updates = Update.decode(Bytes.of(input));
     } catch (MalformedMessageException refused) {
       return;
     }
@@ -51,7 +51,7 @@ final class TallyTarget implements Target {
         combiner.add(update.values());
         combiner.add(update.values());
         KeyedSummary merged = combiner.summary(listing);
-        Update.decode(encode(merged, update.unknown(), update.peak()), new KeyPool());
+        Update.decode(encode(merged, update.unknown(), update.peak()));
         var unused = new Distribution(merged).quantile(new BigDecimal("0.5"));
       }
     }

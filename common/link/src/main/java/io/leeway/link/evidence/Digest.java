@@ -77,7 +77,7 @@ public record Digest(
    * What a digest does to its session's {@link Layout}, in this order.
    *
    * @param plans how many plans the relay has applied
-   * @param updates as {@link Update#encode} wrote them
+   * @param updates as {@link Updates#encode} wrote them
    * @param recentres whether the updates become their cells' centres, as they do at a beat
    * @param groups how many groups of sources the factors and the updates tell of
    */

@@ -1,5 +1,11 @@
 package io.leeway.link.evidence;
 
+import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.keyed.KeyTable;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import io.leeway.protocol.keyed.RowIndex;
+import io.leeway.protocol.keyed.Rows;
+
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
@@ -28,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * coordinator each keep one, and apply the same plans and digests in the same order, so the two are
  * always equal.
  *
- * <p>A coordinator answers from what {@link #apply(Digest.Changes, BitSet, Listener)} returns, and
+ * <p>A coordinator answers from what {@link #apply(Digest.Changes, BitSet, Listener, Tallies)} gives, and
  * a relay checks that same result against its sources' readings before it sends a digest.
  */
 public final class Layout {
@@ -43,8 +49,8 @@ public final class Layout {
   public interface Listener {
     Listener NONE = (number, centres, values) -> {};
 
-    /** Called when some values are about to replace a subject's centres. */
-    void onRecentred(int number, List<KeyedValue> centres, List<KeyedValue> values);
+    /** Called when the row of values with a subject's number is about to replace its centres. */
+    void onRecentred(int number, Rows centres, Rows values);
   }
 
   private static final class Entry {
@@ -52,12 +58,11 @@ public final class Layout {
     final long sinceUs;
     final int token;
     Rule rule = Rule.exact(Listing.ALL);
-    List<KeyedValue> centres = List.of();
     List<Tally.UnknownSources> unknown = List.of();
     int extraSeries;
 
-    /** It follows from the fields above, and is worked out when it is next needed. */
-    @Nullable Tally filter;
+    /** The memory that its centres take, in cells. */
+    int cells;
 
     Entry(Subject subject, long sinceUs, int token) {
       this.subject = subject;
@@ -74,11 +79,39 @@ public final class Layout {
   /** Passing over so many subjects takes about as long as working on one cell. */
   private static final int SUBJECTS_PER_STEP = 16;
 
-  private final KeyPool keys;
+  /** A key counts as one more cell for each so many bytes of memory that it takes. */
+  private static final int BYTES_PER_CELL = 256;
+
+  /** The table of keys may grow by this much, and by twice what it needed, before it is renewed. */
+  private static final long SPARE_KEY_BYTES = 1 << 20;
+
+  /** So many digests show how many keys a table needs, since a beat is likely to be among them. */
+  private static final int FIRST_DIGESTS = 16;
+
   private final List<@Nullable Entry> entries = new ArrayList<>();
   private final Object2IntMap<Subject> numbers = new Object2IntOpenHashMap<>();
   private final IntSet oldestFirst = new IntLinkedOpenHashSet();
   private final Map<Question, Question> questions = new HashMap<>();
+  private final RowIndex index = new RowIndex();
+  private final BitSet placed = new BitSet();
+
+  /** The subjects whose filters are to be worked out again when they are next needed. */
+  private final BitSet stale = new BitSet();
+
+  private KeyTable keys = new KeyTable();
+  private Rows centres = new Rows(keys);
+  private final Tallies filters = new Tallies(keys);
+  private final Updates updates = new Updates(keys);
+
+  /** The footprint of the table after its first digests, and how many digests it has served. */
+  private long neededKeyBytes;
+
+  private long digestsOfTable;
+
+  /** The footprint of the table when it had only the keys of the centres. */
+  private long centresKeyBytes;
+
+  private long subjectsVersion;
   private int slots;
   private int sources;
   private List<Plan.Warmup> warmups = List.of();
@@ -87,10 +120,9 @@ public final class Layout {
   private long steps;
 
   /** Starts empty, for a zone that has so many slots and sources in them. */
-  public Layout(int slots, int sources, KeyPool keys) {
+  public Layout(int slots, int sources) {
     this.slots = slots;
     this.sources = sources;
-    this.keys = keys;
   }
 
   /** Returns how many plans and reassignments it has applied. */
@@ -104,6 +136,11 @@ public final class Layout {
    */
   public long steps() {
     return steps;
+  }
+
+  /** Returns a number that rises whenever a subject is added, removed or regrouped. */
+  public long subjectsVersion() {
+    return subjectsVersion;
   }
 
   /** Returns a number that is above every subject's. */
@@ -145,24 +182,52 @@ public final class Layout {
     return entry(number).rule;
   }
 
-  /** Returns the values last reported of a subject. By themselves they prove nothing. */
-  public List<KeyedValue> centres(int number) {
-    return entry(number).centres;
+  /** Returns the table that numbers the keys of the centres and the filters, until it is renewed. */
+  public KeyTable keys() {
+    return keys;
   }
 
-  /** Returns what a digest claims of a subject if it covers it and has no update of it. */
-  public Tally filter(int number) {
-    Entry entry = entry(number);
-    if (entry.filter == null) {
-      KeyedSummary filters = entry.rule.filterAround(entry.centres, entry.subject);
+  /** Returns the values last reported of each subject, by number. By themselves they prove nothing. */
+  public Rows centres() {
+    return centres;
+  }
+
+  /** Returns what a digest claims of each subject if it covers it and has no update of it. */
+  public Tallies filters() {
+    for (int number = stale.nextSetBit(0); number >= 0; number = stale.nextSetBit(number + 1)) {
+      Entry entry = entry(number);
+      entry.rule.writeFilters(centres, number, entry.subject, filters.values());
       boolean isSharp =
-          entry.rule.isExact()
-              && !entry.lacksBuckets()
-              && entry.centres.stream().noneMatch(Slack::isRounded);
-      entry.filter =
-          new Tally(entry.subject, filters, entry.unknown, entry.extraSeries, Double.NaN, isSharp);
+          entry.rule.isExact() && !entry.lacksBuckets() && !isAnyRounded(centres, number);
+      filters.put(number, entry.subject, entry.unknown, entry.extraSeries, Double.NaN, isSharp);
     }
-    return entry.filter;
+    if (!stale.isEmpty()) {
+      stale.clear();
+      filters.values().compact();
+    }
+    return filters;
+  }
+
+  /**
+   * Starts a new table with only the centres' keys, if most of the others are likely to be dead or
+   * they take more than so many bytes. Each end does so in its own time, since no number of a table
+   * is sent.
+   */
+  public void renewKeys(long mostBytes) {
+    neededKeyBytes = digestsOfTable++ < FIRST_DIGESTS ? keys.footprint() : neededKeyBytes;
+    if (keys.footprint() - centresKeyBytes > Math.min(mostBytes, SPARE_KEY_BYTES + 2 * neededKeyBytes)) {
+      keys = new KeyTable();
+      Rows kept = new Rows(keys, size(), centres.cells());
+      for (int number : numbers()) {
+        kept.copy(centres, number, number);
+        stale.set(number);
+      }
+      centres = kept;
+      filters.clear(keys);
+      steps += cells;
+      centresKeyBytes = keys.footprint();
+      digestsOfTable = 0;
+    }
   }
 
   /** Follows a change of the roster, after which the zone has so many slots and sources. */
@@ -191,7 +256,7 @@ public final class Layout {
     for (Plan.NewRule changed : plan.rules()) {
       Entry entry = entry(changed.number());
       entry.rule = changed.rule();
-      entry.filter = null;
+      stale.set(changed.number());
     }
   }
 
@@ -209,86 +274,174 @@ public final class Layout {
       Entry entry = entries.get(number);
       Float factor = entry == null ? null : byQuestion.get(entry.subject.question());
       if (entry != null && factor != null && !entry.rule.isExact()) {
-        steps += entry.centres.size();
-        entry.centres = scaled(entry.centres, factor);
-        entry.filter = null;
+        scale(number, factor);
       }
     }
   }
 
   /**
-   * Applies a digest's updates, and returns what it claims of each subject that it covers, by
-   * number.
+   * Applies a digest's updates, and replaces some tallies with what it claims of each subject that
+   * it covers.
    */
-  public @Nullable Tally[] apply(Digest.Changes changes, BitSet covered, Listener listener) {
+  public void apply(Digest.Changes changes, BitSet covered, Listener listener, Tallies claims) {
+    int groups = apply(changes.factors(), changes.updates(), changes.recentres(), covered, listener, claims);
+    require(groups == changes.groups(), "a digest miscounts its groups");
+  }
+
+  /** Does the same for a digest that is being made, and returns its changes. */
+  public Digest.Changes apply(
+      List<Digest.ScaleFactor> factors, Bytes encoded, boolean recentres, BitSet covered, Tallies claims) {
+    int groups = apply(factors, encoded, recentres, covered, Listener.NONE, claims);
+    return new Digest.Changes(plans, factors, encoded, recentres, groups);
+  }
+
+  /** Returns the memory that a row's values take, in cells. */
+  public static int cellsOf(Rows rows, int row) {
+    int size = 0;
+    for (int cell = rows.start(row); cell < rows.end(row); cell++) {
+      size += 1 + rows.keyOf(cell).footprint() / BYTES_PER_CELL;
+    }
+    return size;
+  }
+
+  /** Returns how many groups the digest tells of. */
+  private int apply(
+      List<Digest.ScaleFactor> factors, Bytes encoded, boolean recentres, BitSet covered, Listener listener, Tallies claims) {
     require(covered.length() <= size(), "an unknown subject");
-    @Nullable Tally[] claims = new Tally[size()];
     steps += 1 + size() / SUBJECTS_PER_STEP;
-    List<Update> updates = Update.decode(changes.updates(), keys);
-    require(
-        countGroups(changes.factors(), updates) == changes.groups(),
-        "a digest miscounts its groups");
-    for (Update update : updates) {
-      Tally claim = claimOf(update);
-      claims[update.number()] = covered.get(update.number()) ? claim : null;
-      if (changes.recentres()) {
-        listener.onRecentred(update.number(), centres(update.number()), update.values().listed());
-        recentre(entry(update.number()), update);
+    updates.decode(encoded, keys, size());
+    int groups = countGroups(factors);
+    Tallies before = filters();
+    claims.clear(keys);
+    for (int update = 0; update < updates.size(); update++) {
+      int number = updates.number(update);
+      checkUnknown(updates.unknown(update), entry(number).subject.sources());
+      steps += updates.kind(update) == Update.Kind.CHANGES ? centres.size(number) : 0;
+      if (covered.get(number)) {
+        claim(update, claims);
+      }
+      if (recentres) {
+        listener.onRecentred(number, centres, updates.values());
+        recentre(update);
       }
     }
     for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
-      if (claims[number] == null) {
-        claims[number] = filter(number);
-        steps += 1 + centres(number).size();
+      if (claims.subject(number) == null) {
+        require(entries.get(number) != null, "an unknown subject");
+        claims.copy(before, number);
+        steps += 1 + before.values().size(number);
       }
     }
-    return claims;
+    centres.compact();
+    return groups;
   }
 
-  /**
-   * Returns how many groups a digest tells of. Its scale factors are a statistic of the whole zone.
-   */
-  public int countGroups(List<Digest.ScaleFactor> factors, List<Update> updates) {
-    Set<Positions> groups = new HashSet<>();
-    updates.forEach(update -> groups.add(entry(update.number()).subject.sources()));
-    boolean addsZone =
-        !factors.isEmpty() && groups.stream().noneMatch(group -> group.size() == sources);
+  /** Scale factors are a statistic of the whole zone, which so counts as a group. */
+  private int countGroups(List<Digest.ScaleFactor> factors) {
+    Set<Positions> groups = new ObjectOpenHashSet<>(updates.size());
+    boolean addsZone = !factors.isEmpty();
+    for (int update = 0; update < updates.size(); update++) {
+      Positions group = entry(updates.number(update)).subject.sources();
+      groups.add(group);
+      addsZone &= group.size() != sources;
+    }
     return groups.size() + (addsZone ? 1 : 0);
   }
 
-  private Tally claimOf(Update update) {
-    Entry entry = entry(update.number());
-    checkUnknown(update.unknown(), entry.subject.sources());
-    KeyedSummary values = update.values();
-    if (update.kind() == Update.Kind.CHANGES) {
-      steps += entry.centres.size();
-      KeyedSummary filters = filter(update.number()).summary();
-      values = new KeyedSummary(replaced(filters.listed(), values.listed()), filters.unlisted());
+  private void claim(int update, Tallies claims) {
+    int number = updates.number(update);
+    Entry entry = entry(number);
+    Update.Kind kind = updates.kind(update);
+    if (kind == Update.Kind.CHANGES) {
+      Rows others = filters.values();
+      int rest = others.rest(number);
+      addChanged(others, number, null, claims.values());
+      claims.values().close(number, others.lo(rest), others.hi(rest), others.possibly(rest));
+    } else {
+      claims.values().copy(updates.values(), number, number);
     }
     boolean isSharp =
-        switch (update.kind()) {
-          case CHANGES -> filter(update.number()).isSharp();
+        switch (kind) {
+          case CHANGES -> filters.isSharp(number);
           case WHOLE ->
               !entry.lacksBuckets()
-                  && (entry.rule.isExact() || values.listed().stream().noneMatch(Slack::isRounded));
+                  && (entry.rule.isExact() || !isAnyRounded(updates.values(), number));
           case PROBED -> true;
         };
-    return new Tally(
-        entry.subject, values, update.unknown(), update.extraSeries(), update.peak(), isSharp);
+    claims.put(number, entry.subject, updates.unknown(update), updates.extraSeries(update), updates.peak(update), isSharp);
   }
 
-  private void recentre(Entry entry, Update update) {
-    List<KeyedValue> values = update.values().listed();
-    List<KeyedValue> centres =
-        new ArrayList<>(
-            update.kind() == Update.Kind.CHANGES ? replaced(entry.centres, values) : values);
-    centres.removeIf(value -> !entry.rule.keeps(value, entry.subject.combination()));
-    cells -= Tally.sizeOf(entry.centres);
-    entry.centres = cells + Tally.sizeOf(centres) <= MAX_CELLS ? List.copyOf(centres) : List.of();
-    cells += Tally.sizeOf(entry.centres);
-    entry.unknown = update.unknown();
-    entry.extraSeries = update.extraSeries();
-    entry.filter = null;
+  private void recentre(int update) {
+    int number = updates.number(update);
+    Entry entry = entry(number);
+    Rows values = updates.values();
+    if (updates.kind(update) == Update.Kind.CHANGES) {
+      addChanged(centres, number, entry, centres);
+    } else {
+      for (int cell = values.start(number); cell < values.end(number); cell++) {
+        addIfKept(values, cell, entry, centres);
+      }
+    }
+    closeCentres(number, entry);
+    if (cells > MAX_CELLS) {
+      closeCentres(number, entry);
+    }
+    entry.unknown = updates.unknown(update);
+    entry.extraSeries = updates.extraSeries(update);
+  }
+
+  /** Replaces a subject's centres with the cells that have been added, which may be none. */
+  private void closeCentres(int number, Entry entry) {
+    centres.close(number);
+    cells -= entry.cells;
+    entry.cells = cellsOf(centres, number);
+    cells += entry.cells;
+    stale.set(number);
+  }
+
+  /** Adds a row's cells with its update's in their places, and then the update's other cells. */
+  private void addChanged(Rows before, int number, @Nullable Entry keeper, Rows into) {
+    Rows changes = updates.values();
+    index.index(changes, number);
+    placed.clear();
+    for (int cell = before.start(number); cell < before.end(number); cell++) {
+      int change = index.find(before.key(cell));
+      if (change < 0) {
+        addIfKept(before, cell, keeper, into);
+      } else {
+        placed.set(change - changes.start(number));
+        addIfKept(changes, change, keeper, into);
+      }
+    }
+    for (int change = changes.start(number); change < changes.end(number); change++) {
+      if (!placed.get(change - changes.start(number)) && index.find(changes.key(change)) == change) {
+        addIfKept(changes, change, keeper, into);
+      }
+    }
+  }
+
+  /** Adds a cell, unless it is to be a centre of a subject whose rule does not keep it. */
+  private static void addIfKept(Rows from, int cell, @Nullable Entry keeper, Rows into) {
+    if (keeper == null || keeper.rule.keeps(from, cell, keeper.subject.combination())) {
+      into.add(from, cell);
+    }
+  }
+
+  private void scale(int number, double factor) {
+    steps += centres.size(number);
+    stale.set(number);
+    for (int cell = centres.start(number); cell < centres.end(number); cell++) {
+      centres.set(cell, factor * centres.lo(cell), factor * centres.hi(cell), centres.surely(cell), centres.possibly(cell));
+    }
+  }
+
+  private static boolean isAnyRounded(Rows rows, int row) {
+    for (int cell = rows.start(row); cell < rows.end(row); cell++) {
+      if (Slack.isRounded(rows.lo(cell), rows.hi(cell))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -314,6 +467,8 @@ public final class Layout {
     entries.set(number, entry);
     numbers.put(entry.subject, number);
     oldestFirst.add(number);
+    stale.set(number);
+    subjectsVersion++;
   }
 
   /** Keeps only a centre that has no key, since a key may name a server that has left the group. */
@@ -324,13 +479,13 @@ public final class Layout {
     numbers.removeInt(entry.subject);
     numbers.put(subject, number);
     entry.subject = subject;
-    if (!entry.centres.stream().allMatch(centre -> centre.key().equals(Key.NONE))) {
-      cells -= Tally.sizeOf(entry.centres);
-      entry.centres = List.of();
+    if (centres.size(number) != 1 || centres.key(centres.start(number)) != KeyTable.NONE) {
+      closeCentres(number, entry);
     }
     entry.unknown = List.of();
     entry.extraSeries = 0;
-    entry.filter = null;
+    stale.set(number);
+    subjectsVersion++;
   }
 
   private void checkNew(Subject subject) {
@@ -340,7 +495,10 @@ public final class Layout {
 
   private void remove(int number) {
     oldestFirst.remove(number);
-    cells -= Tally.sizeOf(entry(number).centres);
+    closeCentres(number, entry(number));
+    filters.values().close(number);
+    stale.clear(number);
+    subjectsVersion++;
     numbers.removeInt(entry(number).subject);
     entries.set(number, null);
   }
@@ -364,26 +522,5 @@ public final class Layout {
           "a source is left out of a group that does not have it");
       sources.addTo(named);
     }
-  }
-
-  private static List<KeyedValue> replaced(List<KeyedValue> values, List<KeyedValue> changes) {
-    Map<Key, KeyedValue> byKey = new KeyedSummary(values, null).byKey();
-    changes.forEach(value -> byKey.put(value.key(), value));
-    return List.copyOf(byKey.values());
-  }
-
-  private static List<KeyedValue> scaled(List<KeyedValue> values, double factor) {
-    KeyedValue[] scaled = new KeyedValue[values.size()];
-    for (int cell = 0; cell < scaled.length; cell++) {
-      KeyedValue value = values.get(cell);
-      scaled[cell] =
-          new KeyedValue(
-              value.key(),
-              factor * value.lo(),
-              factor * value.hi(),
-              value.surely(),
-              value.possibly());
-    }
-    return List.of(scaled);
   }
 }

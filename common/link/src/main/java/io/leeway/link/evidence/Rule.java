@@ -61,21 +61,13 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing) {
     }
   }
 
-  KeyedSummary filterAround(List<KeyedValue> centres, Subject subject) {
-    Rows rows = new Rows(new KeyTable());
-    Rows filters = new Rows(rows.keys());
-    new KeyedSummary(centres, null).copyTo(rows, 0);
-    writeFilters(rows, 0, subject, filters);
-    return KeyedSummary.of(filters, 0);
-  }
-
   /**
    * Returns whether a reported value is kept as the centre of a cell of its own. A ranking of a max
    * keeps even those that roam, so that it can always name enough leaders.
    */
-  boolean keeps(KeyedValue value, Combination combination) {
-    boolean isCoveredByRest = combination.adds() && others.roams(value.range());
-    return named.containsKey(value.key()) || (value.possibly() > 0 && !isCoveredByRest);
+  boolean keeps(Rows values, int cell, Combination combination) {
+    boolean isCoveredByRest = combination.adds() && others.roams(values.lo(cell), values.hi(cell));
+    return (values.possibly(cell) > 0 && !isCoveredByRest) || named.containsKey(values.keyOf(cell));
   }
 
   /** Returns whether no cell has any slack. */

@@ -65,7 +65,11 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
 
   /** Returns whether a cell with this centre is left to roam. */
   public boolean roams(Range centre) {
-    return band != null && band.centres.contains(centre);
+    return roams(centre.lo(), centre.hi());
+  }
+
+  public boolean roams(double lo, double hi) {
+    return band != null && band.centres.lo() <= lo && hi <= band.centres.hi();
   }
 
   /** Returns a slack that serves both, for a cell of about this value. */
@@ -106,10 +110,6 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
   }
 
   /** Returns whether a value has some width, which may all come of rounding. */
-  static boolean isRounded(KeyedValue value) {
-    return isRounded(value.lo(), value.hi());
-  }
-
   static boolean isRounded(double lo, double hi) {
     return lo < hi && isNarrow(lo, hi);
   }

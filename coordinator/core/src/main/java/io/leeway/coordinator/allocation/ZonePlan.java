@@ -1,5 +1,8 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.protocol.keyed.Rows;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -391,10 +394,10 @@ public final class ZonePlan {
         : -1;
   }
 
-  private void onRecentred(int number, List<KeyedValue> centres, List<KeyedValue> values) {
+  private void onRecentred(int number, Rows centres, Rows values) {
     PlannedSubject subject = number < byNumber.size() ? byNumber.get(number) : null;
     if (subject != null) {
-      subject.onRecentred(centres, values, session.instantUs());
+      subject.onRecentred(KeyedSummary.of(centres, number).listed(), KeyedSummary.of(values, number).listed(), session.instantUs());
     }
   }
 }

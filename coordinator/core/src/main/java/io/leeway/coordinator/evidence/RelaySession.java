@@ -1,5 +1,12 @@
 package io.leeway.coordinator.evidence;
 
+import java.util.Arrays;
+import io.leeway.model.keyed.KeyedSummary;
+import org.jspecify.annotations.Nullable;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.link.evidence.Tallies;
+import io.leeway.link.evidence.Tally;
+
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
@@ -35,6 +42,9 @@ public final class RelaySession {
   /** A relay that has not followed so many plans is taken to have followed the oldest. */
   private static final int MAX_PLANS_IN_FLIGHT = 512;
 
+  /** Limits the memory of the keys that a relay has sent and no centre has. */
+  private static final long MAX_SPARE_KEY_BYTES = 8 << 20;
+
   private final long session;
 
   private final List<Metric> metrics;
@@ -58,19 +68,19 @@ public final class RelaySession {
   private Zone digestedZone;
 
   /** Creates a session with a relay whose heap is no limit. */
-  public RelaySession(long session, Zone zone, List<Metric> metrics, KeyPool keys) {
-    this(session, zone, metrics, keys, () -> Long.MAX_VALUE);
+  public RelaySession(long session, Zone zone, List<Metric> metrics) {
+    this(session, zone, metrics, () -> Long.MAX_VALUE);
   }
 
   public RelaySession(
-      long session, Zone zone, List<Metric> metrics, KeyPool keys, LongSupplier relayHeapBytes) {
+      long session, Zone zone, List<Metric> metrics, LongSupplier relayHeapBytes) {
     this.relayHeapBytes = relayHeapBytes;
     this.session = session;
     this.zone = zone;
     this.metrics = metrics;
 
     this.digestedZone = zone;
-    this.layout = new Layout(zone.slots(), zone.size(), keys);
+    this.layout = new Layout(zone.slots(), zone.size());
   }
 
   public long id() {
@@ -153,7 +163,12 @@ public final class RelaySession {
   /** Returns the values last reported of a subject. They are evidence for no answer. */
   public List<KeyedValue> centresOf(Subject subject) {
     int number = layout.numberOf(subject);
-    return number < 0 ? List.of() : layout.centres(number);
+    return number < 0 ? List.of() : KeyedSummary.of(layout.centres(), number).listed();
+  }
+
+  /** Returns the values last reported of each subject, by number. */
+  public Rows centres() {
+    return layout.centres();
   }
 
   /** Has a listener told of every value that is reported at a beat. */
@@ -178,8 +193,12 @@ public final class RelaySession {
     check(digest);
     instantUs = digest.instantUs();
     layout.scale(digest.changes().factors());
-    return new Claims(
-        this, digestedZone, digest, layout.apply(digest.changes(), digest.covered(), listener));
+    layout.renewKeys(MAX_SPARE_KEY_BYTES);
+    Tallies claims = new Tallies(layout.keys());
+    layout.apply(digest.changes(), digest.covered(), listener, claims);
+    @Nullable Tally[] bySubject = new Tally[layout.size()];
+    Arrays.setAll(bySubject, claims::get);
+    return new Claims(this, digestedZone, digest, bySubject);
   }
 
   /** Returns the {@linkplain Layout#steps work} that its digests have caused. */

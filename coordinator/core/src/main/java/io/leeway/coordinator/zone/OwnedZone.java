@@ -70,7 +70,6 @@ public final class OwnedZone {
   private final TokenBucket digestBudget;
   private final long spreadUs;
   private final LongSupplier sessionNumbers;
-  private final KeyPool keys;
   private final long ownedSinceUs;
   private final RelayChoice choice;
 
@@ -100,7 +99,6 @@ public final class OwnedZone {
       int number,
       long spreadUs,
       LongSupplier sessionNumbers,
-      KeyPool keys,
       Decisions decisions,
       long nowUs) {
     this.number = number;
@@ -108,7 +106,6 @@ public final class OwnedZone {
     this.digestBudget = new TokenBucket(STEPS_AT_ONCE, STEPS_PER_SECOND, nowUs);
     this.spreadUs = spreadUs;
     this.sessionNumbers = sessionNumbers;
-    this.keys = keys;
     this.choice = new RelayChoice(decisions);
     this.ownedSinceUs = nowUs;
     this.overheard = new OverheardSources(nowUs);
@@ -327,7 +324,7 @@ public final class OwnedZone {
             || !timetable.equals(newTimetable);
     if (begins) {
       relaySession =
-          new RelaySession(sessionNumbers.getAsLong(), zone, metrics, keys, active::heapBytes);
+          new RelaySession(sessionNumbers.getAsLong(), zone, metrics, active::heapBytes);
       timetable = newTimetable;
 
       assigned.clear();

@@ -104,7 +104,6 @@ public final class RelayManager {
   private Roster assignedRoster = Roster.EMPTY;
   private boolean unsettled;
   private long sessions;
-  private final KeyPool keys = new KeyPool();
 
   public RelayManager(
       String self,
@@ -502,7 +501,7 @@ public final class RelayManager {
         ownedZones.computeIfAbsent(
             zone.name(),
             absent ->
-                new OwnedZone(zone.number(), spreadUs, () -> ++sessions, keys, decisions, nowUs));
+                new OwnedZone(zone.number(), spreadUs, () -> ++sessions, decisions, nowUs));
     if (relay.hasSentStatus() && !ownedZone.relays().contains(relay)) {
       ownedZone.add(relay);
     }

@@ -97,7 +97,7 @@ class ZoneLimitTest {
     ZonePlan plan =
         new ZonePlan(
             new RelaySession(
-                1, roster.zones().get(0), roster.metrics(), new KeyPool(), () -> usableBytes));
+                1, roster.zones().get(0), roster.metrics(), () -> usableBytes));
     BitSet selected = new BitSet();
     selected.set(0, servers);
     Positions members = Positions.of(selected);

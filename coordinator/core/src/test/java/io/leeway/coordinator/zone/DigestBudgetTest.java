@@ -50,7 +50,6 @@ class DigestBudgetTest {
           0,
           ReportTimes.SPREAD_US,
           () -> 1,
-          new KeyPool(),
           new Decisions("c1", new LoneReplica(Clock.SYSTEM).replica),
           0);
   private final List<KeyedValue> values =

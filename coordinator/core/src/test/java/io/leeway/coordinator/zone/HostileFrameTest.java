@@ -24,7 +24,6 @@ class HostileFrameTest {
             0,
             ReportTimes.SPREAD_US,
             () -> 1,
-            new KeyPool(),
             new Decisions("c1", new LoneReplica(Clock.SYSTEM).replica),
             0);
 

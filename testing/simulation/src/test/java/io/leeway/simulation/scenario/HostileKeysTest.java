@@ -151,7 +151,7 @@ class HostileKeysTest {
   private static Digest rewritten(Digest digest, UnaryOperator<Update> rewrite) {
     Digest.Changes honest = digest.changes();
     List<Update> updates =
-        Update.decode(honest.updates(), new KeyPool()).stream().map(rewrite).toList();
+        Update.decode(honest.updates()).stream().map(rewrite).toList();
     Digest.Changes changes =
         new Digest.Changes(
             honest.plans(),

@@ -157,7 +157,7 @@ class SeriesPathTest {
     assertThat(sentOf(Digest.class))
         .filteredOn(
             digest -> zoneOf(digest).equals("a") && Timetable.DEFAULT.isBeat(digest.instantUs()))
-        .flatMap(digest -> Update.decode(digest.changes().updates(), new KeyPool()))
+        .flatMap(digest -> Update.decode(digest.changes().updates()))
         .flatMap(update -> update.values().listed())
         .as("a beat sends again only the gauges, which move and add up to some 200")
         .isNotEmpty()

@@ -167,7 +167,7 @@ while (layout.plans() < digest.changes().plans()) {
         "AnyProposal",
         new Patch(
             "relay.evidence.DigestChecker",
-            "requireNonNull(claims[number]).contains(truth.of(number))",
+            "requireNonNull(claims.get(number)).contains(truth.of(number))",
             "true")),
     A_KEY_THAT_IS_LISTED_TWICE_PASSES_THE_CHECK(
         "AnyProposal",
@@ -188,13 +188,13 @@ while (layout.plans() < digest.changes().plans()) {
         "Containment",
         new Patch(
             "coordinator.evidence.RelaySession",
-            "layout.apply(digest.changes(), digest.covered(), listener)",
+            "layout.apply(digest.changes(), digest.covered(), listener, claims)",
 """
 layout.apply(
     new Digest.Changes(digest.changes().plans(), digest.changes().factors(),
         digest.changes().updates(), digest.changes().recentres() && digest.first(),
         digest.changes().groups()),
-    digest.covered(), listener)
+    digest.covered(), listener, claims)
 """)),
 
     MEMBERS_COUNTED_IN_A_BIN_ARE_TAKEN_TO_BE_AT_ITS_LOWER_END(
