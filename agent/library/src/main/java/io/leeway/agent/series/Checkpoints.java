@@ -65,6 +65,11 @@ final class Checkpoints {
     if (size > 0 && ageUs(size - 1) <= Math.floorMod(nowUs, Math.max(1, spacingUs()))) {
       return false;
     }
+    append(row);
+    return true;
+  }
+
+  private void append(Values row) {
     if (size == timesUs.length) {
       grow();
     }
@@ -72,7 +77,6 @@ final class Checkpoints {
     doubtsUs[slot(size)] = nowDoubtUs;
     cells.copy(indexOf(size, 0), row, 0, width);
     size++;
-    return true;
   }
 
   /** Follows a change in the list of series. A new series is absent from every row. */
@@ -84,6 +88,24 @@ final class Checkpoints {
     }
     cells = next;
     width = nextWidth;
+  }
+
+  void transfer(Transfer state) {
+    nowUs = state.of(nowUs);
+    nowDoubtUs = state.of(nowDoubtUs);
+    filled = state.of(filled);
+    int count = state.of(size);
+    Values one = new Values(width);
+    for (int row = 0; row < count; row++) {
+      if (row == size) {
+        append(one);
+      }
+      timesUs[slot(row)] = state.of(timeUs(row));
+      doubtsUs[slot(row)] = state.of(doubtUs(row));
+      one.copy(0, cells, indexOf(row, 0), width);
+      one.transfer(state);
+      cells.copy(indexOf(row, 0), one, 0, width);
+    }
   }
 
   /** Returns the rows that it has room for. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -33,7 +32,7 @@ class RelabellingTest extends StoreFixture {
   }
 
   @Test
-  void aWindowStartsAgainIfTheNewLabelsSelectOtherSeries() {
+  void aWindowIsFilledAgainIfTheNewLabelsSelectOtherSeries() {
     SeriesSelector notTest =
         SeriesSelector.of("x", new LabelMatcher("env", LabelMatcher.Kind.NOT_EQUAL, "test"));
     ServerExpression lowest =
@@ -45,9 +44,7 @@ class RelabellingTest extends StoreFixture {
 
     store.relabel(Map.of("env", "prod"));
     scrape("x env test 5", "x env prod 7");
-    assertThat(store.read(lowest, nowUs + 1, nowUs + 1).reason()).isEqualTo(Unknown.WINDOW_FILLING);
 
-    fill("x env test 5", "x env prod 7");
     assertIsCloseTo(lowest, 12, 0);
   }
 
@@ -60,9 +57,7 @@ class RelabellingTest extends StoreFixture {
 
     store.relabel(Map.of());
     scrape("x env test 5");
-    assertThat(store.read(byEnv, nowUs + 1, nowUs + 1).reason()).isEqualTo(Unknown.WINDOW_FILLING);
 
-    fill("x env test 5");
     assertThat(valueOf(byEnv)).isEqualTo(KeyedValue.of(new Key(List.of("test")), 5, 5));
   }
 
