@@ -94,10 +94,13 @@ final class DigestProposal implements DigestChecker.Proposal {
   private boolean isWorthSending(Update update) {
     List<KeyedValue> values = update.values().listed();
     Rule rule = layout.rule(update.number());
-    if (values.isEmpty() || rule.isExact() || values.equals(KeyedSummary.of(layout.centres(), update.number()).listed())) {
+    if (values.isEmpty()
+        || rule.isExact()
+        || values.equals(KeyedSummary.of(layout.centres(), update.number()).listed())) {
       return false;
     }
-    return !areRoaming(values, rule) || !areRoaming(KeyedSummary.of(layout.centres(), update.number()).listed(), rule);
+    return !areRoaming(values, rule)
+        || !areRoaming(KeyedSummary.of(layout.centres(), update.number()).listed(), rule);
   }
 
   private static boolean areRoaming(List<KeyedValue> values, Rule rule) {

@@ -51,7 +51,10 @@ final class ScaleFactors {
                     byQuestion.computeIfAbsent(
                         tally.subject().question(),
                         first -> new Ratios(number, new DoubleArrayList()));
-                addRatio(KeyedSummary.of(layout.centres(), number).listed().get(0), tally.summary(), ratios.values());
+                addRatio(
+                    KeyedSummary.of(layout.centres(), number).listed().get(0),
+                    tally.summary(),
+                    ratios.values());
               }
             });
     return byQuestion.values().stream()

@@ -1,7 +1,5 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.link.evidence.Tallies;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
@@ -14,7 +12,7 @@ import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
-import io.leeway.link.evidence.Tally;
+import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.KeyPool;

@@ -168,7 +168,10 @@ public final class TrueTallies {
       Listing listing = listings[number];
       if (listing != null) {
         bySubject[number] =
-            new Running(requireNonNull(layout.subject(number)), listing, KeyedSummary.of(layout.centres(), number).listed());
+            new Running(
+                requireNonNull(layout.subject(number)),
+                listing,
+                KeyedSummary.of(layout.centres(), number).listed());
       }
     }
     SubjectsBySource subjects = indexSubjects();

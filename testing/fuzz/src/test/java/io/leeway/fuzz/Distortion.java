@@ -8,7 +8,6 @@ import io.leeway.model.membership.Pins;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Bytes;

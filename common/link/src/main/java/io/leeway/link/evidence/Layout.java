@@ -1,29 +1,23 @@
 package io.leeway.link.evidence;
 
-import io.leeway.protocol.wire.Bytes;
-import io.leeway.protocol.keyed.KeyTable;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import io.leeway.protocol.keyed.RowIndex;
-import io.leeway.protocol.keyed.Rows;
-
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Positions;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
-import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.RowIndex;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.wire.Bytes;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * coordinator each keep one, and apply the same plans and digests in the same order, so the two are
  * always equal.
  *
- * <p>A coordinator answers from what {@link #apply(Digest.Changes, BitSet, Listener, Tallies)} gives, and
- * a relay checks that same result against its sources' readings before it sends a digest.
+ * <p>A coordinator answers from what {@link #apply(Digest.Changes, BitSet, Listener, Tallies)}
+ * gives, and a relay checks that same result against its sources' readings before it sends a
+ * digest.
  */
 public final class Layout {
   public static final int MAX_SUBJECTS = 1 << 20;
@@ -182,12 +177,16 @@ public final class Layout {
     return entry(number).rule;
   }
 
-  /** Returns the table that numbers the keys of the centres and the filters, until it is renewed. */
+  /**
+   * Returns the table that numbers the keys of the centres and the filters, until it is renewed.
+   */
   public KeyTable keys() {
     return keys;
   }
 
-  /** Returns the values last reported of each subject, by number. By themselves they prove nothing. */
+  /**
+   * Returns the values last reported of each subject, by number. By themselves they prove nothing.
+   */
   public Rows centres() {
     return centres;
   }
@@ -215,7 +214,8 @@ public final class Layout {
    */
   public void renewKeys(long mostBytes) {
     neededKeyBytes = digestsOfTable++ < FIRST_DIGESTS ? keys.footprint() : neededKeyBytes;
-    if (keys.footprint() - centresKeyBytes > Math.min(mostBytes, SPARE_KEY_BYTES + 2 * neededKeyBytes)) {
+    if (keys.footprint() - centresKeyBytes
+        > Math.min(mostBytes, SPARE_KEY_BYTES + 2 * neededKeyBytes)) {
       keys = new KeyTable();
       Rows kept = new Rows(keys, size(), centres.cells());
       for (int number : numbers()) {
@@ -284,13 +284,18 @@ public final class Layout {
    * it covers.
    */
   public void apply(Digest.Changes changes, BitSet covered, Listener listener, Tallies claims) {
-    int groups = apply(changes.factors(), changes.updates(), changes.recentres(), covered, listener, claims);
+    int groups =
+        apply(changes.factors(), changes.updates(), changes.recentres(), covered, listener, claims);
     require(groups == changes.groups(), "a digest miscounts its groups");
   }
 
   /** Does the same for a digest that is being made, and returns its changes. */
   public Digest.Changes apply(
-      List<Digest.ScaleFactor> factors, Bytes encoded, boolean recentres, BitSet covered, Tallies claims) {
+      List<Digest.ScaleFactor> factors,
+      Bytes encoded,
+      boolean recentres,
+      BitSet covered,
+      Tallies claims) {
     int groups = apply(factors, encoded, recentres, covered, Listener.NONE, claims);
     return new Digest.Changes(plans, factors, encoded, recentres, groups);
   }
@@ -306,7 +311,12 @@ public final class Layout {
 
   /** Returns how many groups the digest tells of. */
   private int apply(
-      List<Digest.ScaleFactor> factors, Bytes encoded, boolean recentres, BitSet covered, Listener listener, Tallies claims) {
+      List<Digest.ScaleFactor> factors,
+      Bytes encoded,
+      boolean recentres,
+      BitSet covered,
+      Listener listener,
+      Tallies claims) {
     require(covered.length() <= size(), "an unknown subject");
     steps += 1 + size() / SUBJECTS_PER_STEP;
     updates.decode(encoded, keys, size());
@@ -368,7 +378,13 @@ public final class Layout {
                   && (entry.rule.isExact() || !isAnyRounded(updates.values(), number));
           case PROBED -> true;
         };
-    claims.put(number, entry.subject, updates.unknown(update), updates.extraSeries(update), updates.peak(update), isSharp);
+    claims.put(
+        number,
+        entry.subject,
+        updates.unknown(update),
+        updates.extraSeries(update),
+        updates.peak(update),
+        isSharp);
   }
 
   private void recentre(int update) {
@@ -414,7 +430,8 @@ public final class Layout {
       }
     }
     for (int change = changes.start(number); change < changes.end(number); change++) {
-      if (!placed.get(change - changes.start(number)) && index.find(changes.key(change)) == change) {
+      if (!placed.get(change - changes.start(number))
+          && index.find(changes.key(change)) == change) {
         addIfKept(changes, change, keeper, into);
       }
     }
@@ -431,7 +448,12 @@ public final class Layout {
     steps += centres.size(number);
     stale.set(number);
     for (int cell = centres.start(number); cell < centres.end(number); cell++) {
-      centres.set(cell, factor * centres.lo(cell), factor * centres.hi(cell), centres.surely(cell), centres.possibly(cell));
+      centres.set(
+          cell,
+          factor * centres.lo(cell),
+          factor * centres.hi(cell),
+          centres.surely(cell),
+          centres.possibly(cell));
     }
   }
 

@@ -1,10 +1,8 @@
 package io.leeway.link.evidence;
 
 import io.leeway.model.keyed.Combination;
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.wire.WireReader;

@@ -1,7 +1,6 @@
 package io.leeway.link.evidence;
 
 import io.leeway.protocol.datagram.HalfWidth;
-import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;

@@ -1,23 +1,11 @@
 package io.leeway.link.evidence;
 
-import java.util.stream.IntStream;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowCodec;
-
-import static io.leeway.protocol.wire.WireReader.require;
-
-import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.protocol.keyed.Dictionary;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
-import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.KeyedValueCodec;
 import io.leeway.protocol.wire.Bytes;
-import io.leeway.protocol.wire.WireReader;
-import io.leeway.protocol.wire.WireWriter;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The values that a digest gives of one subject. The other parts are those of a {@link Tally}.
@@ -74,6 +62,13 @@ public record Update(
   }
 
   private static Update of(Updates flat, int index) {
-    return new Update(flat.number(index), flat.kind(index), KeyedSummary.of(flat.values(), flat.number(index)), flat.unknown(index), flat.extraSeries(index), flat.peak(index), RowCodec.MOST_BITS);
+    return new Update(
+        flat.number(index),
+        flat.kind(index),
+        KeyedSummary.of(flat.values(), flat.number(index)),
+        flat.unknown(index),
+        flat.extraSeries(index),
+        flat.peak(index),
+        RowCodec.MOST_BITS);
   }
 }

@@ -1,26 +1,26 @@
 package io.leeway.link.evidence;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import io.leeway.protocol.wire.Bytes;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.stream.IntStream;
-import java.util.function.IntUnaryOperator;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.model.keyed.KeyedSummary;
-import java.util.List;
-import io.leeway.protocol.keyed.RowCodec;
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.protocol.wire.WireReader;
-import io.leeway.protocol.wire.WireWriter;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Tally.UnknownSources;
 import io.leeway.link.evidence.Update.Kind;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.RowCodec;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * The values that one digest gives of some subjects, in order of their numbers. An update is
@@ -213,7 +213,9 @@ public final class Updates {
     require((flags & KIND_MASK) < KINDS.length, "an unknown kind of update");
     RowCodec.read(in, keyOf, values);
     RowCodec.readRest(in, values, number);
-    require(KeyedSummary.weightOf(values, number) <= KeyedSummary.MAX_WEIGHT, "a summary lists too much");
+    require(
+        KeyedSummary.weightOf(values, number) <= KeyedSummary.MAX_WEIGHT,
+        "a summary lists too much");
     add(
         number,
         KINDS[flags & KIND_MASK],

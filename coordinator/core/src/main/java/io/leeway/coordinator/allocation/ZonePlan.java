@@ -1,8 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.protocol.keyed.Rows;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -14,11 +11,12 @@ import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Subject;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.seal.Sha256;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -397,7 +395,10 @@ public final class ZonePlan {
   private void onRecentred(int number, Rows centres, Rows values) {
     PlannedSubject subject = number < byNumber.size() ? byNumber.get(number) : null;
     if (subject != null) {
-      subject.onRecentred(KeyedSummary.of(centres, number).listed(), KeyedSummary.of(values, number).listed(), session.instantUs());
+      subject.onRecentred(
+          KeyedSummary.of(centres, number).listed(),
+          KeyedSummary.of(values, number).listed(),
+          session.instantUs());
     }
   }
 }

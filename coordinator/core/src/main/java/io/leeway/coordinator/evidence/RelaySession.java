@@ -1,12 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import java.util.Arrays;
-import io.leeway.model.keyed.KeyedSummary;
-import org.jspecify.annotations.Nullable;
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.link.evidence.Tallies;
-import io.leeway.link.evidence.Tally;
-
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
@@ -16,19 +9,24 @@ import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tallies;
+import io.leeway.link.evidence.Tally;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's copy of what a relay has passed on in one session. It starts empty, so a new
@@ -72,8 +70,7 @@ public final class RelaySession {
     this(session, zone, metrics, () -> Long.MAX_VALUE);
   }
 
-  public RelaySession(
-      long session, Zone zone, List<Metric> metrics, LongSupplier relayHeapBytes) {
+  public RelaySession(long session, Zone zone, List<Metric> metrics, LongSupplier relayHeapBytes) {
     this.relayHeapBytes = relayHeapBytes;
     this.session = session;
     this.zone = zone;

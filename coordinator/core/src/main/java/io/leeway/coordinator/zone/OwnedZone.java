@@ -25,7 +25,6 @@ import io.leeway.model.membership.Pins;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
@@ -96,11 +95,7 @@ public final class OwnedZone {
    * A link can outlive this object, so session numbers come from outside and are never used twice.
    */
   OwnedZone(
-      int number,
-      long spreadUs,
-      LongSupplier sessionNumbers,
-      Decisions decisions,
-      long nowUs) {
+      int number, long spreadUs, LongSupplier sessionNumbers, Decisions decisions, long nowUs) {
     this.number = number;
     this.spikeBudget = new TokenBucket(SPIKES_AT_ONCE, SPIKES_PER_SECOND, nowUs);
     this.digestBudget = new TokenBucket(STEPS_AT_ONCE, STEPS_PER_SECOND, nowUs);
@@ -323,8 +318,7 @@ public final class OwnedZone {
             || !relaySession.metrics().equals(metrics)
             || !timetable.equals(newTimetable);
     if (begins) {
-      relaySession =
-          new RelaySession(sessionNumbers.getAsLong(), zone, metrics, active::heapBytes);
+      relaySession = new RelaySession(sessionNumbers.getAsLong(), zone, metrics, active::heapBytes);
       timetable = newTimetable;
 
       assigned.clear();

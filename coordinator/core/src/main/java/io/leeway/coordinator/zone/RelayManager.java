@@ -36,7 +36,6 @@ import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.FailingInputs;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
@@ -500,8 +499,7 @@ public final class RelayManager {
     OwnedZone ownedZone =
         ownedZones.computeIfAbsent(
             zone.name(),
-            absent ->
-                new OwnedZone(zone.number(), spreadUs, () -> ++sessions, decisions, nowUs));
+            absent -> new OwnedZone(zone.number(), spreadUs, () -> ++sessions, decisions, nowUs));
     if (relay.hasSentStatus() && !ownedZone.relays().contains(relay)) {
       ownedZone.add(relay);
     }

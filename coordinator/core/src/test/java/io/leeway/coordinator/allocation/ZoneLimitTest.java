@@ -24,7 +24,6 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
-import io.leeway.protocol.keyed.KeyPool;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -96,8 +95,7 @@ class ZoneLimitTest {
     long usableBytes = heapMegabytes == 64 ? 64 << 20 : (heapMegabytes << 20) * 9 / 10;
     ZonePlan plan =
         new ZonePlan(
-            new RelaySession(
-                1, roster.zones().get(0), roster.metrics(), () -> usableBytes));
+            new RelaySession(1, roster.zones().get(0), roster.metrics(), () -> usableBytes));
     BitSet selected = new BitSet();
     selected.set(0, servers);
     Positions members = Positions.of(selected);

@@ -8,7 +8,6 @@ import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ReportTimes;
 import java.net.InetSocketAddress;

@@ -99,8 +99,7 @@ public final class AnyProposal implements Runnable {
                       new Assignment.Enrolled(member.id(), member.fingerprint(), member.limits()))
               .toList());
   private final DigestChecker relay = new DigestChecker(assignment, new KeyPool());
-  private final RelaySession coordinator =
-      new RelaySession(1, ZONE, ROSTER.metrics());
+  private final RelaySession coordinator = new RelaySession(1, ZONE, ROSTER.metrics());
   private final Map<Integer, Subject> planned = new TreeMap<>();
   private final Deque<Plan> toRelay = new ArrayDeque<>();
   private final List<Instant> instants = new ArrayList<>();
@@ -216,8 +215,7 @@ public final class AnyProposal implements Runnable {
 
   private void count(Digest digest, BitSet wanted) {
     BitSet silent = (BitSet) digest.covered().clone();
-    Update.decode(digest.changes().updates())
-        .forEach(update -> silent.clear(update.number()));
+    Update.decode(digest.changes().updates()).forEach(update -> silent.clear(update.number()));
     keptInFilters += silent.cardinality();
     updated += digest.covered().cardinality() - silent.cardinality();
     refused += wanted.cardinality() - digest.covered().cardinality();

@@ -37,7 +37,8 @@ record WildProposal(SplittableRandom random, TrueTallies truth, Layout layout)
     Tally tally = truth.of(number);
     KeyedSummary honest = truth.listed(number);
     List<KeyedValue> values = new ArrayList<>();
-    for (KeyedValue value : isRare() ? KeyedSummary.of(layout.centres(), number).listed() : honest.listed()) {
+    for (KeyedValue value :
+        isRare() ? KeyedSummary.of(layout.centres(), number).listed() : honest.listed()) {
       switch (random.nextInt(25)) {
         case 0 -> {}
         case 1 -> values.addAll(List.of(value, value));

@@ -16,7 +16,6 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.EncodedReadings.NewNames;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.simulation.truth.Page;
 import io.leeway.simulation.truth.Page.Line;
@@ -150,8 +149,7 @@ class HostileKeysTest {
 
   private static Digest rewritten(Digest digest, UnaryOperator<Update> rewrite) {
     Digest.Changes honest = digest.changes();
-    List<Update> updates =
-        Update.decode(honest.updates()).stream().map(rewrite).toList();
+    List<Update> updates = Update.decode(honest.updates()).stream().map(rewrite).toList();
     Digest.Changes changes =
         new Digest.Changes(
             honest.plans(),
