@@ -191,11 +191,9 @@ public final class RelaySession {
     instantUs = digest.instantUs();
     layout.scale(digest.changes().factors());
     layout.renewKeys(MAX_SPARE_KEY_BYTES);
-    Tallies claims = new Tallies(layout.keys());
+    Tallies claims = layout.roomFor(digest.covered());
     layout.apply(digest.changes(), digest.covered(), listener, claims);
-    @Nullable Tally[] bySubject = new Tally[layout.size()];
-    Arrays.setAll(bySubject, claims::get);
-    return new Claims(this, digestedZone, digest, bySubject);
+    return new Claims(this, digestedZone, digest, claims);
   }
 
   /** Returns the {@linkplain Layout#steps work} that its digests have caused. */
