@@ -300,11 +300,15 @@ public final class Layout {
     return new Digest.Changes(plans, factors, encoded, recentres, groups);
   }
 
-  /** Returns empty tallies that are likely to have room for what a digest claims of some subjects. */
+  /**
+   * Returns empty tallies that are likely to have room for what a digest claims of some subjects.
+   */
   public Tallies roomFor(BitSet covered) {
     Rows expected = filters().values();
     int needed = 0;
-    for (int number = covered.nextSetBit(0); number >= 0 && number < size(); number = covered.nextSetBit(number + 1)) {
+    for (int number = covered.nextSetBit(0);
+        number >= 0 && number < size();
+        number = covered.nextSetBit(number + 1)) {
       needed += expected.size(number) + (expected.rest(number) == Rows.ABSENT ? 0 : 1);
     }
     return new Tallies(keys, Math.min(size(), covered.length()), needed + needed / 8);

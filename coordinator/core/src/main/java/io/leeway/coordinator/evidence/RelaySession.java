@@ -10,7 +10,6 @@ import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
-import io.leeway.link.evidence.Tally;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.MemberSet.Slice;
@@ -20,13 +19,11 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's copy of what a relay has passed on in one session. It starts empty, so a new
