@@ -11,11 +11,12 @@ import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Subject;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.seal.Sha256;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -391,10 +392,13 @@ public final class ZonePlan {
         : -1;
   }
 
-  private void onRecentred(int number, List<KeyedValue> centres, List<KeyedValue> values) {
+  private void onRecentred(int number, Rows centres, Rows values) {
     PlannedSubject subject = number < byNumber.size() ? byNumber.get(number) : null;
     if (subject != null) {
-      subject.onRecentred(centres, values, session.instantUs());
+      subject.onRecentred(
+          KeyedSummary.of(centres, number).listed(),
+          KeyedSummary.of(values, number).listed(),
+          session.instantUs());
     }
   }
 }

@@ -8,7 +8,6 @@ import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ReportTimes;
 import java.net.InetSocketAddress;
@@ -24,7 +23,6 @@ class HostileFrameTest {
             0,
             ReportTimes.SPREAD_US,
             () -> 1,
-            new KeyPool(),
             new Decisions("c1", new LoneReplica(Clock.SYSTEM).replica),
             0);
 
