@@ -17,9 +17,12 @@ record CollectionDeadlines(long firstDigestAtUs, long giveUpAtUs) {
    * @param slotsEndAtUs when the last source's slot ends
    * @param roundTripUs to the zone's owner
    */
-  static CollectionDeadlines of(long startAtUs, long expectedAtUs, long slotsEndAtUs, long roundTripUs) {
+  static CollectionDeadlines of(
+      long startAtUs, long expectedAtUs, long slotsEndAtUs, long roundTripUs) {
     long giveUpAtUs =
-        Math.max(startAtUs + ReportTimes.giveUpUs(roundTripUs), slotsEndAtUs + ReportTimes.SHORTEST_ASKING_US);
+        Math.max(
+            startAtUs + ReportTimes.giveUpUs(roundTripUs),
+            slotsEndAtUs + ReportTimes.SHORTEST_ASKING_US);
     long firstDigestAtUs = Math.max(startAtUs, expectedAtUs) + ReportTimes.FIRST_DIGEST_US;
     return new CollectionDeadlines(
         Math.min(firstDigestAtUs, giveUpAtUs - ReportTimes.RETRY_US), giveUpAtUs);

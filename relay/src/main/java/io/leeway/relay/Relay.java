@@ -1,6 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.time.ReportTimes;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -36,6 +35,7 @@ import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
@@ -353,14 +353,12 @@ public final class Relay implements StateMachine, Link.Listener {
     long stalledUs = stalls.stalledUs(nowUs);
     boolean collected = collectors.onReport(source, said, now, stalledUs);
     boolean credible = source.mayCount(report, now.time(), assigned.timetable());
-    // The time that a report waited here would make the agent unsure of the time, if it were echoed.
+    // The time that a report waited here would make the agent unsure of the time, if it were
+    // echoed.
     boolean waited =
         stalledUs > ReportTimes.SITE_ROUND_TRIP_US && source.takeExcuse(report.instantUs());
     boolean lags = !waited && (source.keepsLagging(report.dating(), now.time()) || !credible);
-    if (!collected
-        || lags
-        || report.wantsTime()
-        || report.orderId() != source.orderId(assigned)) {
+    if (!collected || lags || report.wantsTime() || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);
     }
     if (collected) {

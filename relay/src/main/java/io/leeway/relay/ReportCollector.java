@@ -1,8 +1,5 @@
 package io.leeway.relay;
 
-import java.util.function.LongSupplier;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Poll;
@@ -16,11 +13,14 @@ import io.leeway.protocol.time.ReportTimes;
 import io.leeway.relay.evidence.InstantReports;
 import io.leeway.relay.evidence.SourceReport;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -285,7 +285,9 @@ final class ReportCollector {
       retryLimiter = new RetryLimiter();
       nextBatchAtUs = nowUs;
     }
-    deadlines = CollectionDeadlines.of(Math.max(nowUs, atUs), atUs + lateByUs, slotsEndAtUs, roundTripUs.getAsLong());
+    deadlines =
+        CollectionDeadlines.of(
+            Math.max(nowUs, atUs), atUs + lateByUs, slotsEndAtUs, roundTripUs.getAsLong());
     filed.expected().or(sources);
     for (int position : sources.stream().toArray()) {
       if (hasReportFrom(sourceAt(position))) {
@@ -331,7 +333,8 @@ final class ReportCollector {
       boolean isLast = askedAtUs < deadlines.giveUpAtUs() && deadlines.giveUpAtUs() < nextAtUs;
       askAtUs = isLast ? deadlines.giveUpAtUs() : nextAtUs;
     } else {
-      askAtUs = givenUp.isEmpty() || nextAtUs > atUs + ReportTimes.LAST_REQUEST_US ? NEVER : nextAtUs;
+      askAtUs =
+          givenUp.isEmpty() || nextAtUs > atUs + ReportTimes.LAST_REQUEST_US ? NEVER : nextAtUs;
     }
   }
 

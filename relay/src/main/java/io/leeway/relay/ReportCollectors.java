@@ -1,6 +1,5 @@
 package io.leeway.relay;
 
-import java.util.function.LongSupplier;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
@@ -22,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,11 @@ final class ReportCollectors implements ReportCollector.Requester {
   private long lagUs;
 
   /** Takes {@link ProvableTime#begunAtUs}, and the round trip to the zone's owner. */
-  ReportCollectors(Clock clock, ToLongBiFunction<Report, TimeFix> begunAtUs, LongSupplier roundTripUs, DatagramPort port) {
+  ReportCollectors(
+      Clock clock,
+      ToLongBiFunction<Report, TimeFix> begunAtUs,
+      LongSupplier roundTripUs,
+      DatagramPort port) {
     this.roundTripUs = roundTripUs;
     this.clock = clock;
     this.begunAtUs = begunAtUs;

@@ -6,9 +6,9 @@ import java.util.BitSet;
  * Chooses which of one instant's overdue sources to ask again.
  *
  * <p>If most of a zone is overdue, either its machines are short of time and requests would delay
- * them further, or its reports were lost together. So only a sample is asked, as it is after a round
- * of requests that nobody answered. If the next report to arrive is from the sample, asking helps,
- * and all are asked.
+ * them further, or its reports were lost together. So only a sample is asked, as it is after a
+ * round of requests that nobody answered. If the next report to arrive is from the sample, asking
+ * helps, and all are asked.
  */
 final class RetryLimiter {
   private static final int SAMPLE_SIZE = 8;

@@ -157,7 +157,8 @@ class LateReportsTest {
               new Member(report.source(), new TreeMap<>()),
               0,
               List.of(),
-              ReadingsDecoder.Readings.NONE), false,
+              ReadingsDecoder.Readings.NONE),
+          false,
           nowUs);
     }
   }

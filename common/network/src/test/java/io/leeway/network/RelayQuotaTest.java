@@ -102,7 +102,15 @@ class RelayQuotaTest implements Link.Listener {
     BitSet none = new BitSet();
     Digest.Changes changes = new Digest.Changes(0, List.of(), Update.encode(List.of()), false, 0);
     Digest digest =
-        new Digest(0, 0, 0, true, new Presence(none, new BitSet(), none, none, true), List.of(), changes, none);
+        new Digest(
+            0,
+            0,
+            0,
+            true,
+            new Presence(none, new BitSet(), none, none, true),
+            List.of(),
+            changes,
+            none);
     assertOnlyTheHostileZoneIsCutOff(List.of(digest.withUndescribed(list)));
   }
 

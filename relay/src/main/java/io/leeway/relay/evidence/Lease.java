@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A source's lease. One that runs out must be shown to clients, even if a late report fills the
  * gap. So the source is marked as late, and its answers widened, until the beat is over. The next
  * beat comes after every answer from before the silence has expired, so no client can go from one
- * to the other without a break. {@link io.leeway.catalog.state.LeaseChange} keeps that true if the beats move.
+ * to the other without a break. {@link io.leeway.catalog.state.LeaseChange} keeps that true if the
+ * beats move.
  *
  * <p>Only the time that a report waits inside a stalled relay is forgiven. The lease has run out
  * all the same if its agent's stamps show that two successive reports were sent more than a lease

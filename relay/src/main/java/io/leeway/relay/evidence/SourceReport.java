@@ -4,8 +4,6 @@ import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.ReadingsDecoder;
-import io.leeway.protocol.time.Dating;
-import io.leeway.protocol.time.TimeInterval;
 import java.util.List;
 
 /**

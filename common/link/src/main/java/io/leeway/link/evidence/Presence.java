@@ -15,7 +15,8 @@ import java.util.List;
  * @param unasked the sources that no poll has asked for yet; none at a beat
  * @param complete whether no more reports are expected from those that were asked
  */
-public record Presence(BitSet present, BitSet late, BitSet twins, BitSet unasked, boolean complete) {
+public record Presence(
+    BitSet present, BitSet late, BitSet twins, BitSet unasked, boolean complete) {
 
   /** Returns whether each of these sources has reported or is no longer waited for. */
   public boolean hasSettled(Positions sources) {
@@ -30,6 +31,10 @@ public record Presence(BitSet present, BitSet late, BitSet twins, BitSet unasked
   static Presence read(WireReader in) {
     int limit = Zone.MAX_SLOTS;
     return new Presence(
-        Runs.read(in, limit), Runs.read(in, limit), Runs.read(in, limit), Runs.read(in, limit), in.flag());
+        Runs.read(in, limit),
+        Runs.read(in, limit),
+        Runs.read(in, limit),
+        Runs.read(in, limit),
+        in.flag());
   }
 }

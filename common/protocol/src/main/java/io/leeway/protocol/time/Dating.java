@@ -75,7 +75,12 @@ public record Dating(TimeInterval sent, Basis basis, long steadyUs) {
   }
 
   public static void write(@Nullable Dating dating, WireWriter out) {
-    out.optional(dating, (given, o) -> o.bracket(given.sent).octet(given.basis.ordinal()).octet((int) (given.steadyUs / STEADY_STEP_US)));
+    out.optional(
+        dating,
+        (given, o) ->
+            o.bracket(given.sent)
+                .octet(given.basis.ordinal())
+                .octet((int) (given.steadyUs / STEADY_STEP_US)));
   }
 
   public static @Nullable Dating read(WireReader in) {

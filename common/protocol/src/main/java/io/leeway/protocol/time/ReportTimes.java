@@ -66,8 +66,8 @@ public final class ReportTimes {
   }
 
   /**
-   * Returns how long a digest waits for a report. A late report is still evidence, so that is for as
-   * long as the news of its absence can be in the answers when they are due.
+   * Returns how long a digest waits for a report. A late report is still evidence, so that is for
+   * as long as the news of its absence can be in the answers when they are due.
    */
   public static long giveUpUs(long roundTripToOwnerUs) {
     return Math.max(

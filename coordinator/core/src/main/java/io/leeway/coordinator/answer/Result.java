@@ -185,7 +185,19 @@ public record Result(
   public Result withLateMember() {
     return status != Status.BOUNDED
         ? this
-        : new Result(Status.WIDENED, range, allowedWidth, coverage, Reason.SOURCE_LATE, reported, withinBound, actOn, peak, bucket, ranking, alertDecision);
+        : new Result(
+            Status.WIDENED,
+            range,
+            allowedWidth,
+            coverage,
+            Reason.SOURCE_LATE,
+            reported,
+            withinBound,
+            actOn,
+            peak,
+            bucket,
+            ranking,
+            alertDecision);
   }
 
   Result withBucket(@Nullable Range edges) {

@@ -21,8 +21,8 @@ public record Partial(
     implements Frame {
 
   /**
-   * A zone, the positions of its silent and its late sources, its outliers for each metric that has any, and its
-   * undescribed runs.
+   * A zone, the positions of its silent and its late sources, its outliers for each metric that has
+   * any, and its undescribed runs.
    */
   public record Covered(
       int zone, BitSet silent, BitSet late, List<Outliers> outliers, UndescribedRuns undescribed) {
@@ -36,7 +36,8 @@ public record Partial(
     }
 
     static Covered read(WireReader in) {
-      return new Covered(in.index(), in.bits(), in.bits(), in.list(Outliers::read), UndescribedRuns.read(in));
+      return new Covered(
+          in.index(), in.bits(), in.bits(), in.list(Outliers::read), UndescribedRuns.read(in));
     }
   }
 

@@ -1,7 +1,7 @@
 package io.leeway.coordinator.evidence;
 
-import static java.util.Objects.requireNonNull;
 import static io.leeway.coordinator.evidence.SummariesByTerm.END;
+import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
@@ -45,6 +45,7 @@ public final class PartialMerger {
   private final Map<Integer, BitSet> lateByZone = new HashMap<>();
 
   private final BitSet lateZones = new BitSet();
+
   /**
    * Whether the last partial was a first one, all of whose terms are therefore yet to be merged.
    */

@@ -1,9 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.simulation.world.Wiretap;
-import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.wire.MessageCodec;
-import org.junit.jupiter.api.BeforeEach;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -125,25 +125,33 @@ class BusyRelayTest {
     Runnable mend =
         scene.world.network().impair((from, to) -> from == server || to == server, Conditions.CUT);
 
-    assertThat(answersTo("a", scene.run(900_000))).extracting(Answer::reason).containsOnly(Reason.SOURCE_SILENT);
+    assertThat(answersTo("a", scene.run(900_000)))
+        .extracting(Answer::reason)
+        .containsOnly(Reason.SOURCE_SILENT);
 
     mend.run();
 
-    assertThat(answersTo("a", scene.run(150_000))).extracting(Answer::reason).containsOnly(Reason.SOURCE_LATE);
+    assertThat(answersTo("a", scene.run(150_000)))
+        .extracting(Answer::reason)
+        .containsOnly(Reason.SOURCE_LATE);
   }
 
   @Test
   void aSteadyReportThatIsReadLateIsNotSentAgain() {
     Runnable resume = pauseRelaysBeforeABeat();
     List<MessageCodec.Message> reports = new ArrayList<>();
-    scene.world.network().tap(new Wiretap() {
-      @Override
-      public void onSent(Host from, Host to, MessageCodec.Message message) {
-        if (from == server && message instanceof Report) {
-          reports.add(message);
-        }
-      }
-    });
+    scene
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, MessageCodec.Message message) {
+                if (from == server && message instanceof Report) {
+                  reports.add(message);
+                }
+              }
+            });
     run(150_000);
     resume.run();
     run(BEAT_US / 2);
@@ -182,7 +190,8 @@ class BusyRelayTest {
     assertThat(answersTo("a", told))
         .filteredOn(answer -> answer.timestampUs() == beatUs)
         .isNotEmpty()
-        .allMatch(answer -> answer.status() == Status.WIDENED && answer.reason() == Reason.SOURCE_LATE)
+        .allMatch(
+            answer -> answer.status() == Status.WIDENED && answer.reason() == Reason.SOURCE_LATE)
         .allMatch(answer -> answer.missing() == 0 && answer.result().withinBound());
     assertThat(answersTo("a2", told)).extracting(Answer::status).containsOnly(Status.BOUNDED);
   }
