@@ -24,7 +24,7 @@ def reasons_are_possible(record):
 def _is_possible(r, members):
     missing, named = r.said["missing"], r.said.get("missing_sources", ())
     match r.said["reason"]:
-        case "too_wide":
+        case "too_wide" | "clock_uncertain":
             intervals = [r.said, *r.said.get("ranking", ())]
             return not missing and any(_is_too_wide(r.query, each) for each in intervals)
         case "source_late":

@@ -153,7 +153,8 @@ def fresh_is_fresh(record):
 def is_whole(answer):
     """Whether it had every member's word. A value that jumps just at an instant can make a bound
     impossible to meet: that is too_wide."""
-    return answer["data"]["status"] == "bounded" or answer["data"].get("reason") == "too_wide"
+    data = answer["data"]
+    return data["status"] == "bounded" or data.get("reason") in ("too_wide", "clock_uncertain")
 
 
 def _could_be_bounded(record):

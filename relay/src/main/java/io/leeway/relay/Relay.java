@@ -189,6 +189,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (assignment != null && !assignment.active()) {
       nextUs = standbyCheck.poll(sourceTable.roster(), nowUs, assignment.timetable());
     }
+    uplink.noteClock(time.believesWall());
     uplink.noteHearing(
         isActive()
             ? standbyCheck.hearingWhileActive(sourceTable.roster().size())

@@ -66,6 +66,7 @@ final class Uplink {
   private long reviewAtUs = Long.MIN_VALUE;
 
   private boolean knewTheTime;
+  private boolean hasClock;
   private Hearing hearing = Hearing.UNKNOWN;
 
   /** Since when the owner has been answering and the successor has not. */
@@ -164,6 +165,11 @@ final class Uplink {
     hearing = latest;
   }
 
+  /** Says whether the relay knows the time by its own clock, which its next heartbeats tell. */
+  void noteClock(boolean isBelieved) {
+    hasClock = isBelieved;
+  }
+
   /** The listener is not told. */
   void closeLinks() {
     links.all().forEach(links::close);
@@ -202,7 +208,7 @@ final class Uplink {
               nextUs,
               link.pollHeartbeat(
                   new Status(
-                      isActive(), rosterHash, unreachableFor(link, nowUs), hearing, heapBytes),
+                      isActive(), rosterHash, unreachableFor(link, nowUs), hearing, heapBytes, hasClock),
                   now == null,
                   nowUs));
       link.sendKeysIfNew(keys.get());

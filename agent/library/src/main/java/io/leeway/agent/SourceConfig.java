@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.chrony.ChronyMonitor;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.datagram.Datagram;
@@ -89,6 +90,11 @@ public record SourceConfig(
     return relays.stream()
         .map(relay -> new InetSocketAddress(relay.getHostString(), relay.getPort()))
         .toList();
+  }
+
+  /** Returns the same config, with chronyd's error if it has none and this host has chrony. */
+  SourceConfig withHostsClock() {
+    return new SourceConfig(id, labels, relays, gauges, limits, ChronyMonitor.unlessGiven(clockError), maxAgeUs, historySlots, keys, insecureNetwork);
   }
 
   public static Builder builder(String id) {

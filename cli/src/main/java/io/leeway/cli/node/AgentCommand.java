@@ -1,5 +1,6 @@
 package io.leeway.cli.node;
 
+import io.leeway.protocol.chrony.ChronyMonitor;
 import io.leeway.agent.Agent;
 import io.leeway.agent.JoinClient;
 import io.leeway.agent.JoinClient.RelayReply;
@@ -195,7 +196,7 @@ public final class AgentCommand implements Callable<Integer> {
 
   private static RelayConfig relayConfig(DaemonConfig.Relay relay, DaemonConfig config) {
     return new RelayConfig(
-        relay.zone(), config.source().id(), relay.coordinators(), config.source().clockError());
+        relay.zone(), config.source().id(), relay.coordinators(), ChronyMonitor.unlessGiven(config.source().clockError()));
   }
 
   private void describe(DaemonConfig config) {

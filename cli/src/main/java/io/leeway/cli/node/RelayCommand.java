@@ -1,5 +1,6 @@
 package io.leeway.cli.node;
 
+import io.leeway.protocol.chrony.ChronyMonitor;
 import io.leeway.cli.Exit;
 import io.leeway.cli.Leeway;
 import io.leeway.network.Addresses;
@@ -60,17 +61,13 @@ public final class RelayCommand implements Callable<Integer> {
       description = "Where coordinators listen. Any one that is running will name the others.")
   List<String> coordinators;
 
-  // One relay that knows the time narrows the answers of its whole site. At far sites without one,
-  // the worst wide max was bounded 86 to 93% of the time; the gain itself was not measured. It is
-  // off by default because a false promise makes answers wrong. Turn it on, as chrony if you can,
-  // at sites far from every coordinator. See journal/far-clocks.md and journal/far-machines.md.
   @Option(
       names = "--clock-error",
       paramLabel = "DURATION|chrony",
       description =
-          "How far this host's clock can be from true time: a promise such as 1ms, or chrony to read"
-              + " it from chronyd. Without it the time is taken from the coordinator, to within a"
-              + " round trip.")
+          "How far this host's clock can be from true time: a promise such as 1ms, chrony or none."
+              + " Default: chrony if it is installed. Otherwise the time is taken from the"
+              + " coordinator, to within a round trip.")
   ClockError clockError = ClockError.UNKNOWN;
 
   // This lets Prometheus watch the relay itself, a gain that was not measured. It is off by default
@@ -141,7 +138,7 @@ public final class RelayCommand implements Callable<Integer> {
   }
 
   private ConfigReloader.Starter<Running> starter(TrafficMeter meter) throws IOException {
-    RelayConfig config = new RelayConfig(zone, id(), coordinators, clockError);
+    RelayConfig config = new RelayConfig(zone, id(), coordinators, ChronyMonitor.unlessGiven(clockError));
     Credentials credentials = security.credentials(Role.RELAY, List.of(listen));
     RelayHost.check(config, credentials);
     return () -> {

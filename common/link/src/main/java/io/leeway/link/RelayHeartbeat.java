@@ -22,10 +22,11 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
    * @param unreachable the address of a coordinator that the relay cannot reach, or empty. The
    *     owner is told of the successor, and any other coordinator of the owner
    * @param heapBytes the size of its heap, or 0 until it has told
+   * @param hasClock whether it knows the time by its own clock, and not only by round trips
    */
   public record Status(
-      boolean active, String rosterHash, String unreachable, Hearing hearing, long heapBytes) {
-    public static final Status NEW = new Status(false, "", "", Hearing.UNKNOWN, 0);
+      boolean active, String rosterHash, String unreachable, Hearing hearing, long heapBytes, boolean hasClock) {
+    public static final Status NEW = new Status(false, "", "", Hearing.UNKNOWN, 0, false);
 
     public Status {
       if (Math.max(rosterHash.length(), unreachable.length()) > RelayHello.MAX_NAME_LENGTH) {
@@ -48,14 +49,14 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
   @Override
   public void write(WireWriter out) {
     out.signed(sentAtUs).flag(status.active).text(status.rosterHash).text(status.unreachable);
-    out.choice(status.hearing).unsigned(status.heapBytes);
+    out.choice(status.hearing).unsigned(status.heapBytes).flag(status.hasClock);
     out.optional(roundTripUs, (us, o) -> o.unsigned(us));
   }
 
   static RelayHeartbeat read(WireReader in) {
     return new RelayHeartbeat(
         in.signed(),
-        new Status(in.flag(), in.text(), in.text(), in.choice(Hearing.values()), in.unsigned()),
+        new Status(in.flag(), in.text(), in.text(), in.choice(Hearing.values()), in.unsigned(), in.flag()),
         in.optional(i -> Math.max(0, Math.min(Timetable.LONGEST_ROUND_TRIP_US, i.unsigned()))));
   }
 }

@@ -497,7 +497,12 @@ public final class Coordinator implements StateMachine, Link.Listener {
       TimeFix now = wallClock.read();
       long beatUs = timetable().beatAtOrBefore(instantUs);
       long beatAtUs = now.monotonicUs() - (now.time().latestUs() - beatUs);
-      return !relayManager.hasHeardHalfOfFleetSince(beatAtUs);
+      return !relayManager.hasHeardARelaySince(beatAtUs);
+    }
+
+    @Override
+    public long monotonicUs() {
+      return clock.monotonicUs();
     }
 
     @Override

@@ -158,7 +158,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
             toRelay,
             new RelayHeartbeat(
                 nowUs,
-                new RelayHeartbeat.Status(true, "", "", RelayHeartbeat.Hearing.AGENTS, 0),
+                new RelayHeartbeat.Status(true, "", "", RelayHeartbeat.Hearing.AGENTS, 0, false),
                 0L));
       }
       deliverLog();

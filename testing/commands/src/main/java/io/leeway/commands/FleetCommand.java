@@ -34,7 +34,7 @@ final class FleetCommand implements Callable<Integer> {
             layout.relays(workload),
             shard.get(),
             layout.threads,
-            layout.fleet.clockErrors(workload.network()).fleet(),
+            layout.fleet.clockErrors(workload.network()).agents(),
             keys.secrets(layout.hosts));
     new FleetRole(workload, role.timeline(), options, timeReference, role.parts()).run();
     return Exit.OK.code();

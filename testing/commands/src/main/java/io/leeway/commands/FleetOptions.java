@@ -30,6 +30,12 @@ final class FleetOptions {
   boolean undeclaredClocks;
 
   @Option(
+      names = "--relay-clock-error",
+      paramLabel = "DURATION",
+      description = "The error that relays declare, even where agents declare none.")
+  @Nullable Duration relayClockError;
+
+  @Option(
       names = "--zone-size",
       paramLabel = "N",
       description = "Sites with fewer sources share their relays. Default: ${DEFAULT-VALUE}.")
@@ -37,12 +43,14 @@ final class FleetOptions {
 
   ClockErrors clockErrors(Optional<Network> network) {
     Optional<Duration> given = Optional.ofNullable(clockError);
+    Optional<Duration> ofRelays = Optional.ofNullable(relayClockError);
     if (network.isPresent()) {
       return new ClockErrors(
-          Optional.of(given.orElse(COORDINATORS_ERROR_ON_A_NETWORK)), Optional.empty());
+          Optional.of(given.orElse(COORDINATORS_ERROR_ON_A_NETWORK)), ofRelays, Optional.empty());
     }
+    Optional<Duration> usual = Optional.of(given.orElse(USUAL_ERROR));
     return undeclaredClocks
-        ? new ClockErrors(given, Optional.empty())
-        : ClockErrors.everywhere(given.orElse(USUAL_ERROR));
+        ? new ClockErrors(given, ofRelays, Optional.empty())
+        : new ClockErrors(usual, ofRelays.or(() -> usual), usual);
   }
 }

@@ -58,7 +58,7 @@ final class RelaysCommand implements Callable<Integer> {
                 .filter(seat -> !seat.zone().name().equals(withoutZone))
                 .toList(),
             coordinators,
-            layout.fleet.clockErrors(played.network()).fleet(),
+            layout.fleet.clockErrors(played.network()).relays(),
             layout.threads,
             keys.secrets(layout.hosts),
             TrafficMeter.inFile(trafficFile))

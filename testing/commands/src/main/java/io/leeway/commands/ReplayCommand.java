@@ -1,5 +1,6 @@
 package io.leeway.commands;
 
+import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.catalog.state.Settings;
@@ -45,6 +46,12 @@ public final class ReplayCommand implements Callable<Integer> {
   Duration clockError;
 
   @Option(
+      names = "--relay-clock-error",
+      paramLabel = "DURATION",
+      description = "The error that relays declare, even with a network.json.")
+  @Nullable Duration relayClockError;
+
+  @Option(
       names = "--lease",
       defaultValue = "2s",
       paramLabel = "DURATION",
@@ -84,6 +91,7 @@ public final class ReplayCommand implements Callable<Integer> {
         new Replay.Setup(
             allocator,
             MICROSECONDS.convert(clockError),
+relayClockError == null ? OptionalLong.empty() : OptionalLong.of(MICROSECONDS.convert(relayClockError)),
             new Settings(new Timetable(MICROSECONDS.convert(lease)), 0, estimateBudget),
             MICROSECONDS.convert(roundTrip),
             coordinators);

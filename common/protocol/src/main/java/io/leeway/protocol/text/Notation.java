@@ -25,10 +25,12 @@ public final class Notation {
 
   private Notation() {}
 
-  /** A duration, which is a promise, or the word {@code chrony} to have the error measured. */
+  /** Parses a duration, which is a promise, {@code chrony} for a measured error, or {@code none}. */
   public static ClockError clockError(String text) {
     if (text.equals("chrony")) {
       return ChronyMonitor.ofHost();
+    } else if (text.equals("none")) {
+      return ClockError.IGNORED;
     }
     try {
       return ClockError.declared(duration(text));

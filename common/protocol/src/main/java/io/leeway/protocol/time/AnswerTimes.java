@@ -69,6 +69,14 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
     return DIGEST_WAIT_US + designedFor(roundTripUs);
   }
 
+  /**
+   * Returns how long after an amendment that took so long the next may begin. A coordinator that is
+   * short of time then gathers more digests into each, and spends a quarter of its time on them.
+   */
+  public static long restAfterUs(long tookUs) {
+    return Math.min(3 * tookUs, PROBE_WORK_US);
+  }
+
   /** The round trip of the farthest zone that is summarised together with one at this distance. */
   public static long batchReachUs(long roundTripUs) {
     return roundTripUs * 5 / 4 + DIGEST_GAP_US;

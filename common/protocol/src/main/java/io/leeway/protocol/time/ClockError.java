@@ -10,8 +10,11 @@ import java.util.OptionalLong;
  * host's time service.
  */
 public interface ClockError {
-  /** Nothing is known, so the wall clock is not used to tell the time. */
+  /** Nothing has been said, so the wall clock is used only on a host whose chronyd measures it. */
   ClockError UNKNOWN = OptionalLong::empty;
+
+  /** The wall clock is not to be used to tell the time, whatever chronyd says of it. */
+  ClockError IGNORED = OptionalLong::empty;
 
   /** The bound at this moment, or empty while there is none. Never blocks. Any thread may call. */
   OptionalLong boundUs();

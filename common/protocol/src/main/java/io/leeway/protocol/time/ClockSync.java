@@ -40,6 +40,19 @@ public final class ClockSync {
   private final Deque<Correction> corrections = new ArrayDeque<>(0);
   private final Clock clock;
   private final WallClock wall;
+
+  /** Whether the wall clock's error is an operator's promise, and not a measurement. */
+  private final boolean isPromised;
+
+  /** Whether the wall clock tells the time so much better than round trips that it is worth using. */
+  private boolean isWallSharper;
+
+  /** Without its wall clock a relay must allow for this, even if a nearer one tells it the time. */
+  private long ownersRoundTripUs;
+
+  /** The clocks seem to have stood still, which the time service may not know until then. */
+  private long wallSuspectUntilUs = Long.MIN_VALUE;
+
   private @Nullable TimeFix measured;
 
   /** What the latest round trip alone gave. */
@@ -66,6 +79,7 @@ public final class ClockSync {
   public ClockSync(Clock clock, ClockError error) {
     this.clock = clock;
     this.wall = new WallClock(clock, error);
+    this.isPromised = error instanceof ClockError.Declared;
     this.awakeSinceUs = clock.monotonicUs();
     this.readAtUs = awakeSinceUs;
   }
@@ -81,6 +95,9 @@ public final class ClockSync {
     }
     TimeInterval byRoundTrip = measured.at(own.monotonicUs());
     wallRefuted |= wall.isErrorKnown() && !byRoundTrip.overlaps(own.time());
+    long sharpenedUs = Math.min(byRoundTrip.latestUs(), own.time().latestUs()) - Math.max(byRoundTrip.earliestUs(), own.time().earliestUs());
+    long gainUs = Math.max(byRoundTrip.widthUs(), ownersRoundTripUs) - sharpenedUs;
+    isWallSharper = gainUs > ClockTimes.WORTHWHILE_GAIN_US / (isWallSharper ? 2 : 1);
     return new TimeFix(
         own.monotonicUs(), believesWall() ? byRoundTrip.intersect(own.time()) : byRoundTrip);
   }
@@ -130,6 +147,7 @@ public final class ClockSync {
    * seems to have been slow, since the clocks may be ahead.
    */
   public boolean onStamp(TimeInterval sent, long roundTripUs) {
+    ownersRoundTripUs = roundTripUs;
     TimeFix now = read();
     if (now == null || !isPlausible(sent)) {
       return false;
@@ -159,7 +177,15 @@ public final class ClockSync {
       return false;
     }
     laggedAtUs = nowUs;
+    suspectWall(nowUs);
     return true;
+  }
+
+  /** The first round trips are slow, so at a start a faster one shows no lag. */
+  private void suspectWall(long nowUs) {
+    if (nowUs - awakeSinceUs > ClockTimes.SETTLING_US) {
+      wallSuspectUntilUs = nowUs + ClockTimes.TIME_SERVICE_POLL_US;
+    }
   }
 
   /**
@@ -183,6 +209,9 @@ public final class ClockSync {
     latestEcho = new TimeFix(nowUs, fresh);
     latestAskedAtUs = echo.askedAtUs();
     earliestOfTeller = echo.time().earliestUs() + fresh.latestUs() - echo.time().latestUs();
+    if (isOfRelay && fresh.earliestUs() - known.earliestUs() > ClockTimes.UNSEEN_LAG_US && fresh.latestUs() > known.latestUs()) {
+      suspectWall(nowUs);
+    }
     boolean knowsTooMuch =
         isOfRelay
             && !believesWall()
@@ -276,9 +305,12 @@ public final class ClockSync {
     return new Dating(sent, doubted ? Dating.Basis.DOUBTED : Dating.Basis.EARLIER_ROUND_TRIPS);
   }
 
-  /** Whether the time rests on a declared error of the wall clock. */
+  /**
+   * Returns whether the time rests on the wall clock. A measured error knows nothing of a pause of
+   * the host, so it is relied on only where it gains much, and not after any sign of one.
+   */
   public boolean believesWall() {
-    return wall.isErrorKnown() && !wallRefuted;
+    return wall.isErrorKnown() && !wallRefuted && (isPromised || (isWallSharper && readAtUs >= wallSuspectUntilUs));
   }
 
   private static boolean isPlausible(TimeInterval time) {

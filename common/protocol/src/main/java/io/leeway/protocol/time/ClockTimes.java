@@ -54,6 +54,15 @@ public final class ClockTimes {
    */
   public static final long PROOF_MARGIN_US = 5_000;
 
+  /** A measured wall clock is used if it narrows the time by this much, as it does at a far site. */
+  public static final long WORTHWHILE_GAIN_US = 2 * UNSEEN_LAG_US;
+
+  /** The longest that a time service usually goes without checking its host's clock. */
+  public static final long TIME_SERVICE_POLL_US = 1_024_000_000;
+
+  /** By this long after a start, round trips have shown how fast their path is. */
+  public static final long SETTLING_US = 10_000_000;
+
   /** A relay that does not know the time asks its coordinator this often. */
   public static final long RELAY_RETRY_US = 200_000;
 

@@ -1,5 +1,10 @@
 package io.leeway.protocol.chrony;
 
+import io.leeway.protocol.time.ClockError;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.time.ManualClock;
@@ -45,6 +50,19 @@ class ChronyMonitorTest {
   @AfterEach
   void stop() {
     chronyd.close();
+  }
+
+  @Test
+  void aHostWithChronyUsesItUnlessItIsToldOtherwise(@TempDir Path root) throws IOException {
+    assertThat(ChronyMonitor.unlessGiven(ClockError.UNKNOWN, root, () -> monitor)).isSameAs(ClockError.UNKNOWN);
+
+    Files.createFile(Files.createDirectories(root.resolve("etc/chrony")).resolve("chrony.conf"));
+    refreshWith(SYNCHRONISED);
+
+    assertThat(ChronyMonitor.unlessGiven(ClockError.UNKNOWN, root, () -> monitor).boundUs()).hasValue(5 + 1);
+    for (ClockError given : List.of(ClockError.IGNORED, new ClockError.Declared(7))) {
+      assertThat(ChronyMonitor.unlessGiven(given, root, () -> monitor)).isSameAs(given);
+    }
   }
 
   @Test

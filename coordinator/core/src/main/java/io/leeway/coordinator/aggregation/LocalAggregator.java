@@ -173,6 +173,11 @@ public final class LocalAggregator {
     return partial;
   }
 
+  /** Takes the times between which an amendment was made, sent and merged. */
+  public void onAmendmentSent(long begunAtUs, long endedAtUs) {
+    schedule.onAmended(begunAtUs, endedAtUs);
+  }
+
   /** All that has been published, for a coordinator that missed it; null if nothing has. */
   public @Nullable Partial whole() {
     return evidence.whole();

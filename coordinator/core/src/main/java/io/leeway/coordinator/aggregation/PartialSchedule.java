@@ -25,7 +25,7 @@ final class PartialSchedule {
 
   private long changedAtUs = NEVER;
   private long lastArrivalAtUs = Long.MIN_VALUE;
-  private long lastPartialAtUs = Long.MIN_VALUE;
+  private long restUntilUs = Long.MIN_VALUE;
 
   PartialSchedule(int zones) {
     this.roundTripUs = new long[zones];
@@ -64,7 +64,12 @@ final class PartialSchedule {
 
   void onPublished(long nowUs) {
     changedAtUs = NEVER;
-    lastPartialAtUs = nowUs;
+    restUntilUs = nowUs + AnswerTimes.AMENDMENT_US;
+  }
+
+  /** Puts the next partial off in proportion to what the last amendment cost. */
+  void onAmended(long begunAtUs, long endedAtUs) {
+    restUntilUs = Math.max(restUntilUs, endedAtUs + AnswerTimes.restAfterUs(endedAtUs - begunAtUs));
   }
 
   /** On the monotonic clock, and never if there is nothing new. */
@@ -72,7 +77,7 @@ final class PartialSchedule {
     if (changedAtUs == NEVER) {
       return NEVER;
     }
-    long dueAtUs = Math.max(changedAtUs, lastPartialAtUs + AnswerTimes.AMENDMENT_US);
+    long dueAtUs = Math.max(changedAtUs, restUntilUs);
     for (int zone = awaited.nextSetBit(0); zone >= 0; zone = awaited.nextSetBit(zone + 1)) {
       if (roundTripUs[zone] <= reachUs) {
         dueAtUs = Math.max(dueAtUs, prolonged(waitUntilUs[zone]));

@@ -118,6 +118,16 @@ public final class Evaluation {
     return false;
   }
 
+  /** Returns whether a value that has all its members misses its bound. */
+  public boolean isAnyTooWide() {
+    for (Value value : values) {
+      if (value.result().reason() == Reason.TOO_WIDE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** With each of its results changed. */
   public Evaluation map(UnaryOperator<Result> change) {
     return mapValues(value -> value.with(change.apply(value.result())));

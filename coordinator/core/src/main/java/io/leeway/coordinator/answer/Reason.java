@@ -8,10 +8,13 @@ public enum Reason {
   SOURCE_LATE,
 
   /**
-   * Every member reported, but not sharply enough: clocks are too uncertain, a probe failed, or
+   * Every member reported, but not sharply enough: a probe failed, readings took long, or
    * histograms have different buckets.
    */
   TOO_WIDE,
+
+  /** Every member reported, but values changed while their hosts were unsure of the time. */
+  CLOCK_UNCERTAIN,
 
   /** A divisor is zero, or too near it to tell; or a function or a quantile has no value. */
   DIVISION_BY_ZERO,
@@ -72,6 +75,11 @@ public enum Reason {
   NO_CURRENT_ANSWER,
   /** A coordinator failed while evaluating the query, and has logged why. */
   INTERNAL_ERROR;
+
+  /** Returns whether it says that all members reported, and the interval misses its bound. */
+  public boolean isOfWidth() {
+    return this == TOO_WIDE || this == CLOCK_UNCERTAIN;
+  }
 
   /** For a member whose agent gave this reason. */
   public static Reason of(Unknown unknown) {

@@ -200,6 +200,11 @@ public record Result(
             alertDecision);
   }
 
+  /** Returns the same result, which blames the clocks if it is too wide. */
+  public Result blamingClocks() {
+    return reason == Reason.TOO_WIDE ? withReason(Reason.CLOCK_UNCERTAIN) : this;
+  }
+
   Result withBucket(@Nullable Range edges) {
     return new Result(
         status,

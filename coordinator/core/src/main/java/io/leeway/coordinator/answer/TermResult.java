@@ -69,6 +69,14 @@ public record TermResult(
     return members > 0 && summary.reporting() == 0;
   }
 
+  /** Returns whether its members' own readings make much of its width, and not just rounding. */
+  public boolean hasWideReadings() {
+    Range value = reportedValue();
+    return value != null
+        && (summary.isSharp() || summary.leastWidth() > 0)
+        && value.width() > 2 * Math.ulp((float) value.hi());
+  }
+
   /** Returns its one value over the members that reported, or null if it has none or has keys. */
   public @Nullable Range reportedValue() {
     return onlyValueOf(overReported);

@@ -60,7 +60,7 @@ final class AnswerBuilder {
           shortfall != null
               && (!isSharp
                   || (shortfall.kind() == Shortfall.Kind.TOO_WIDE
-                      && answer.result().reason() == Reason.TOO_WIDE));
+                      && answer.reason() != null && answer.reason().isOfWidth()));
       if (shortfall != null && mayImprove) {
         note(shortfall, group);
         lenders.forEach(lender -> note(new Shortfall(shortfall.kind(), 0, false), lender));

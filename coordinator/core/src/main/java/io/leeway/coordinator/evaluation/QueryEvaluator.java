@@ -370,8 +370,8 @@ public final class QueryEvaluator {
   }
 
   /**
-   * With no word from the catalog, a peer or most relays, it is probably this coordinator that is
-   * cut off. The others then name its sources as missing, and it must not contradict them.
+   * With no word from the catalog, a peer or a relay, a coordinator has nothing to tell. One that
+   * still hears its own region's relays gives what their servers report.
    */
   private boolean isIsolated() {
     return !isConfirmed() && context.isCutOffSince(instantUs);

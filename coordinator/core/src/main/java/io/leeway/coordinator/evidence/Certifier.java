@@ -388,6 +388,10 @@ public final class Certifier {
       int excluded = countExcluded(group);
       Evaluation evaluation =
           excluded == 0 ? measured : measured.map(result -> result.withExcluded(excluded));
+      if (evaluation.isAnyTooWide()
+          && group.terms().stream().anyMatch(term -> term.term().isOfGauge() && resultOf(term).hasWideReadings())) {
+        evaluation = evaluation.map(Result::blamingClocks);
+      }
       if (hasLateMember(group) || lendersTo(group).stream().anyMatch(this::hasLateMember)) {
         evaluation = evaluation.map(Result::withLateMember);
       }

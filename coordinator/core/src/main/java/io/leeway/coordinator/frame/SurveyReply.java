@@ -33,14 +33,18 @@ public record SurveyReply(
     }
   }
 
-  /** A relay that is connected. */
-  public record RelayReport(String id, Duty duty, List<Expiry> keys) {
+  /**
+   * A relay that is connected.
+   *
+   * @param doubtUs how unsure of the time it is for want of a clock, or zero if that is slight
+   */
+  public record RelayReport(String id, Duty duty, List<Expiry> keys, long doubtUs) {
     void write(WireWriter out) {
-      out.text(id).choice(duty).list(keys, Expiry::write);
+      out.text(id).choice(duty).list(keys, Expiry::write).unsigned(doubtUs);
     }
 
     static RelayReport read(WireReader in) {
-      return new RelayReport(in.text(), in.choice(Duty.values()), Expiry.readAll(in));
+      return new RelayReport(in.text(), in.choice(Duty.values()), Expiry.readAll(in), in.unsigned());
     }
   }
 

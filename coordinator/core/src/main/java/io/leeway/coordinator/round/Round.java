@@ -273,6 +273,7 @@ final class Round {
   }
 
   private void publishChanges(long nowUs) {
+    long begunAtUs = context.monotonicUs();
     Partial partial = own.amend(queries.terms(), nowUs);
     if (partial == null) {
       return;
@@ -284,6 +285,9 @@ final class Round {
     }
     publishedZones = partial.zones();
     onPartial(context.self(), partial);
+    if (!partial.first()) {
+      own.onAmendmentSent(begunAtUs, context.monotonicUs());
+    }
     if (isBeat() && times.isShortOfTime() && !zoneTimeouts.isWaiting()) {
       evaluator.onOwnPartial(partial);
     }

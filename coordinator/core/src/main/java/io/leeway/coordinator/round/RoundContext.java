@@ -25,4 +25,7 @@ public interface RoundContext extends EvaluationContext {
 
   /** Over how long after a beat its zones report. */
   long spreadUs();
+
+  /** Reads the monotonic clock. */
+  long monotonicUs();
 }

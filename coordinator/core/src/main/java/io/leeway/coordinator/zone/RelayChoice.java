@@ -1,5 +1,8 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.link.RelayHeartbeat.Hearing;
+import java.util.HashSet;
+import java.util.Set;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.protocol.time.Backoff;
 import java.util.ArrayList;
@@ -20,6 +23,9 @@ final class RelayChoice {
 
   /** The one that was replaced longest ago comes first. */
   private final List<RelayConnection> relays = new ArrayList<>();
+
+  /** Each is chosen for its clock only once, since it may be the worse relay in other ways. */
+  private final Set<RelayConnection> chosenForClock = new HashSet<>();
 
   private @Nullable RelayConnection active;
   private boolean everActive;
@@ -42,6 +48,7 @@ final class RelayChoice {
 
   void remove(RelayConnection relay) {
     relays.remove(relay);
+    chosenForClock.remove(relay);
     if (relay == active) {
       active = null;
     }
@@ -68,6 +75,9 @@ final class RelayChoice {
 
   /** At the deadline of a beat at which the active relay should have heard sources. */
   void onDeadline(long beatAtUs, long beatLengthUs, long nowUs) {
+    if (active != null && sourcesHeardAtUs >= beatAtUs && active.doubtUs() > 0) {
+      maybePreferAClock(active, beatAtUs, nowUs);
+    }
     if (active == null || silentBeat != null || sourcesHeardAtUs >= beatAtUs) {
       return;
     }
@@ -94,6 +104,18 @@ final class RelayChoice {
     }
   }
 
+  private void maybePreferAClock(RelayConnection unsure, long beatAtUs, long nowUs) {
+    for (RelayConnection standby : relays) {
+      if (standby.status().hasClock()
+          && standby.status().hearing() == Hearing.AGENTS
+          && standby.heardAtUs() >= beatAtUs
+          && chosenForClock.add(standby)) {
+        replace(unsure, standby, "has no clock of its own", nowUs);
+        return;
+      }
+    }
+  }
+
   private void maybeReplace(RelayConnection silent, long beatAtUs, long nowUs) {
     RelayConnection next =
         relays.stream()
@@ -102,13 +124,17 @@ final class RelayChoice {
             .orElse(null);
     if (next != null && replacements.allows(nowUs)) {
       replacements = replacements.usedAt(nowUs);
-      decisions.note(
-          "made relay %s active in zone %s".formatted(next.hello().relay(), next.hello().zone()),
-          silent.hello().relay() + " passed on no report at the last beat");
-      relays.remove(silent);
-      relays.add(silent);
-      activate(next, nowUs);
+      replace(silent, next, "passed on no report at the last beat", nowUs);
     }
+  }
+
+  private void replace(RelayConnection former, RelayConnection next, String fault, long nowUs) {
+    decisions.note(
+        "made relay %s active in zone %s".formatted(next.hello().relay(), next.hello().zone()),
+        former.hello().relay() + " " + fault);
+    relays.remove(former);
+    relays.add(former);
+    activate(next, nowUs);
   }
 
   /** A new owner waits a little for the relay that the agents already report to. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.protocol.time.ClockTimes;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
@@ -132,5 +133,11 @@ final class RelayConnection {
       relayClockUs = OptionalLong.empty();
     }
     link.send(new Heartbeat(echo, tellTime && echo == null ? now.time() : null));
+  }
+
+  /** Returns how unsure of the time the relay is for want of a clock, or zero if that is slight. */
+  long doubtUs() {
+    Long roundTripUs = roundTripUs();
+    return status().hasClock() || roundTripUs == null || roundTripUs <= ClockTimes.WORTHWHILE_GAIN_US ? 0 : roundTripUs;
   }
 }

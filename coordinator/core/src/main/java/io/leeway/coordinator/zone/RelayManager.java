@@ -163,20 +163,11 @@ public final class RelayManager {
     return relaySessions.values().stream().mapToLong(this::roundTripUs).max().orElse(0);
   }
 
-  /**
-   * Whether relays that serve at least half of the fleet have been heard since a monotonic time.
-   */
-  public boolean hasHeardHalfOfFleetSince(long sinceUs) {
-    Roster roster = replica.catalog().rosters().latest();
-    int heard =
-        roster.zones().stream()
-            .filter(
-                zone ->
-                    connections.of(zone.name()).stream()
-                        .anyMatch(relay -> relay.heardAtUs() >= sinceUs))
-            .mapToInt(Zone::size)
-            .sum();
-    return 2 * heard >= roster.sources();
+  /** Returns whether any zone's relay has been heard since a monotonic time. */
+  public boolean hasHeardARelaySince(long sinceUs) {
+    return replica.catalog().rosters().latest().zones().stream()
+        .flatMap(zone -> connections.of(zone.name()).stream())
+        .anyMatch(relay -> relay.heardAtUs() >= sinceUs);
   }
 
   public void send(RelaySession relaySession, Frame frame, TimeFix now) {

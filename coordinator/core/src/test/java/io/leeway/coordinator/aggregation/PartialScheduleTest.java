@@ -18,6 +18,20 @@ class PartialScheduleTest {
   }
 
   @Test
+  void aCostlyAmendmentPutsOffTheNextButNotBeyondAPassOfProbes() {
+    PartialSchedule busy = new PartialSchedule(1);
+    busy.onPublished(0);
+    busy.onAmended(0, 20_000);
+    busy.onChange(21_000);
+    assertThat(busy.dueAtUs()).isEqualTo(80_000);
+
+    busy.onPublished(80_000);
+    busy.onAmended(80_000, 380_000);
+    busy.onChange(381_000);
+    assertThat(busy.dueAtUs()).isEqualTo(510_000);
+  }
+
+  @Test
   void nearZonesAreSummarisedWithoutWaitingForFarOnes() {
     schedule.onDigest(0, 20 * MS);
     assertThat(schedule.dueAtUs()).isGreaterThan(50 * MS);

@@ -41,6 +41,6 @@ class HostileFrameTest {
     assertThatIllegalArgumentException().isThrownBy(() -> new RelayHello("z", tooLong, 0, 0));
     assertThatIllegalArgumentException()
         .isThrownBy(
-            () -> new RelayHeartbeat.Status(true, "", tooLong, RelayHeartbeat.Hearing.AGENTS, 0));
+            () -> new RelayHeartbeat.Status(true, "", tooLong, RelayHeartbeat.Hearing.AGENTS, 0, false));
   }
 }

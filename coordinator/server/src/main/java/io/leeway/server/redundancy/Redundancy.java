@@ -1,5 +1,6 @@
 package io.leeway.server.redundancy;
 
+import io.leeway.coordinator.frame.SurveyReply.Duty;
 import io.leeway.catalog.zookeeper.MemberHealth;
 import io.leeway.coordinator.survey.Survey;
 import io.leeway.protocol.seal.Expiry;
@@ -14,11 +15,14 @@ import java.util.stream.Stream;
  * Every process of the cluster, and what an operator should know about them.
  *
  * @param problems redundancy that has been lost or cannot be seen, and keys that have expired
- * @param warnings redundancy that there never was, and keys that expire soon
+ * @param warnings redundancy that there never was, zones that need a clock, and keys that expire soon
  */
 public record Redundancy(
     List<ProcessStatus> processes, List<String> problems, List<String> warnings) {
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
+
+  private static final String NO_CLOCK =
+      "zone %s knows the time only to %d ms, which can widen answers: run chronyd on one of its relays";
 
   /** Of each kind of finding, so that the list stays readable with thousands of zones. */
   private static final int MAX_LISTED = 5;
@@ -53,6 +57,7 @@ public record Redundancy(
 
     List<String> warnings = singlePointsOfFailure(catalog, survey);
     warnings.addAll(shortened(singleRelays));
+    warnings.addAll(shortened(withoutClocks(survey)));
     warnings.addAll(shortened(expiring(processes, now, now.plus(EXPIRY_NOTICE), "expires")));
     return new Redundancy(inViewOf(survey, processes), problems, warnings);
   }
@@ -68,6 +73,17 @@ public record Redundancy(
     return processes.stream()
         .map(one -> reliable || one.obstacle() != null ? one : one.withObstacle(doubt))
         .toList();
+  }
+
+  private static List<String> withoutClocks(Survey survey) {
+    List<String> findings = new ArrayList<>();
+    for (Survey.Zone zone : survey.zones()) {
+      Stream.ofNullable(zone.connected())
+          .flatMap(List::stream)
+          .filter(relay -> relay.duty() == Duty.ACTIVE && relay.doubtUs() > 0)
+          .forEach(relay -> findings.add(NO_CLOCK.formatted(zone.name(), relay.doubtUs() / 1_000)));
+    }
+    return findings;
   }
 
   private static List<String> undelivered(Survey survey) {

@@ -920,7 +920,8 @@ components:
     Reason:
       type: string
       description: Why an answer is not bounded.
-      enum: [source_late, too_wide, division_by_zero, value_too_large, value_unknown, not_enrolled,
+      enum: [source_late, too_wide, clock_uncertain,
+             division_by_zero, value_too_large, value_unknown, not_enrolled,
              agent_outdated, warming_up, window_too_short, ambiguous_series, over_limit, no_series,
              source_silent, duplicate_source, zone_silent,
              no_members, too_many_groups, over_capacity, too_slow, catalog_unconfirmed,

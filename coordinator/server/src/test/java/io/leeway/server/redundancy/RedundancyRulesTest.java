@@ -119,12 +119,20 @@ class RedundancyRulesTest {
         judge(
             CATALOG,
             PAIR,
-            zone(List.of(), new RelayReport("a", Duty.ACTIVE, keys), relay("b", Duty.STANDBY)));
+            zone(List.of(), new RelayReport("a", Duty.ACTIVE, keys, 0), relay("b", Duty.STANDBY)));
 
     assertThat(found.warnings())
         .containsExactly("the certificate of relay ams/a expires at 2030-01-30T00:00:00Z");
     assertThat(found.problems())
         .containsExactly("the zone key of relay ams/a expired at 2030-01-01T00:00:00Z");
+  }
+
+  @Test
+  void aFarZoneWithoutAClockIsNamedWithTheRemedy() {
+    RelayReport unsure = new RelayReport("a", Duty.ACTIVE, List.of(), 180_000);
+
+    assertThat(judge(CATALOG, PAIR, zone(List.of(), unsure, relay("b", Duty.STANDBY))).warnings())
+        .singleElement().asString().contains("zone ams", "180 ms", "chronyd");
   }
 
   private static Redundancy judge(
@@ -160,6 +168,6 @@ class RedundancyRulesTest {
   }
 
   private static RelayReport relay(String id, Duty duty) {
-    return new RelayReport(id, duty, List.of());
+    return new RelayReport(id, duty, List.of(), 0);
   }
 }

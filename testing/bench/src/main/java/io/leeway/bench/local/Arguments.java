@@ -30,8 +30,9 @@ public final class Arguments {
 
   /** Adds the clock error of relays or agents. */
   public Arguments withFleetClock(ClockErrors errors) {
-    return errors.fleet().isPresent()
-        ? with("--clock-error", errors.fleet())
+    with("--relay-clock-error", errors.relays());
+    return errors.agents().isPresent()
+        ? with("--clock-error", errors.agents())
         : with("--undeclared-clocks", true);
   }
 

@@ -59,10 +59,11 @@ final class Deployment {
     this.regions = workload.network().map(network -> new Regions(world, network));
     OptionalLong declaredUs =
         regions.isPresent() ? OptionalLong.empty() : OptionalLong.of(clockErrorUs);
+    OptionalLong ofRelaysUs = setup.relayClockErrorUs().isPresent() ? setup.relayClockErrorUs() : declaredUs;
     Map<Integer, List<RelayHost>> relaysBySource = new HashMap<>();
     for (Zone zone : zones) {
       List<RelayHost> relays =
-          Stream.generate(() -> world.addRelay(zone.name(), declaredUs))
+          Stream.generate(() -> world.addRelay(zone.name(), ofRelaysUs))
               .limit(RELAYS_PER_ZONE)
               .toList();
       relays.forEach(

@@ -1,5 +1,6 @@
 package io.leeway.simulation.replay;
 
+import java.util.OptionalLong;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
@@ -43,12 +44,14 @@ public final class Replay {
    * How the cluster is set up.
    *
    * @param clockErrorUs what every host declares; their clocks are in fact right
+   * @param relayClockErrorUs what relays declare instead, if anything
    * @param roundTripUs between a relay and a coordinator, on top of a local network's
    * @param coordinators how many there are, unless a network.json says
    */
   public record Setup(
       Allocator allocator,
       long clockErrorUs,
+      OptionalLong relayClockErrorUs,
       Settings settings,
       long roundTripUs,
       int coordinators) {}

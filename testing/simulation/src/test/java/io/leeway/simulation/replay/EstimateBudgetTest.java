@@ -1,5 +1,6 @@
 package io.leeway.simulation.replay;
 
+import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,7 +48,7 @@ class EstimateBudgetTest {
   private static Replay.Result replay(Workload workload, double budget) throws IOException {
     Settings settings = new Settings(Timetable.DEFAULT, 0, budget);
     Replay.Result result =
-        Replay.run(workload, new Replay.Setup(Allocator.PRICED, 100, settings, 0, 4));
+        Replay.run(workload, new Replay.Setup(Allocator.PRICED, 100, OptionalLong.empty(), settings, 0, 4));
     assertThat(result.verdict().offences()).isEmpty();
     return result;
   }

@@ -1,5 +1,6 @@
 package io.leeway.simulation.replay;
 
+import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Settings;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A living fleet is replayed and judged, and then judged again on forgeries of its record. */
 class LivingReplayTest {
   private static final Replay.Setup SETUP =
-      new Replay.Setup(Allocator.PRICED, 100, Settings.DEFAULT, 0, 2);
+      new Replay.Setup(Allocator.PRICED, 100, OptionalLong.empty(), Settings.DEFAULT, 0, 2);
 
   @TempDir Path folder;
 

@@ -1,5 +1,6 @@
 package io.leeway.simulation.replay;
 
+import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReplayTest {
   private static final Replay.Setup SETUP =
-      new Replay.Setup(Allocator.PRICED, 100, Settings.DEFAULT, 0, 4);
+      new Replay.Setup(Allocator.PRICED, 100, OptionalLong.empty(), Settings.DEFAULT, 0, 4);
 
   @TempDir Path folder;
 

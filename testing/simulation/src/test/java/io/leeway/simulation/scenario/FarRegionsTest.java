@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.protocol.number.Range;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -121,21 +122,25 @@ class FarRegionsTest {
     assertThat(placement()).isEqualTo(NEAREST);
   }
 
-  /** Everyone else names the region's sources as missing, so it must not count them as heard. */
   @ParameterizedTest
   @ValueSource(longs = {100, 900, 1_700})
-  void aCoordinatorThatIsCutOffFromEveryoneGivesNoInterval(long afterBeatMs) {
+  void aRegionThatIsCutOffIsToldWhatItsOwnServersReportAndIsPromisedNothing(long afterBeatMs) {
     scene.runPastBeat(afterBeatMs * 1_000);
     long cutAtUs = scene.nowUs();
     cutOff("b");
 
-    assertThat(scene.run(5 * BEAT_US))
+    assertThat(scene.run(20 * BEAT_US))
         .filteredOn(told -> regionOf(told.by()).equals("b"))
         .map(Told::answer)
         .filteredOn(answer -> answer.timestampUs() > cutAtUs)
         .isNotEmpty()
-        .allMatch(answer -> answer.status() == Status.UNAVAILABLE)
-        .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED);
+        .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED)
+        .allMatch(answer -> answer.range() == null || answer.range().equals(Range.ALL))
+        .allMatch(answer -> answer.result().actOn() == null)
+        .allMatch(answer -> (answer.reported() != null) == List.of("b", "all").contains(answer.query()))
+        .filteredOn(answer -> answer.query().equals("b"))
+        .hasSizeGreaterThanOrEqualTo(19)
+        .allMatch(answer -> answer.missing() == 0);
   }
 
   @Test

@@ -7,6 +7,11 @@ const REASONS = {
     advice:
       "If it lasts, loosen the bound, or check that the servers' clocks are disciplined and their histograms have the same buckets.",
   },
+  clock_uncertain: {
+    title: "Clock uncertain",
+    meaning: "Every server reported, but values changed while their hosts were unsure of the time.",
+    advice: "Run chronyd on a relay of each zone that the Cluster page names, or loosen the bound.",
+  },
   no_series: {
     title: "No such series",
     meaning:
