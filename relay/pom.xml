@@ -22,5 +22,11 @@
       <groupId>io.leeway</groupId>
       <artifactId>leeway-network</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-protocol</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

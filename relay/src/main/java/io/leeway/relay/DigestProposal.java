@@ -1,31 +1,30 @@
 package io.leeway.relay;
 
+import java.util.BitSet;
+import io.leeway.relay.evidence.DigestChecker;
+import java.util.function.IntFunction;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.link.evidence.Layout;
+import java.util.List;
+import io.leeway.model.keyed.Listing;
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.keyed.RowCodec;
+import io.leeway.protocol.keyed.RowIndex;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.link.evidence.Rule;
+import java.util.Set;
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tallies;
+import io.leeway.relay.evidence.TrueTallies;
+import io.leeway.link.evidence.Updates;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Digest.ScaleFactor;
-import io.leeway.link.evidence.Layout;
-import io.leeway.link.evidence.Rule;
-import io.leeway.link.evidence.Tally;
-import io.leeway.link.evidence.Update;
 import io.leeway.link.evidence.Update.Kind;
-import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.model.keyed.Listing;
-import io.leeway.model.roster.Positions;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.KeyedValueCodec;
-import io.leeway.protocol.number.Range;
-import io.leeway.relay.evidence.DigestChecker;
-import io.leeway.relay.evidence.TrueTallies;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses what one digest passes on: each subject that has left its filters or was probed. A group
@@ -37,11 +36,16 @@ final class DigestProposal implements DigestChecker.Proposal {
   private static final int SPARE_BITS = 6;
 
   private final TrueTallies truth;
+  private final Tallies tallies;
+  private final Rows values;
+  private final RowIndex index;
   private final Layout layout;
   private final BitSet numbers;
   private final IntFunction<@Nullable Listing> probes;
   private final boolean mayScale;
-  private final Set<Positions> reported = new HashSet<>();
+
+  /** Marks the filters of one subject whose keys have values. */
+  private final BitSet matched = new BitSet();
 
   /**
    * Takes the listing with which each subject was probed, if it was, and whether the digest may
@@ -50,6 +54,9 @@ final class DigestProposal implements DigestChecker.Proposal {
   DigestProposal(
       TrueTallies truth, Layout layout, IntFunction<@Nullable Listing> probes, boolean mayScale) {
     this.truth = truth;
+    this.tallies = truth.all();
+    this.values = tallies.values();
+    this.index = truth.scratchIndex();
     this.layout = layout;
     this.numbers = truth.numbers();
     this.probes = probes;
@@ -58,179 +65,197 @@ final class DigestProposal implements DigestChecker.Proposal {
 
   @Override
   public List<ScaleFactor> scaleFactors() {
-    return mayScale ? ScaleFactors.find(truth, numbers, layout) : List.of();
+    return mayScale ? ScaleFactors.find(tallies, numbers, layout) : List.of();
   }
 
   @Override
-  public List<Update> updates() {
+  public void addUpdates(Updates updates) {
+    Tallies filters = layout.filters();
     BitSet needed = new BitSet();
-    numbers.stream()
-        .filter(number -> probes.apply(number) != null || needsUpdate(number))
-        .forEach(needed::set);
-    needed.stream().forEach(number -> reported.add(truth.of(number).subject().sources()));
-    List<Update> updates = new ArrayList<>();
-    numbers.stream()
-        .filter(number -> reported.contains(truth.of(number).subject().sources()))
-        .forEach(
-            number -> {
-              Update update = updateOf(number);
-              if (needed.get(number) || isWorthSending(update)) {
-                updates.add(update);
-              }
-            });
-    return updates;
+    Set<Positions> reported = new ObjectOpenHashSet<>();
+    for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
+      if (probes.apply(number) != null || needsUpdate(number, filters)) {
+        needed.set(number);
+        reported.add(subject(number).sources());
+      }
+    }
+    for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
+      if (needed.get(number) || (!layout.rule(number).isExact() && reported.contains(subject(number).sources()))) {
+        propose(number, needed.get(number), filters.values(), updates);
+      }
+    }
   }
 
-  private boolean needsUpdate(int number) {
-    Tally tally = truth.of(number);
-    Tally filter = requireNonNull(layout.filters().get(number));
-    Rule rule = layout.rule(number);
-    return !filter.contains(tally)
-        || hasNewPeak(tally, rule)
-        || lacksCells(filter.summary(), tally, rule);
+  private boolean needsUpdate(int number, Tallies filters) {
+    return !filters.contains(number, tallies, index) || hasNewPeak(number) || lacksCells(number, filters.values());
+  }
+
+  private void propose(int number, boolean isNeeded, Rows filters, Updates updates) {
+    Rows rows = updates.values();
+    Listing probe = probes.apply(number);
+    Kind kind = probe != null && !probe.equals(Listing.NAMED) ? Kind.PROBED : Kind.WHOLE;
+    if (kind == Kind.WHOLE && maySendChanges(number, filters)) {
+      writeChanges(number, filters, probe != null, rows);
+      kind = rows.size(number) < filters.size(number) && canList(rows, number) ? Kind.CHANGES : kind;
+    }
+    if (kind != Kind.CHANGES) {
+      truth.writeListed(number, rows);
+    }
+    if (isNeeded || isWorthSending(rows, number)) {
+      updates.add(
+          number,
+          kind,
+          tallies.unknown(number),
+          tallies.extraSeries(number),
+          hasNewPeak(number) ? tallies.peak(number) : Double.NaN,
+          kind == Kind.PROBED ? RowCodec.MOST_BITS : bitsFor(rows, number));
+    }
   }
 
   /** A cell that is roaming, or is just as it was, gains nothing from a new centre. */
-  private boolean isWorthSending(Update update) {
-    List<KeyedValue> values = update.values().listed();
-    Rule rule = layout.rule(update.number());
-    if (values.isEmpty()
-        || rule.isExact()
-        || values.equals(KeyedSummary.of(layout.centres(), update.number()).listed())) {
-      return false;
+  private boolean isWorthSending(Rows rows, int number) {
+    return rows.size(number) > 0
+        && !areCentres(rows, number)
+        && !(areRoaming(rows, number) && areRoaming(layout.centres(), number));
+  }
+
+  private boolean areCentres(Rows rows, int number) {
+    Rows centres = layout.centres();
+    boolean same = rows.size(number) == centres.size(number);
+    for (int cell = rows.start(number), centre = centres.start(number); same && cell < rows.end(number); cell++, centre++) {
+      same = rows.key(cell) == centres.key(centre) && rows.contains(cell, centres, centre) && centres.contains(centre, rows, cell);
     }
-    return !areRoaming(values, rule)
-        || !areRoaming(KeyedSummary.of(layout.centres(), update.number()).listed(), rule);
+    return same;
   }
 
-  private static boolean areRoaming(List<KeyedValue> values, Rule rule) {
-    return values.stream().allMatch(value -> rule.slackOf(value.key()).roams(value.range()));
-  }
-
-  private Update updateOf(int number) {
-    Tally tally = truth.of(number);
+  private boolean areRoaming(Rows rows, int number) {
     Rule rule = layout.rule(number);
-    double peak = hasNewPeak(tally, rule) ? tally.peak() : Double.NaN;
-    Listing probe = probes.apply(number);
-    if (probe != null && !probe.equals(Listing.NAMED)) {
-      return new Update(
-          number,
-          Kind.PROBED,
-          truth.listed(number),
-          tally.unknown(),
-          tally.extraSeries(),
-          peak,
-          KeyedValueCodec.MOST_BITS);
+    for (int cell = rows.start(number); cell < rows.end(number); cell++) {
+      if (!rule.slackOf(rows.keyOf(cell)).roams(rows.lo(cell), rows.hi(cell))) {
+        return false;
+      }
     }
-    KeyedSummary filters = requireNonNull(layout.filters().get(number)).summary();
-    List<KeyedValue> changes =
-        tally.subject().combination().adds()
-                && filters.listed().size() > 1
-                && tally.summary().unlisted() == null
-                && KeyedSummary.canList(tally.summary().listed())
-                && truth.hasRoomForAll()
-            ? changesOf(tally.summary(), filters, rule, probe != null)
-            : null;
-    return changes != null
-            && changes.size() < filters.listed().size()
-            && KeyedSummary.canList(changes)
-        ? new Update(
-            number,
-            Kind.CHANGES,
-            new KeyedSummary(changes, null),
-            tally.unknown(),
-            tally.extraSeries(),
-            peak,
-            bitsFor(changes, rule))
-        : whole(number, peak, rule);
+    return true;
   }
 
-  private Update whole(int number, double peak, Rule rule) {
-    KeyedSummary values = truth.listed(number);
-    return new Update(
-        number,
-        Kind.WHOLE,
-        values,
-        truth.of(number).unknown(),
-        truth.of(number).extraSeries(),
-        peak,
-        bitsFor(values.listed(), rule));
+  private boolean maySendChanges(int number, Rows filters) {
+    return subject(number).combination().adds()
+        && filters.size(number) > 1
+        && values.rest(number) == Rows.ABSENT
+        && truth.hasRoomForAll()
+        && canList(values, number);
   }
 
   /**
-   * Returns the cells that have left their filters or have used up half of their slack, and for a
-   * probe all that are named.
+   * Writes the cells that have left their filters or are worth recentring, the named keys that have
+   * no cells, and for a probe all that are named.
    */
-  private static List<KeyedValue> changesOf(
-      KeyedSummary values, KeyedSummary filters, Rule rule, boolean isProbed) {
-    Map<Key, KeyedValue> unmatched = filters.byKey();
-    Set<Key> owed = new TreeSet<>(rule.named().keySet());
-    if (!isProbed) {
-      owed.removeAll(unmatched.keySet());
-    }
-    List<KeyedValue> changes = new ArrayList<>();
-    for (KeyedValue value : values.listed()) {
-      KeyedValue own = unmatched.remove(value.key());
-      KeyedValue filter = own == null ? filters.unlisted() : own;
-      if (owed.remove(value.key())
-          || filter == null
-          || !filter.contains(value)
-          || (own != null && isWorthRecentring(value, own, rule))) {
-        changes.add(value);
+  private void writeChanges(int number, Rows filters, boolean isProbed, Rows changes) {
+    Rule rule = layout.rule(number);
+    index.index(filters, number);
+    matched.clear();
+    for (int cell = values.start(number); cell < values.end(number); cell++) {
+      int own = index.find(values.key(cell));
+      if (own >= 0) {
+        matched.set(own - filters.start(number));
+      }
+      if (!filters.contains(own < 0 ? filters.rest(number) : own, values, cell)
+          || ((own < 0 || isProbed) && rule.named().containsKey(values.keyOf(cell)))
+          || (own >= 0 && isWorthRecentring(cell, filters.hi(own), rule))) {
+        changes.add(values, cell);
       }
     }
-    unmatched.values().stream()
-        .filter(filter -> filter.possibly() > 0)
-        .forEach(filter -> owed.add(filter.key()));
-    owed.forEach(key -> changes.add(KeyedValue.absent(key)));
-    return changes;
+    for (int cell = filters.start(number); cell < filters.end(number); cell++) {
+      if (!matched.get(cell - filters.start(number))
+          && (filters.possibly(cell) > 0 || (isProbed && rule.named().containsKey(filters.keyOf(cell))))) {
+        changes.add(filters.key(cell), 0, 0, 0, 0);
+      }
+    }
+    if (lacksNamed(rule)) {
+      List<Key> owed = rule.named().keySet().stream().filter(key -> !isIndexed(key)).sorted().toList();
+      index.index(values, number);
+      owed.stream().filter(key -> !isIndexed(key)).forEach(key -> changes.add(changes.keys().numberOf(key), 0, 0, 0, 0));
+    }
+    changes.close(number);
   }
 
-  /** A cell that has only a ceiling has its centre one slack below that. */
-  private static boolean isWorthRecentring(KeyedValue value, KeyedValue filter, Rule rule) {
-    double middle = value.range().middle();
-    double slack = rule.slackOf(value.key()).halfWidth().at(middle);
-    return Math.abs(filter.hi() - slack - middle) > slack / 2;
+  /**
+   * Returns whether a value has used up half of its slack. A cell that has only a ceiling has its
+   * centre one slack below that.
+   */
+  private boolean isWorthRecentring(int cell, double ceiling, Rule rule) {
+    double middle = values.middle(cell);
+    double slack = reachOf(values.keyOf(cell), middle, rule);
+    return Math.abs(ceiling - slack - middle) > slack / 2;
   }
 
   /**
    * A named key needs a cell of its own, and so do enough keys of a ranking for it to name its
    * leaders.
    */
-  private static boolean lacksCells(KeyedSummary filters, Tally tally, Rule rule) {
-    if (filters.unlisted() == null) {
+  private boolean lacksCells(int number, Rows filters) {
+    Rule rule = layout.rule(number);
+    if (filters.rest(number) == Rows.ABSENT) {
       return false;
+    } else if (subject(number).combination().adds()) {
+      index.index(filters, number);
+      return lacksNamed(rule);
     }
-    return tally.subject().combination().adds()
-        ? !filters.byKey().keySet().containsAll(rule.named().keySet())
-        : filters.listed().stream().filter(filter -> filter.possibly() > 0).count()
-            < Math.min(rule.listing().leaders(), tally.summary().listed().size());
+    int held = 0;
+    for (int cell = filters.start(number); cell < filters.end(number); cell++) {
+      held += filters.possibly(cell) > 0 ? 1 : 0;
+    }
+    return held < Math.min(rule.listing().leaders(), values.size(number));
+  }
+
+  /** Returns whether the indexed row lacks a key that a rule names. */
+  private boolean lacksNamed(Rule rule) {
+    for (Key key : rule.named().keySet()) {
+      if (!isIndexed(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isIndexed(Key key) {
+    return index.find(values.keys().find(key)) >= 0;
   }
 
   /**
    * Returns whether a source has gone beyond the tally since the last beat, and may have led its
    * query then.
    */
-  private static boolean hasNewPeak(Tally tally, Rule rule) {
-    KeyedValue value = Double.isNaN(tally.peak()) ? null : tally.summary().get(Key.NONE);
-    if (value == null) {
-      return false;
-    }
-    boolean isBeyond =
-        tally.subject().combination().direction() > 0
-            ? tally.peak() > value.hi()
-            : tally.peak() < value.lo();
-    return isBeyond && !rule.slackOf(Key.NONE).roams(Range.exactly(tally.peak()));
+  private boolean hasNewPeak(int number) {
+    double peak = tallies.peak(number);
+    int cell = Double.isNaN(peak) ? Rows.ABSENT : values.find(number, KeyTable.NONE);
+    return values.possibly(cell) > 0
+        && (subject(number).combination().direction() > 0 ? peak > values.hi(cell) : peak < values.lo(cell))
+        && !layout.rule(number).slackOf(Key.NONE).roams(peak, peak);
   }
 
   /** Returns the fewest bits at which rounding is small beside each value's slack. */
-  private static int bitsFor(List<KeyedValue> values, Rule rule) {
-    int bits = KeyedValueCodec.COARSEST_BITS;
-    for (KeyedValue value : values) {
-      double size = Math.max(-value.lo(), value.hi());
-      double slack = rule.slackOf(value.key()).halfWidth().at(size);
+  private int bitsFor(Rows rows, int number) {
+    Rule rule = layout.rule(number);
+    int most = Math.min(rule.listing().valueBits(), RowCodec.MOST_BITS);
+    int bits = RowCodec.COARSEST_BITS;
+    for (int cell = rows.start(number); cell < rows.end(number) && bits < most; cell++) {
+      double size = Math.max(-rows.lo(cell), rows.hi(cell));
+      double slack = reachOf(rows.keyOf(cell), size, rule);
       bits = Math.max(bits, Math.getExponent(size) - Math.getExponent(slack) + SPARE_BITS);
     }
-    return Math.min(bits, Math.min(rule.listing().valueBits(), KeyedValueCodec.MOST_BITS));
+    return Math.min(bits, most);
+  }
+
+  private Subject subject(int number) {
+    return requireNonNull(tallies.subject(number));
+  }
+
+  private static double reachOf(Key key, double value, Rule rule) {
+    return rule.slackOf(key).halfWidth().at(value);
+  }
+
+  private static boolean canList(Rows rows, int number) {
+    return KeyedSummary.weightOf(rows, number) <= KeyedSummary.MAX_WEIGHT;
   }
 }

@@ -29,7 +29,6 @@ import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.join.Verdict;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Clock;
@@ -72,7 +71,6 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ZoneBudget budget;
   private final ReportMemory memory;
   private final FailingInputLog failingInputs = new FailingInputLog();
-  private final KeyPool keys = new KeyPool();
   private final HeardRuns runs;
   private final RunReporter runReporter;
   private final StandbyCheck standbyCheck;
@@ -324,7 +322,7 @@ public final class Relay implements StateMachine, Link.Listener {
     standbyCheck.onReport(report);
     ReadingsDecoder.Readings readings =
         report.expressions() == null || memory.admits(source, report.expressions(), nowUs)
-            ? incarnation.expressions().accept(report, keys)
+            ? incarnation.expressions().accept(report)
             : incarnation.expressions().refuse();
     if (readings == null) {
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
@@ -492,7 +490,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   private DigestChecker checkerFor(Assignment next, @Nullable Session continued) {
     return continued == null
-        ? new DigestChecker(next, keys, budget)
+        ? new DigestChecker(next, budget)
         : continued.checker().reassigned(next);
   }
 

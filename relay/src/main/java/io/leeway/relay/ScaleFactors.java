@@ -1,5 +1,9 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.link.evidence.Tallies;
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Tally;
@@ -38,34 +42,30 @@ final class ScaleFactors {
    * Returns, for each sum, the median factor by which its cells have left their centres, if that is
    * clearly not 1.
    */
-  static List<ScaleFactor> find(TrueTallies truth, BitSet numbers, Layout layout) {
+  static List<ScaleFactor> find(Tallies truth, BitSet numbers, Layout layout) {
     Map<Question, Ratios> byQuestion = new LinkedHashMap<>();
-    numbers.stream()
-        .forEach(
-            number -> {
-              Tally tally = truth.of(number);
-              if (tally.subject().combination() == Combination.SUM
-                  && !KeyedSummary.of(layout.centres(), number).listed().isEmpty()
-                  && !layout.rule(number).isExact()) {
-                Ratios ratios =
-                    byQuestion.computeIfAbsent(
-                        tally.subject().question(),
-                        first -> new Ratios(number, new DoubleArrayList()));
-                addRatio(
-                    KeyedSummary.of(layout.centres(), number).listed().get(0),
-                    tally.summary(),
-                    ratios.values());
-              }
-            });
+    Rows centres = layout.centres();
+    for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
+      Question question = requireNonNull(truth.subject(number)).question();
+      if (question.combination() == Combination.SUM && centres.size(number) > 0 && !layout.rule(number).isExact()) {
+        Ratios ratios = byQuestion.get(question);
+        if (ratios == null) {
+          ratios = new Ratios(number, new DoubleArrayList());
+          byQuestion.put(question, ratios);
+        }
+        addRatio(centres, truth.values(), number, ratios.values());
+      }
+    }
     return byQuestion.values().stream()
         .map(ScaleFactors::factorOf)
         .filter(Objects::nonNull)
         .toList();
   }
 
-  private static void addRatio(KeyedValue centre, KeyedSummary values, DoubleArrayList ratios) {
-    KeyedValue value = values.get(centre.key());
-    double ratio = value == null ? Double.NaN : value.range().middle() / centre.range().middle();
+  private static void addRatio(Rows centres, Rows values, int number, DoubleArrayList ratios) {
+    int centre = centres.start(number);
+    int cell = values.find(number, centres.key(centre));
+    double ratio = values.middle(cell) / centres.middle(centre);
     if (ratio > 0 && Double.isFinite(ratio)) {
       ratios.add(ratio);
     }

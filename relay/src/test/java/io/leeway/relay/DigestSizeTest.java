@@ -24,7 +24,6 @@ import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsEncoder;
@@ -145,7 +144,7 @@ class DigestSizeTest {
               member,
               0,
               List.of("load"),
-              requireNonNull(new ReadingsDecoder().accept(encoded, new KeyPool()))));
+              requireNonNull(new ReadingsDecoder().accept(encoded))));
     }
     return new InstantDigests(reports, session)
         .next(reports.presence(new BitSet(), true), new BitSet(), 0);
@@ -170,7 +169,7 @@ class DigestSizeTest {
     sourceTable.assign(roster, 0);
     ReportSchedule slots = ReportSchedule.of("z", sources, ReportTimes.SPREAD_US);
     return new Session(
-        assignment, sourceTable.roster(), slots, new DigestChecker(assignment, new KeyPool()));
+        assignment, sourceTable.roster(), slots, new DigestChecker(assignment));
   }
 
   private static List<KeyedValue> keys(String prefix, int count) {

@@ -24,7 +24,6 @@ import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.keyed.EncodedExpression;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.number.Range;
@@ -60,7 +59,7 @@ class InstantDigestsTest {
               .mapToObj(source -> new Assignment.Enrolled("s" + source, 0, Limits.NONE))
               .toList());
   private final SourceTable sourceTable = new SourceTable();
-  private final DigestChecker checker = new DigestChecker(assignment, new KeyPool());
+  private final DigestChecker checker = new DigestChecker(assignment);
   private long instantUs;
   private InstantReports reports = new InstantReports(0, List.of(), List.of());
 

@@ -1,5 +1,7 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.keyed.Decoded;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +14,6 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.keyed.ReadingsEncoder;
@@ -61,14 +62,14 @@ class KeptReadingsTest {
     ReportSchedule slots = ReportSchedule.of("z", 1, ReportTimes.SPREAD_US);
     collectors.attach(
         new Session(
-            assignment, sourceTable.roster(), slots, new DigestChecker(assignment, new KeyPool())));
+            assignment, sourceTable.roster(), slots, new DigestChecker(assignment)));
   }
 
   @Test
   void aReportOutlastsTheNextHoweverManyCome() {
     IntStream.rangeClosed(1, INSTANTS).forEach(this::pollAndReport);
 
-    assertThat(kept).allMatch(readings -> !readings.decode().isEmpty());
+    assertThat(kept).allMatch(readings -> !Decoded.of(readings).isEmpty());
   }
 
   @ParameterizedTest
@@ -81,7 +82,7 @@ class KeptReadingsTest {
     }
 
     assertThat(kept)
-        .filteredOn(readings -> !readings.decode().isEmpty())
+        .filteredOn(readings -> !Decoded.of(readings).isEmpty())
         .hasSizeBetween(10, 20)
         .contains(kept.get(INSTANTS - 1));
   }
@@ -95,7 +96,7 @@ class KeptReadingsTest {
             .toList();
     EncodedReadings encoded = encoder.encode(Map.of(7L, ExpressionReading.of(values)));
     Report report = new Report("s", 1, instantUs, instantUs, 0, false, false, List.of(), encoded);
-    Readings readings = requireNonNull(agent.accept(report, new KeyPool()));
+    Readings readings = requireNonNull(agent.accept(report));
     kept.add(readings);
     SourceReport said =
         new SourceReport(report, new Member("s", new TreeMap<>()), 0, List.of(), readings);

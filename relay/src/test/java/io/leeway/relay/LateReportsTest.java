@@ -9,7 +9,6 @@ import io.leeway.link.evidence.Plan;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
@@ -142,7 +141,7 @@ class LateReportsTest {
     sourceTable.assign(sources, 0);
     sourceTable.roster().subList(0, alive).forEach(state -> state.await(0, Timetable.DEFAULT));
     ReportSchedule slots = ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US);
-    DigestChecker checker = new DigestChecker(assignment, new KeyPool());
+    DigestChecker checker = new DigestChecker(assignment);
     checker.follow(new Plan(0, new BitSet(), List.of(), 0, List.of(), null));
     collector.expectAll(new Session(assignment, sourceTable.roster(), slots, checker), lagUs, 0);
   }

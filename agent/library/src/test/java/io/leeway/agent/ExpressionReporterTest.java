@@ -1,5 +1,7 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.keyed.Decoded;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +21,6 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.time.ManualClock;
 import java.time.Duration;
@@ -161,7 +162,7 @@ class ExpressionReporterTest {
       sampleGaugeAndScrape("used", 7);
       EncodedReadings readings = reporter.read(clock.monotonicUs(), clock.monotonicUs());
       if (readings != null) {
-        decoder.accept(readings, new KeyPool());
+        decoder.accept(readings);
       }
     }
   }
@@ -197,8 +198,8 @@ class ExpressionReporterTest {
 
   private String report(ServerExpression expression, long fromUs, long untilUs) {
     ReadingsDecoder.Readings readings =
-        decoder.accept(requireNonNull(reporter.read(fromUs, untilUs)), new KeyPool());
+        decoder.accept(requireNonNull(reporter.read(fromUs, untilUs)));
     long id = EncodedExpression.of(expression).id();
-    return SeriesProbe.text(requireNonNull(requireNonNull(readings).decode().get(id)));
+    return SeriesProbe.text(requireNonNull(Decoded.of(requireNonNull(readings)).get(id)));
   }
 }

@@ -1,5 +1,7 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.keyed.Decoded;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.series.SeriesProbe;
@@ -13,7 +15,6 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.join.JoinServer;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.ExpressionReading;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Echo;
@@ -67,7 +68,7 @@ public final class FakeRelay implements AutoCloseable {
         readings =
             report.expressions() == null
                 ? ReadingsDecoder.Readings.NONE
-                : requireNonNull(decoder.accept(report.expressions(), new KeyPool()));
+                : requireNonNull(decoder.accept(report.expressions()));
       }
       if (datagram instanceof Report report && wanted.test(report)) {
         return report;
@@ -110,7 +111,7 @@ public final class FakeRelay implements AutoCloseable {
   }
 
   private String readingOf(EncodedExpression expression) {
-    ExpressionReading reading = readings.decode().get(expression.id());
+    ExpressionReading reading = Decoded.of(readings).get(expression.id());
     return reading == null ? "not ordered" : SeriesProbe.text(reading);
   }
 

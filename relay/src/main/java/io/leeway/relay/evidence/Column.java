@@ -1,5 +1,7 @@
 package io.leeway.relay.evidence;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.roster.KeyValidator;
@@ -22,9 +24,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One expression that a zone's sources are asked for. This is where a gauge, which every report
- * has, and a server expression, which an agent must be ordered to evaluate, become the same thing:
- * an {@link ExpressionReading}.
+ * One expression that a zone's sources are asked for. It is a gauge, which every report has, or a
+ * server expression, which an agent must be ordered to evaluate.
  */
 final class Column {
   private final EncodedExpression encoded;
@@ -38,10 +39,11 @@ final class Column {
   private final @Nullable String gauge;
   private final @Nullable EncodedExpression screen;
 
-  Column(EncodedExpression encoded) {
+  /** Takes the validators of other columns, so that equal ones are one object. */
+  Column(EncodedExpression encoded, Map<KeyValidator, KeyValidator> validators) {
     this.encoded = encoded;
     this.expression = decode(encoded);
-    this.validator = expression == null ? null : new KeyValidator(expression);
+    this.validator = expression == null ? null : validators.computeIfAbsent(new KeyValidator(expression), first -> first);
     this.gauge = gaugeIn(expression);
     this.screen =
         expression == null ? null : Screens.of(expression).map(EncodedExpression::of).orElse(null);
@@ -64,66 +66,30 @@ final class Column {
     return gauge == null;
   }
 
+  /** Returns the test of its keys, which is null if this build cannot read the expression. */
+  @Nullable KeyValidator validator() {
+    return validator;
+  }
+
+  /** Returns the name of its gauge. Agents must not evaluate the column. */
+  String gauge() {
+    return requireNonNull(gauge);
+  }
+
   /**
-   * Returns a source's reading, or null if its agent has not evaluated the expression.
-   *
-   * @param evaluated the report's readings of server expressions, by their ids
+   * Returns what a gauge's value adds to the count of the sources that pass a comparison with a
+   * constant, or null if the column is the gauge itself.
    */
-  @Nullable ExpressionReading read(
-      SourceReport said, Map<Long, ExpressionReading> evaluated, Enrolled enrolled) {
-    if (gauge != null) {
-      return enrolled.isRelabelled(said.member(), said.fingerprint())
-          ? ExpressionReading.unknown(Unknown.INVALID_KEY)
-          : ofGauge(said.gauge(gauge));
-    }
-    if (namesAnyOf(enrolled.lostGauges())) {
-      // The agent would say that it has no such series, and so shrink a sum.
-      return ExpressionReading.unknown(Unknown.INPUT_FAILED);
-    }
-    ExpressionReading reading = evaluated.get(encoded.id());
-    return reading == null || isAsEnrolled(reading.values(), said, enrolled)
-        ? reading
-        : ExpressionReading.unknown(Unknown.INVALID_KEY);
-  }
-
-  /** Returns the furthest that a source has gone in one direction since the last beat, or NaN. */
-  double peak(SourceReport said, int direction) {
-    if (gauge == null) {
-      return Double.NaN;
-    }
-    Reading reading = said.gauge(gauge);
-    return direction > 0 ? reading.peak() : reading.trough();
-  }
-
-  /** A gauge may be compared with a constant, so that the sources which pass can be counted. */
-  private ExpressionReading ofGauge(Reading reading) {
-    if (!reading.isKnown()) {
-      return ExpressionReading.unknown(Unknown.INPUT_FAILED);
-    }
-    // An agent keeps an infinite value as the largest double.
-    Range value =
-        new Range(
-            reading.lo() == -Double.MAX_VALUE ? Range.ALL.lo() : reading.lo(),
-            reading.hi() == Double.MAX_VALUE ? Range.ALL.hi() : reading.hi());
-    if (expression instanceof Binary test && test.right() instanceof Constant level) {
-      value = Truth.of(value, test.operator(), Range.exactly(level.value())).asNumber();
-    }
-    return new ExpressionReading(null, List.of(KeyedValue.of(Key.NONE, value.lo(), value.hi())));
+  @Nullable Range test(double lo, double hi) {
+    return expression instanceof Binary test && test.right() instanceof Constant level
+        ? Truth.of(new Range(lo, hi), test.operator(), Range.exactly(level.value())).asNumber()
+        : null;
   }
 
   /** An expression that this build cannot read may name any metric. */
-  private boolean namesAnyOf(List<String> metrics) {
-    return !metrics.isEmpty()
-        && (expression == null || !Collections.disjoint(expression.metrics(), metrics));
-  }
-
-  /**
-   * An agent's series have the labels and the gauges that it states. The roster chose it as a
-   * member by its own copy of those, so the values count only while the two are the same.
-   */
-  private boolean isAsEnrolled(List<KeyedValue> values, SourceReport said, Enrolled enrolled) {
-    return said.fingerprint() == enrolled.fingerprint()
-        && (validator == null || validator.accepts(values, said.member()));
+  boolean namesLostGauge(Enrolled source) {
+    return !source.lostGauges().isEmpty()
+        && (expression == null || !Collections.disjoint(expression.metrics(), source.lostGauges()));
   }
 
   /** Returns null unless the expression is a gauge, or a gauge that is compared with a constant. */

@@ -1,5 +1,10 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.model.roster.KeyValidator;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Objects;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -35,7 +40,8 @@ public final class Columns {
   private static final int BYTES_PER_MEMBER_OF_A_GAUGE = 16;
 
   private final List<Column> columns = new ArrayList<>();
-  private final Map<Long, Integer> indexById = new HashMap<>();
+  private final Long2IntMap indexById = new Long2IntOpenHashMap();
+  private final Map<KeyValidator, KeyValidator> validators = new HashMap<>();
 
   /** By subject: its variants, and last what its other sources are asked. */
   private final Choice[][] choicesBySubject;
@@ -60,6 +66,9 @@ public final class Columns {
     this.orderedBySource = new BitSet[sources];
     this.orderedCounts = new int[sources];
     Arrays.setAll(orderedBySource, source -> new BitSet());
+    if (earlier != null) {
+      earlier.columns.stream().map(Column::validator).filter(Objects::nonNull).forEach(known -> validators.put(known, known));
+    }
     Map<Integer, BitSet> deferredBySource = new TreeMap<>();
     for (int number : layout.numbers()) {
       Subject subject = requireNonNull(layout.subject(number));
@@ -71,7 +80,7 @@ public final class Columns {
       boolean asksAgents = !isOfGauge || !subject.variants().isEmpty();
       for (int at = 0; asksAgents && at < subject.sources().size(); at++) {
         int source = subject.sources().get(at);
-        Choice choice = choiceOf(number, source);
+        Choice choice = choose(choicesBySubject[number], source);
         want(source, choice.column, choice.standsForGauge, deferredBySource);
         want(source, choice.countColumn, choice.standsForGauge, deferredBySource);
       }
@@ -95,8 +104,8 @@ public final class Columns {
   }
 
   public boolean isOrderedOf(int source, long expression) {
-    Integer column = indexById.get(expression);
-    return column != null && orderedBySource[source].get(column);
+    int column = indexOf(expression);
+    return column != NONE && orderedBySource[source].get(column);
   }
 
   /** Returns the number of the token that an expression is charged to. */
@@ -118,8 +127,21 @@ public final class Columns {
     return choices[choices.length - 1].column;
   }
 
-  Choice choiceOf(int subject, int source) {
-    Choice[] choices = choicesBySubject[subject];
+  Column get(int index) {
+    return columns.get(index);
+  }
+
+  /** Returns the column of the expression that has this id, or {@link #NONE}. */
+  int indexOf(long expression) {
+    return indexById.getOrDefault(expression, NONE);
+  }
+
+  Choice[] choicesOf(int subject) {
+    return choicesBySubject[subject];
+  }
+
+  /** Returns the one of a subject's choices that applies to a source. */
+  static Choice choose(Choice[] choices, int source) {
     int index = 0;
     while (index < choices.length - 1 && !choices[index].sources.contains(source)) {
       index++;
@@ -128,9 +150,9 @@ public final class Columns {
   }
 
   /** Returns the column of another's {@linkplain Screens screen}, if any source is asked for it. */
-  @Nullable Column screenOf(Column column) {
+  int screenOf(Column column) {
     EncodedExpression screen = column.screen();
-    return screen == null ? null : find(screen);
+    return screen == null ? NONE : indexOf(screen.id());
   }
 
   private Choice[] choicesOf(Subject subject, int token, @Nullable Columns earlier) {
@@ -196,16 +218,16 @@ public final class Columns {
       return NONE;
     }
     tokenById.putIfAbsent(expression.id(), token);
-    int column = indexById.computeIfAbsent(expression.id(), first -> columns.size());
+    int column = indexById.computeIfAbsent(expression.id(), (long first) -> columns.size());
     if (column == columns.size()) {
       Column known = earlier == null ? null : earlier.find(expression);
-      columns.add(known == null ? new Column(expression) : known);
+      columns.add(known == null ? new Column(expression, validators) : known);
     }
     return column;
   }
 
   private @Nullable Column find(EncodedExpression expression) {
-    Integer column = indexById.get(expression.id());
-    return column == null ? null : columns.get(column);
+    int column = indexOf(expression.id());
+    return column == NONE ? null : columns.get(column);
   }
 }

@@ -1,5 +1,8 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.protocol.keyed.Key;
+import io.leeway.link.evidence.Updates;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
@@ -15,7 +18,6 @@ import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.Listing;
-import io.leeway.protocol.keyed.KeyPool;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -31,8 +33,8 @@ public final class DigestChecker {
   public interface Proposal {
     List<ScaleFactor> scaleFactors();
 
-    /** Returns the updates in order of their subjects' numbers. */
-    List<Update> updates();
+    /** Adds the updates in order of their subjects' numbers. */
+    void addUpdates(Updates updates);
   }
 
   private final Assignment assignment;
@@ -41,13 +43,17 @@ public final class DigestChecker {
   private final MovedOutliers moved;
   private final ZoneBudget budget;
   private final LastValues lastValues;
+
+  /** By position, the key that is a source's id. */
+  private final Key[] servers;
+
   private Columns columns;
 
-  public DigestChecker(Assignment assignment, KeyPool keys) {
-    this(assignment, keys, ZoneBudget.ofHeap(ZoneBudget.USUAL_HEAP_BYTES));
+  public DigestChecker(Assignment assignment) {
+    this(assignment, ZoneBudget.ofHeap(ZoneBudget.USUAL_HEAP_BYTES));
   }
 
-  public DigestChecker(Assignment assignment, KeyPool keys, ZoneBudget budget) {
+  public DigestChecker(Assignment assignment, ZoneBudget budget) {
     this(
         assignment,
         new Layout(assignment.sources().size(), assignment.occupied().cardinality()),
@@ -64,14 +70,15 @@ public final class DigestChecker {
     this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources());
     this.columns =
         new Columns(layout, assignment.sources().size(), earlier == null ? null : earlier.columns);
-    this.lastValues =
-        new LastValues(assignment, budget.cells(), earlier == null ? null : earlier.lastValues);
+    this.lastValues = earlier == null ? new LastValues(assignment, budget) : earlier.lastValues;
+    this.servers = assignment.sources().stream().map(source -> Key.of(source.id())).toArray(Key[]::new);
     outliers.watch(columns.all());
   }
 
   /** Returns the checker that carries the session on, with the same layout and another roster. */
   public DigestChecker reassigned(Assignment next) {
     layout.reassign(next.sources().size(), next.occupied().cardinality());
+    lastValues.reassign(next);
     return new DigestChecker(next, layout, budget, this);
   }
 
@@ -104,8 +111,9 @@ public final class DigestChecker {
   /** Works out the tallies of the subjects that have a listing, which is null for the others. */
   public TrueTallies tally(InstantReports reports, @Nullable Listing[] listings) {
     ZoneBudget left = budget.besides(columns.memberBytes());
-    layout.renewKeys(Long.MAX_VALUE);
-    return new TrueTallies(reports, layout, columns, outliers, lastValues, left, listings);
+    layout.renewKeys(left.keyBytes() / 2);
+    ZoneReadings.Inputs inputs = new ZoneReadings.Inputs(reports, columns, outliers, layout.keys(), left);
+    return new TrueTallies(inputs, layout, lastValues, servers, listings);
   }
 
   /** Returns the values with which some sources were last counted in a tally of this session. */
@@ -132,13 +140,14 @@ public final class DigestChecker {
     InstantReports reports = truth.reports();
     List<ScaleFactor> factors = proposal.scaleFactors();
     layout.scale(factors);
-    List<Update> updates = proposal.updates();
+    Workspace space = truth.space();
+    space.updates.clear(layout.keys());
+    proposal.addUpdates(space.updates);
     boolean isBeat = assignment.timetable().isBeat(reports.instantUs());
     BitSet covered = truth.numbers();
-    Tallies claims = new Tallies(layout.keys());
-    Digest.Changes changes = layout.apply(factors, Update.encode(updates), isBeat, covered, claims);
+    Digest.Changes changes = layout.apply(factors, space.updates.encode(), isBeat, covered, space.claims);
     for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
-      covered.set(number, requireNonNull(claims.get(number)).contains(truth.of(number)));
+      covered.set(number, space.claims.contains(number, truth.all(), space.index));
     }
     boolean first = !reports.isDigested();
     reports.markDigested();

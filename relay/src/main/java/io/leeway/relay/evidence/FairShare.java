@@ -16,14 +16,19 @@ final class FairShare {
 
   /** Returns the limit on each demand that keeps their sum within a total. */
   static int of(int[] demands, int total) {
+    return of(demands, 0, demands.length, total);
+  }
+
+  /** Does the same for the demands from one index until another. */
+  static int of(int[] demands, int first, int end, int total) {
     long sum = 0;
-    for (int demand : demands) {
-      sum += demand;
+    for (int index = first; index < end; index++) {
+      sum += demands[index];
     }
     if (sum <= total) {
       return UNLIMITED;
     }
-    int[] rising = demands.clone();
+    int[] rising = Arrays.copyOfRange(demands, first, end);
     Arrays.sort(rising);
     int left = total;
     int served = 0;

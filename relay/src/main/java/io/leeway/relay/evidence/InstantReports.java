@@ -22,6 +22,7 @@ public final class InstantReports {
   private final @Nullable SourceReport[] reports;
   private final BitSet expected = new BitSet();
   private final BitSet present = new BitSet();
+  private final BitSet relabelled = new BitSet();
   private final List<RangeCheck> ranges;
   private boolean isDigested;
 
@@ -45,6 +46,7 @@ public final class InstantReports {
     }
     reports[source] = said;
     present.set(source);
+    relabelled.set(source, enrolled(source).isRelabelled(said.member(), said.fingerprint()));
     for (int metric = 0; metric < metrics.size(); metric++) {
       checkRange(source, said, metrics.get(metric), ranges.get(metric));
     }
@@ -89,6 +91,15 @@ public final class InstantReports {
 
   Enrolled enrolled(int source) {
     return sources.get(source);
+  }
+
+  /** Returns whether a present source's agent has other labels than its record. */
+  boolean isRelabelled(int source) {
+    return relabelled.get(source);
+  }
+
+  Reading gauge(int source, String name) {
+    return report(source).gauge(name);
   }
 
   /** The source must be present. */

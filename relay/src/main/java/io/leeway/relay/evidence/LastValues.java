@@ -1,120 +1,303 @@
 package io.leeway.relay.evidence;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.Arrays;
 import io.leeway.link.Assignment;
-import io.leeway.link.evidence.Layout;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
+import io.leeway.model.keyed.Combination;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.link.evidence.Layout;
+import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.leeway.model.keyed.Question;
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
+import io.leeway.protocol.keyed.Rows;
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 
 /**
  * The value that each source last gave to each question in one session, which decides whether a
  * page may end while the source is missing. A source is its id here, so its values outlast its
  * restart. A new session knows none, since another relay may have heard later ones.
+ *
+ * <p>Few values are ever recalled, so series are not copied. Their report is held instead, and they
+ * are decoded only when it must make way for another.
  */
 final class LastValues {
-  private static final class Kept {
-    long instantUs = Long.MIN_VALUE;
-    int count;
+  private static final int SOURCES_PER_PAGE = 32;
+  private static final long NEVER = Long.MIN_VALUE;
 
-    /** Null if there was no room for them. */
-    @Nullable List<KeyedValue> values;
+  /* These are the fields of an entry. A gauge has its two ends where series have the last two. */
+  private static final int INSTANT = 0;
+  private static final int KIND = 1;
+  private static final int OFFSET_AND_COUNT = 2;
+  private static final int FIELDS = 3;
 
-    int size;
+  /* These kinds of series are the bits of NaNs, which no gauge's lower end has. */
+  private static final long IN_REPORT = -1;
+  private static final long DECODED = -2;
+
+  /** A report that some entries point into. */
+  private static final class Held {
+    long instantUs = NEVER;
+    Readings readings = Readings.NONE;
+    int entries;
+    int bytes;
   }
 
   private static final class OfSource {
-    final Long2ObjectMap<Kept> byQuestion = new Long2ObjectOpenHashMap<>(0);
+    final String id;
+    final Held one = new Held();
+    final Held other = new Held();
+
+    /** By question. An entry's values are not here if there was no room for them. */
+    final Map<OfQuestion, List<KeyedValue>> decoded = new HashMap<>();
+
+    int decodedValues;
 
     /** Whether the source joined during the session, and none of its values has been forgotten. */
     boolean isComplete;
 
-    int size;
+    OfSource(String id, boolean isComplete) {
+      this.id = id;
+      this.isComplete = isComplete;
+    }
+
+    /** Returns the report of an instant, or else the one that should make way for it. */
+    Held heldFor(long instantUs) {
+      boolean isOne = one.instantUs == instantUs || (other.instantUs != instantUs && one.instantUs < other.instantUs);
+      return isOne ? one : other;
+    }
   }
 
-  private final Map<String, OfSource> byId = new HashMap<>();
-  private final @Nullable OfSource[] byPosition;
-  private final int mostPerSource;
-  private LongSet questions;
+  /** One question's entries, by the positions of their sources. */
+  final class OfQuestion {
+    private final Combination combination;
+    private long[][] pages = {};
 
-  /**
-   * Takes over what the session kept under its last roster, if it had one.
-   *
-   * @param room how many values may be kept in all
-   */
-  LastValues(Assignment assignment, int room, @Nullable LastValues earlier) {
-    BitSet occupied = assignment.occupied();
-    this.byPosition = new OfSource[assignment.sources().size()];
-    this.mostPerSource = room / Math.max(1, occupied.cardinality());
-    this.questions = earlier == null ? new LongOpenHashSet() : earlier.questions;
-    for (int position : occupied.stream().toArray()) {
-      String id = assignment.sources().get(position).id();
-      OfSource source = earlier == null ? null : earlier.byId.get(id);
-      if (source == null) {
-        source = new OfSource();
-        source.isComplete = earlier != null;
+    private OfQuestion(Combination combination) {
+      this.combination = combination;
+    }
+
+    void keepGauge(int position, long instantUs, double lo, double hi) {
+      if (get(position, INSTANT) < instantUs) {
+        forget(position);
+        set(position, instantUs, Double.doubleToRawLongBits(lo), Double.doubleToRawLongBits(hi));
       }
-      byId.put(id, source);
-      byPosition[position] = source;
+    }
+
+    /**
+     * Keeps the series at an offset of a source's report.
+     *
+     * @param inPlaceOfGauge for how many values of a gauge they count, if they stand for one
+     */
+    void keepSeries(int position, InstantReports reports, int offset, int inPlaceOfGauge) {
+      long instantUs = reports.instantUs();
+      if (get(position, INSTANT) < instantUs) {
+        forget(position);
+        Readings readings = reports.report(position).expressions();
+        boolean isHeld = hold(position, instantUs, readings);
+        set(position, instantUs, IN_REPORT, (long) offset << Integer.SIZE | inPlaceOfGauge);
+        if (!isHeld) {
+          decode(position, readings);
+        }
+      }
+    }
+
+    private long get(int position, int field) {
+      int index = position / SOURCES_PER_PAGE;
+      long[] page = index < pages.length ? pages[index] : null;
+      return page == null ? NEVER : page[position % SOURCES_PER_PAGE * FIELDS + field];
+    }
+
+    private void set(int position, long instantUs, long kind, long offsetAndCount) {
+      int index = position / SOURCES_PER_PAGE;
+      if (index >= pages.length) {
+        pages = Arrays.copyOf(pages, index + 1);
+      }
+      long[] page = pages[index];
+      if (page == null) {
+        page = new long[SOURCES_PER_PAGE * FIELDS];
+        Arrays.fill(page, NEVER);
+        pages[index] = page;
+      }
+      int entry = position % SOURCES_PER_PAGE * FIELDS;
+      page[entry + INSTANT] = instantUs;
+      page[entry + KIND] = kind;
+      page[entry + OFFSET_AND_COUNT] = offsetAndCount;
+    }
+
+    /** Frees what an entry keeps. The entry must then be replaced. */
+    private void forget(int position) {
+      long kind = get(position, KIND);
+      if (kind == IN_REPORT) {
+        Held held = sources[position].heldFor(get(position, INSTANT));
+        if (--held.entries == 0) {
+          release(held);
+        }
+      } else if (kind == DECODED) {
+        List<KeyedValue> values = sources[position].decoded.remove(this);
+        sources[position].decodedValues -= values == null ? 0 : values.size();
+      }
+    }
+
+    private void clear(int position) {
+      if (get(position, INSTANT) != NEVER) {
+        forget(position);
+        set(position, NEVER, NEVER, NEVER);
+        sources[position].isComplete = false;
+      }
+    }
+
+    private void decode(int position, Readings readings) {
+      OfSource source = sources[position];
+      List<KeyedValue> values = source.decodedValues < mostPerSource ? seriesIn(readings, position) : null;
+      if (values != null && source.decodedValues + values.size() <= mostPerSource) {
+        source.decoded.put(this, values);
+        source.decodedValues += values.size();
+      }
+      set(position, get(position, INSTANT), DECODED, get(position, OFFSET_AND_COUNT));
+    }
+
+    private @Nullable List<KeyedValue> seriesIn(Readings readings, int position) {
+      long offsetAndCount = get(position, OFFSET_AND_COUNT);
+      Rows rows = new Rows(new KeyTable());
+      if (!readings.read((int) (offsetAndCount >> Integer.SIZE), rows)) {
+        return null;
+      }
+      rows.close(0);
+      return KeyedSummary.of(rows, 0).listed().stream()
+          .filter(value -> (int) offsetAndCount == 0 || !Folder.isNaN(value.range(), combination))
+          .toList();
+    }
+
+    private Optional<Recalled.LastValue> recall(Recall.Item item, int position) {
+      long kind = get(position, KIND);
+      long last = get(position, OFFSET_AND_COUNT);
+      if (kind != IN_REPORT && kind != DECODED) {
+        KeyedValue gauge = KeyedValue.of(Key.NONE, Double.longBitsToDouble(kind), Double.longBitsToDouble(last));
+        return Optional.of(new Recalled.LastValue(item, 1, List.of(gauge)));
+      }
+      OfSource source = sources[position];
+      List<KeyedValue> series =
+          kind == DECODED ? source.decoded.get(this) : seriesIn(source.heldFor(get(position, INSTANT)).readings, position);
+      return Optional.ofNullable(series).map(values -> new Recalled.LastValue(item, Math.max(1, (int) last), values));
     }
   }
 
-  void keep(int position, long question, long instantUs, int count, List<KeyedValue> values) {
-    OfSource source = requireNonNull(byPosition[position]);
-    Kept kept = source.byQuestion.get(question);
-    if (kept == null) {
-      kept = new Kept();
-      source.byQuestion.put(question, kept);
+  private final Long2ObjectMap<OfQuestion> byQuestion = new Long2ObjectOpenHashMap<>();
+  private final ZoneBudget budget;
+  private Map<String, Integer> positions = Map.of();
+
+  /** By position. A vacant slot has a source too, which gives no value. */
+  private OfSource[] sources = {};
+
+  private int mostPerSource;
+  private long heldBytes;
+
+  LastValues(Assignment assignment, ZoneBudget budget) {
+    this.budget = budget;
+    reassign(assignment);
+    Arrays.stream(sources).forEach(source -> source.isComplete = false);
+  }
+
+  /** Follows a change of the roster, through which a source keeps its values with its position. */
+  void reassign(Assignment assignment) {
+    List<Assignment.Enrolled> roster = assignment.sources();
+    OfSource[] next = Arrays.copyOf(sources, roster.size());
+    Map<String, Integer> nextPositions = new HashMap<>();
+    for (int position = 0; position < Math.max(sources.length, next.length); position++) {
+      String id = position < next.length ? roster.get(position).id() : null;
+      if (position >= sources.length || !sources[position].id.equals(id)) {
+        for (OfQuestion question : byQuestion.values()) {
+          question.clear(position);
+        }
+        if (id != null) {
+          next[position] = new OfSource(id, !positions.containsKey(id));
+        }
+      }
+      if (id != null && !roster.get(position).isVacant()) {
+        nextPositions.put(id, position);
+      }
     }
-    if (kept.instantUs <= instantUs) {
-      source.size -= kept.size;
-      boolean fits = source.size + values.size() <= mostPerSource;
-      kept.values = fits ? values : null;
-      kept.size = fits ? values.size() : 0;
-      kept.count = count;
-      kept.instantUs = instantUs;
-      source.size += kept.size;
+    sources = next;
+    positions = nextPositions;
+    mostPerSource = budget.cells() / Math.max(1, positions.size());
+  }
+
+  OfQuestion of(Question question) {
+    OfQuestion entries = byQuestion.get(question.key());
+    if (entries == null) {
+      entries = new OfQuestion(question.combination());
+      byQuestion.put(question.key(), entries);
     }
+    return entries;
   }
 
   /** Forgets the questions that a layout no longer has. */
   void follow(Layout layout) {
-    LongSet asked = new LongOpenHashSet();
+    LongSet gone = new LongOpenHashSet(byQuestion.keySet());
     for (int number : layout.numbers()) {
-      asked.add(requireNonNull(layout.subject(number)).question().key());
+      gone.remove(requireNonNull(layout.subject(number)).question().key());
     }
-    if (!asked.containsAll(questions)) {
-      for (OfSource source : byId.values()) {
-        if (source.byQuestion.keySet().retainAll(asked)) {
-          source.isComplete = false;
-          source.size = source.byQuestion.values().stream().mapToInt(kept -> kept.size).sum();
-        }
-      }
+    for (long key : gone.toLongArray()) {
+      IntStream.range(0, sources.length).forEach(byQuestion.remove(key)::clear);
     }
-    questions = asked;
   }
 
   /** Returns nothing if the source may have given a value that is not known here. */
   Optional<Recalled.LastValue> recall(Recall.Item item) {
-    OfSource source = byId.get(item.server());
-    Kept kept = source == null ? null : source.byQuestion.get(item.question());
-    if (kept != null) {
-      return Optional.ofNullable(kept.values)
-          .map(values -> new Recalled.LastValue(item, kept.count, values));
+    Integer position = positions.get(item.server());
+    OfQuestion question = byQuestion.get(item.question());
+    if (position != null && question != null && question.get(position, INSTANT) != NEVER) {
+      return question.recall(item, position);
     }
-    return source != null && source.isComplete
+    return position != null && sources[position].isComplete
         ? Optional.of(Recalled.LastValue.nothingOf(item))
         : Optional.empty();
+  }
+
+  /** Has one more entry point into a report, and returns false if the report cannot be held. */
+  private boolean hold(int position, long instantUs, Readings readings) {
+    Held held = sources[position].heldFor(instantUs);
+    if (held.instantUs != instantUs && heldBytes + readings.footprint() <= budget.heldBytes()) {
+      makeWay(position, held);
+      held.instantUs = instantUs;
+      held.readings = readings;
+      held.bytes = readings.footprint();
+      heldBytes += held.bytes;
+    }
+    boolean isHeld = held.instantUs == instantUs && held.readings == readings;
+    held.entries += isHeld ? 1 : 0;
+    return isHeld;
+  }
+
+  private void makeWay(int position, Held held) {
+    if (held.entries > 0) {
+      for (OfQuestion question : byQuestion.values()) {
+        if (question.get(position, KIND) == IN_REPORT && question.get(position, INSTANT) == held.instantUs) {
+          question.decode(position, held.readings);
+        }
+      }
+      release(held);
+    }
+  }
+
+  private void release(Held held) {
+    heldBytes -= held.bytes;
+    held.instantUs = NEVER;
+    held.readings = Readings.NONE;
+    held.entries = 0;
   }
 }

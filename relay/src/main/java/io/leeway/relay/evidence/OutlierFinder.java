@@ -1,5 +1,8 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.protocol.keyed.RowCodec;
+import io.leeway.protocol.keyed.Rows;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
@@ -29,7 +32,7 @@ final class OutlierFinder {
   private record End(int metric, boolean isUpper) {}
 
   /** An agent rounds a value outwards by less than this share of it. */
-  private static final double ROUNDING = Math.scalb(4.0, -KeyedValueCodec.COARSEST_BITS);
+  private static final double ROUNDING = Math.scalb(4.0, -RowCodec.COARSEST_BITS);
 
   /** Beyond this many, checks are worked out anew, since each source may have limits of its own. */
   private static final int MAX_CHECKS = 100_000;
@@ -64,23 +67,25 @@ final class OutlierFinder {
             column, expression.metrics().stream().filter(indexByName::containsKey).toList());
       }
     }
+    watched.values().removeIf(List::isEmpty);
     checks.keySet().removeIf(one -> !watched.containsKey(one.column()));
   }
 
+  boolean watches(Column column) {
+    return !watched.isEmpty() && watched.containsKey(column);
+  }
+
   /** A value counts as outside if it may be so by more than rounding, as an infinite one is. */
-  void inspect(int source, Column column, List<KeyedValue> values) {
-    List<String> names = watched.getOrDefault(column, List.of());
-    if (names.isEmpty()) {
-      return;
-    }
+  void inspect(int source, Column column, Rows values, int row) {
+    List<String> names = requireNonNull(watched.get(column));
     Check check = checkFor(column, names, sources.get(source).limits());
     double lo = check.range().lo();
     double hi = check.range().hi();
-    for (KeyedValue value : values) {
-      if (value.hi() < lo || value.lo() < lo - ROUNDING * magnitudeOf(check.range())) {
+    for (int cell = values.start(row); cell < values.end(row); cell++) {
+      if (values.hi(cell) < lo || values.lo(cell) < lo - ROUNDING * magnitudeOf(check.range())) {
         check.lowRestsOn().forEach(end -> note(source, end));
       }
-      if (value.lo() > hi || value.hi() > hi + ROUNDING * magnitudeOf(check.range())) {
+      if (values.lo(cell) > hi || values.hi(cell) > hi + ROUNDING * magnitudeOf(check.range())) {
         check.highRestsOn().forEach(end -> note(source, end));
       }
     }

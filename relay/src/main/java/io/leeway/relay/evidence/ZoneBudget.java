@@ -13,13 +13,23 @@ public record ZoneBudget(int values, int cells) {
   /** They take about half a second. */
   private static final int VALUES = 10_000_000;
 
-  /** A cell takes about 200 bytes, and the tallies may have a quarter of the heap. */
+  /** A cell with a key of its own takes about 200 bytes, and the tallies may have a quarter of the heap. */
   private static final int HEAP_BYTES_PER_CELL = 800;
 
   private static final int MAX_CELLS = 2_000_000;
 
   public static ZoneBudget ofHeap(long heapBytes) {
     return new ZoneBudget(VALUES, (int) Math.min(MAX_CELLS, heapBytes / HEAP_BYTES_PER_CELL));
+  }
+
+  /** Returns how much memory the session's table of keys may take. */
+  long keyBytes() {
+    return (long) cells * HEAP_BYTES_PER_CELL / 6;
+  }
+
+  /** Returns how much memory the reports may take that are held for their last values. */
+  long heldBytes() {
+    return (long) cells * HEAP_BYTES_PER_CELL / 8;
   }
 
   /** Returns the budget once so much of the heap is taken. A fifth of its cells always stay. */

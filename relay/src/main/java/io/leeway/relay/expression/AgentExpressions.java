@@ -2,7 +2,6 @@ package io.leeway.relay.expression;
 
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.EncodedReadings;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.time.ReportTimes;
@@ -34,12 +33,12 @@ public final class AgentExpressions {
   }
 
   /** Returns a report's readings, or null if they use names from a report that was lost. */
-  public @Nullable Readings accept(Report report, KeyPool keys) {
+  public @Nullable Readings accept(Report report) {
     if (isOldAgent) {
       return Readings.OF_OLD_AGENT;
     }
     EncodedReadings encoded = report.expressions();
-    Readings readings = encoded == null ? Readings.NONE : decoder.accept(encoded, keys);
+    Readings readings = encoded == null ? Readings.NONE : decoder.accept(encoded);
     latest = readings == null ? latest : readings;
     return readings;
   }

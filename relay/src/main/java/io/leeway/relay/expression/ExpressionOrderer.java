@@ -19,6 +19,9 @@ public final class ExpressionOrderer {
   private final DatagramPort port;
   private @Nullable Columns columns;
 
+  /** By source, the list of expressions that was last found to be just what the columns need. */
+  private final @Nullable Object[] settled;
+
   /**
    * Starts with no plan.
    *
@@ -29,6 +32,7 @@ public final class ExpressionOrderer {
     this.sources = sources;
     this.agents = agents;
     this.port = port;
+    this.settled = new Object[sources];
   }
 
   /** Takes the columns as a plan has left them. */
@@ -36,6 +40,7 @@ public final class ExpressionOrderer {
     Columns previous = columns;
     columns = next;
     for (int source = 0; source < sources && next != previous; source++) {
+      settled[source] = null;
       order(
           source,
           AgentExpressions::held,
@@ -58,8 +63,13 @@ public final class ExpressionOrderer {
         && agent != null
         && !agent.expressions().isOldAgent()
         && (hasNews || agent.expressions().mayBeOrdered(nowUs))) {
-      for (ExpressionOrder order :
-          ExpressionOrders.of(agent, held.apply(agent.expressions()), columns)) {
+      List<Long> ids = held.apply(agent.expressions());
+      if (settled[source] == ids) {
+        return;
+      }
+      List<ExpressionOrder> orders = ExpressionOrders.of(agent, ids, columns);
+      settled[source] = orders.isEmpty() ? ids : null;
+      for (ExpressionOrder order : orders) {
         port.send(agent.address(), order);
         agent.expressions().onOrdered(nowUs);
       }

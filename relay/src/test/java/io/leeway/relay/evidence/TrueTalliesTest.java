@@ -1,5 +1,8 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,7 +29,6 @@ import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsEncoder;
@@ -60,8 +62,7 @@ class TrueTalliesTest {
           .toList();
   private final DigestChecker checker =
       new DigestChecker(
-          new Assignment(1, true, Timetable.DEFAULT, ReportTimes.SPREAD_US, List.of(LOAD), roster),
-          new KeyPool());
+          new Assignment(1, true, Timetable.DEFAULT, ReportTimes.SPREAD_US, List.of(LOAD), roster));
   private final InstantReports reports = new InstantReports(0, roster, List.of(LOAD));
   private final List<Plan.Addition> subjects = new ArrayList<>();
 
@@ -83,7 +84,7 @@ class TrueTalliesTest {
     TrueTallies truth = tally();
 
     List<Boolean> combined =
-        truth.numbers().stream().mapToObj(number -> hasEveryKey(truth.of(number))).toList();
+        truth.numbers().stream().mapToObj(number -> hasEveryKey(tallyOf(truth, number))).toList();
     assertThat(combined.subList(0, 10)).containsOnly(true);
     assertThat(combined.subList(TERMS / 4, TERMS)).containsOnly(false);
     assertThat(combined.subList(TERMS, TERMS + 3)).containsOnly(true);
@@ -103,11 +104,11 @@ class TrueTalliesTest {
 
     TrueTallies truth = tally();
 
-    assertThat(truth.of(0).summary().listed()).containsExactly(KeyedValue.of(Key.NONE, 7, 7));
-    assertThat(truth.of(0).unknown())
+    assertThat(tallyOf(truth, 0).summary().listed()).containsExactly(KeyedValue.of(Key.NONE, 7, 7));
+    assertThat(tallyOf(truth, 0).unknown())
         .containsExactly(new Tally.UnknownSources(Unknown.INPUT_FAILED, Positions.only(1)));
-    assertThat(truth.of(1).summary().listed()).containsExactly(value);
-    assertThat(truth.of(1).unknown())
+    assertThat(tallyOf(truth, 1).summary().listed()).containsExactly(value);
+    assertThat(tallyOf(truth, 1).unknown())
         .containsExactly(new Tally.UnknownSources(Unknown.NOT_EVALUATED, Positions.only(1)));
   }
 
@@ -121,7 +122,7 @@ class TrueTalliesTest {
     report(0, member(0), Reading.UNKNOWN, evaluated);
     report(1, member(1).withLabels(Map.of("site", "b")), Reading.UNKNOWN, evaluated);
 
-    Tally tally = tally().of(0);
+    Tally tally = tallyOf(tally(), 0);
 
     assertThat(tally.summary().listed()).containsExactly(value);
     assertThat(tally.unknown())
@@ -153,13 +154,13 @@ class TrueTalliesTest {
 
     TrueTallies truth = tally(listing);
 
-    assertThat(truth.of(0).summary().listed()).hasSizeLessThan(2_000);
-    assertThat(truth.of(0).unknown()).isEmpty();
-    assertThat(truth.listed(0).listed())
+    assertThat(tallyOf(truth, 0).summary().listed()).hasSizeLessThan(2_000);
+    assertThat(tallyOf(truth, 0).unknown()).isEmpty();
+    assertThat(listedOf(truth).listed())
         .extracting(KeyedValue::key)
         .containsExactly(
             Key.of("s0", "0-499"), Key.of("s1", "1-499"), Key.of("s2", "2-499"), wanted);
-    assertThat(requireNonNull(truth.listed(0).unlisted()).range())
+    assertThat(requireNonNull(listedOf(truth).unlisted()).range())
         .isEqualTo(new Range(valueOf(TERMS, 0), valueOf(3, KEYS - 1)));
   }
 
@@ -171,13 +172,13 @@ class TrueTalliesTest {
 
     TrueTallies truth = tally();
 
-    assertThat(truth.of(0).unknown()).isEmpty();
-    assertThat(truth.of(7).summary()).isEqualTo(KeyedSummary.EMPTY);
-    assertThat(truth.of(7).unknown())
+    assertThat(tallyOf(truth, 0).unknown()).isEmpty();
+    assertThat(tallyOf(truth, 7).summary()).isEqualTo(KeyedSummary.EMPTY);
+    assertThat(tallyOf(truth, 7).unknown())
         .containsExactly(
-            new Tally.UnknownSources(Unknown.TOO_MUCH_WORK, truth.of(7).subject().sources()));
-    assertThat(truth.of(8).unknown()).isEmpty();
-    assertThat(truth.of(8).summary().listed().get(0).range()).isEqualTo(Range.exactly(TERMS + 1));
+            new Tally.UnknownSources(Unknown.TOO_MUCH_WORK, tallyOf(truth, 7).subject().sources()));
+    assertThat(tallyOf(truth, 8).unknown()).isEmpty();
+    assertThat(tallyOf(truth, 8).summary().listed().get(0).range()).isEqualTo(Range.exactly(TERMS + 1));
   }
 
   /** The subject has every source, or all but one if that is not the first. */
@@ -224,7 +225,7 @@ class TrueTalliesTest {
             declared,
             declared.fingerprint(),
             List.of(LOAD.name()),
-            requireNonNull(new ReadingsDecoder().accept(encoded, new KeyPool()))));
+            requireNonNull(new ReadingsDecoder().accept(encoded))));
   }
 
   private TrueTallies tally() {
@@ -259,5 +260,15 @@ class TrueTalliesTest {
   private static Member withLimit(int source, double limit) {
     return new Member(
         "s" + source, new TreeMap<>(), Limits.of(Map.of(LOAD.name(), limit)), MemberMetrics.ANY);
+  }
+
+  private static Tally tallyOf(TrueTallies truth, int number) {
+    return requireNonNull(truth.all().get(number));
+  }
+
+  private static KeyedSummary listedOf(TrueTallies truth) {
+    Rows rows = new Rows(new KeyTable());
+    truth.writeListed(0, rows);
+    return KeyedSummary.of(rows, 0);
   }
 }

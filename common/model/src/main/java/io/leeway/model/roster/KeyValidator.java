@@ -1,5 +1,7 @@
 package io.leeway.model.roster;
 
+import java.util.Objects;
+
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Schema;
@@ -37,9 +39,20 @@ public final class KeyValidator {
     }
   }
 
-  /** Whether one server could have reported these values. */
-  public boolean accepts(List<KeyedValue> values, Member server) {
-    return values.stream().allMatch(value -> isKeyOf(server, value.key().values()));
+  /** Returns whether a server could have reported a key. */
+  public boolean accepts(Key key, Member server) {
+    return isKeyOf(server, key.values());
+  }
+
+  /** Equal validators accept the same keys. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof KeyValidator that && Objects.equals(by, that.by) && replaced.equals(that.replaced);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(by, replaced);
   }
 
   /** Whether the values of these sources of a zone could have been combined into the summary. */

@@ -42,7 +42,7 @@ public record EncodedReadings(
 
   /** Returns about how much memory it adds at a relay. */
   public int footprint() {
-    return size() + Integer.BYTES * keys.names().size();
+    return size() + 3 * Integer.BYTES * keys.names().size();
   }
 
   /** The bytes that count towards {@link #MAX_BYTES}. */
@@ -52,8 +52,8 @@ public record EncodedReadings(
 
   /** Of the names alone. */
   int bytesOfNames() {
-    WireWriter out = new WireWriter().list(keys.names(), Key::write);
-    return out.toBytes().length - 1 + Long.BYTES * expressions.names().size();
+    int ofKeys = keys.names().isEmpty() ? 0 : new WireWriter().list(keys.names(), Key::write).toBytes().length - 1;
+    return ofKeys + Long.BYTES * expressions.names().size();
   }
 
   public void write(WireWriter out) {

@@ -1,5 +1,8 @@
 package io.leeway.protocol.keyed;
 
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -20,12 +23,36 @@ public final class ReadingsDecoder {
   private static final Unknown[] REASONS = Unknown.values();
   private static final int BYTES_PER_EXPRESSION = 32;
 
+  /** Takes a report's readings, one after another. */
+  public interface Sink {
+    /**
+     * Turns to an expression, and returns an object that stands for the test of its keys, or null if
+     * they need none. A key is not put to the same test twice in a row.
+     */
+    @Nullable Object begin(long expression);
+
+    /** Returns whether the agent may report a key of the expression. */
+    boolean accepts(Key key);
+
+    /**
+     * Takes the reading. Its cells have just been added, and are dropped unless it closes their row.
+     *
+     * @param reason why nothing is known, or null if the values are
+     * @param offset is where the values can be {@linkplain Readings#read(int, Rows) read again}
+     */
+    void end(@Nullable Unknown reason, int offset, int size);
+  }
+
   /** The dictionaries, from when the agent empties them until it next does. */
   private static final class Edition {
     final int number;
     final List<Long> expressions = new ArrayList<>();
     final SpeltKeys keys = new SpeltKeys();
     int bytesOfNames;
+
+    /* The expressions of the last report that was asked for them, and the bytes that name them. */
+    List<Long> lastIds = List.of();
+    byte[] lastHeader = {0};
 
     Edition(int number) {
       this.number = number;
@@ -36,22 +63,23 @@ public final class ReadingsDecoder {
     }
   }
 
-  /** A report's readings, left encoded until they are needed: decoded, they take 15 times more. */
+  /** A report's readings, left encoded until they are needed: decoded, they take ten times more. */
   public static final class Readings {
-    public static final Readings NONE = new Readings(Bytes.EMPTY, new Edition(-1), new KeyPool());
+    public static final Readings NONE = new Readings(Bytes.EMPTY, new Edition(-1));
 
     /** Stands for readings that the relay had no room to keep. */
-    public static final Readings NO_ROOM = new Readings(Bytes.EMPTY, NONE.edition, NONE.pool);
+    public static final Readings NO_ROOM = new Readings(Bytes.EMPTY, NONE.edition);
 
     /** Stands for the readings of an agent whose version gave expressions another meaning. */
-    public static final Readings OF_OLD_AGENT = new Readings(Bytes.EMPTY, NONE.edition, NONE.pool);
+    public static final Readings OF_OLD_AGENT = new Readings(Bytes.EMPTY, NONE.edition);
 
-    private final KeyPool pool;
+    /** The offset of a reading that has no values, and is in no report. */
+    public static final int NOWHERE = -1;
+
     private Bytes body;
     private Edition edition;
 
-    private Readings(Bytes body, Edition edition, KeyPool pool) {
-      this.pool = pool;
+    private Readings(Bytes body, Edition edition) {
       this.body = body;
       this.edition = edition;
     }
@@ -83,28 +111,55 @@ public final class ReadingsDecoder {
       return bytes;
     }
 
-    /** The ids of the expressions that the agent has. None if the report is malformed. */
+    /** Returns about how much memory they keep, with their dictionaries. */
+    public int footprint() {
+      return body.length() + edition.footprint();
+    }
+
+    /**
+     * Returns the ids of the expressions that the agent has, or none if the report is malformed.
+     * Reports that have the same in a row give the same object.
+     */
     public List<Long> expressions() {
       try {
-        return body.length() == 0 ? List.of() : body.decode(this::readIdsOnly);
+        return body.length() == 0 ? List.of() : body.startsWith(edition.lastHeader) ? edition.lastIds : body.decode(this::readIdsOnly);
       } catch (MalformedMessageException e) {
         return List.of();
       }
     }
 
-    /** By their expressions' ids. None if the report is malformed. */
-    public Map<Long, ExpressionReading> decode() {
+    /** Decodes every reading, and returns false if the report is malformed, so that none counts. */
+    public boolean read(Rows into, Sink sink) {
+      List<Long> ids = expressions();
       try {
-        return body.length() == 0 ? Map.of() : body.decode(this::read);
+        return ids.isEmpty() || body.decodeFrom(edition.lastHeader.length, in -> new Reader(edition.keys, into, sink).read(ids, in));
       } catch (MalformedMessageException e) {
-        return Map.of();
+        into.discard();
+        return false;
       }
     }
 
+    /**
+     * Adds the cells of a reading that has been read before, and leaves their row to be closed. It
+     * returns false if the readings have been {@linkplain #limit emptied} since.
+     */
+    public boolean read(int offset, Rows into) {
+      return offset == NOWHERE
+          || (body.length() > 0
+              && body.decodeFrom(
+                  offset,
+                  in -> {
+                    RowCodec.read(in, name -> edition.keys.numberOf(name, into.keys()), into);
+                    in.skipRest();
+                    return true;
+                  }));
+    }
+
     private List<Long> readIdsOnly(WireReader in) {
-      List<Long> ids = readIds(in);
+      edition.lastIds = List.copyOf(readIds(in));
+      edition.lastHeader = Arrays.copyOf(body.toArray(), in.position());
       in.skipRest();
-      return ids;
+      return edition.lastIds;
     }
 
     private List<Long> readIds(WireReader in) {
@@ -112,27 +167,82 @@ public final class ReadingsDecoder {
       WireReader.require(ids.size() <= EncodedReadings.MAX_EXPRESSIONS, "too many expressions");
       return ids;
     }
+  }
 
-    private Map<Long, ExpressionReading> read(WireReader in) {
-      Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
-      List<Key> keys = edition.keys.decodedIn(pool);
-      for (Long id : readIds(in)) {
-        readings.put(id, readOne(in, keys));
-      }
-      return readings;
+  /** Reads one report, and holds each reading to the limits to which its agent holds it. */
+  private static final class Reader implements IntUnaryOperator {
+    private final SpeltKeys names;
+    private final KeyTable table;
+    private final Rows into;
+    private final Sink sink;
+
+    /* These are of the reading that is being read. */
+    private @Nullable Object test;
+    private boolean hasLargeKey;
+    private boolean hasInvalidKey;
+    private int lengthOfKeys;
+
+    Reader(SpeltKeys names, Rows into, Sink sink) {
+      this.names = names;
+      this.table = into.keys();
+      this.into = into;
+      this.sink = sink;
+      names.numberIn(table);
     }
 
-    private static ExpressionReading readOne(WireReader in, List<Key> keys) {
-      int state = in.octet();
-      WireReader.require(state <= REASONS.length, "an unknown reason");
-      if (state > 0) {
-        return ExpressionReading.unknown(REASONS[state - 1]);
+    boolean read(List<Long> ids, WireReader in) {
+      for (int index = 0; index < ids.size(); index++) {
+        test = sink.begin(ids.get(index));
+        int state = in.octet();
+        WireReader.require(state <= REASONS.length, "an unknown reason");
+        int offset = in.position();
+        int first = into.nextCell();
+        Unknown reason = state > 0 ? REASONS[state - 1] : readValues(in);
+        sink.end(reason, offset, into.nextCell() - first);
+        into.discard();
       }
-      List<KeyedValue> values = KeyedValueCodec.read(in, keys);
-      for (KeyedValue value : values) {
-        WireReader.require(value.possibly() == 1, "one server counts as several");
+      return true;
+    }
+
+    @Override
+    public int applyAsInt(int name) {
+      if (name >= names.size()) {
+        return -1;
       }
-      return ExpressionReading.of(values);
+      int number = names.remembered(name, table);
+      Key key = table.key(number);
+      lengthOfKeys += key.length();
+      if (test == null || !names.hasPassed(name, test)) {
+        check(name, key);
+      }
+      return number;
+    }
+
+    private void check(int name, Key key) {
+      if (!key.isReportable()) {
+        hasLargeKey = true;
+      } else if (test != null && sink.accepts(key)) {
+        names.notePassed(name, test);
+      } else {
+        hasInvalidKey |= test != null;
+      }
+    }
+
+    private @Nullable Unknown readValues(WireReader in) {
+      int first = into.nextCell();
+      hasLargeKey = false;
+      hasInvalidKey = false;
+      lengthOfKeys = 0;
+      RowCodec.read(in, this, into);
+      for (int cell = first; cell < into.nextCell(); cell++) {
+        WireReader.require(into.possibly(cell) == 1, "one server counts as several");
+      }
+      if (hasLargeKey) {
+        return Unknown.KEY_TOO_LARGE;
+      } else if (into.nextCell() - first > ExpressionReading.MAX_KEYS || lengthOfKeys > EncodedReadings.MAX_BYTES) {
+        return Unknown.TOO_MANY_KEYS;
+      }
+      return hasInvalidKey ? Unknown.INVALID_KEY : null;
     }
   }
 
@@ -145,10 +255,8 @@ public final class ReadingsDecoder {
 
   /**
    * Takes in a report's new names. Null if it relies on names that are not here.
-   *
-   * @param pool keeps the decoded keys, and shares them with other agents' dictionaries
    */
-  public @Nullable Readings accept(EncodedReadings encoded, KeyPool pool) {
+  public @Nullable Readings accept(EncodedReadings encoded) {
     if (encoded.edition() > edition.number) {
       edition = new Edition(encoded.edition());
     }
@@ -168,7 +276,7 @@ public final class ReadingsDecoder {
       expressions.addAll(encoded.expressions().from(expressions.size()));
       keys.addAll(encoded.keys().from(keys.size()));
     }
-    return new Readings(encoded.body(), edition, pool);
+    return new Readings(encoded.body(), edition);
   }
 
   /** Forgets the names, so that the agent must send them again. */

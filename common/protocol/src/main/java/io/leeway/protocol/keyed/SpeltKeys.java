@@ -1,5 +1,7 @@
 package io.leeway.protocol.keyed;
 
+import java.lang.ref.WeakReference;
+
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.io.ByteArrayOutputStream;
@@ -10,24 +12,28 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A dictionary's keys, kept as they were sent. Decoded they take ten times more, so only a {@link
- * KeyPool} keeps them that way, and it is limited for all of a zone's dictionaries together.
+ * A dictionary's keys, kept as they were sent. Decoded they take ten times more, so each is decoded
+ * only to find its number in a table that all of a zone's dictionaries share.
  */
 final class SpeltKeys {
-  /** Names this dictionary to the pool, which may outlive it. */
-  private final Object handle = new Object();
-
   private byte[] bytes = {};
 
   /** Where each key begins, and then where the last one ends. */
   private int[] starts = {0};
+
+  /** A table is not kept alive by the dictionary of an agent that has fallen silent. */
+  private WeakReference<KeyTable> numberedIn = new WeakReference<>(null);
+
+  /* By name: the key's number in that table or -1, and the last test that it passed. */
+  private int[] numbers = {};
+  private @Nullable Object[] passed = {};
 
   int size() {
     return starts.length - 1;
   }
 
   int footprint() {
-    return bytes.length + Integer.BYTES * starts.length;
+    return bytes.length + Integer.BYTES * (starts.length + numbers.length + passed.length);
   }
 
   void addAll(List<Key> keys) {
@@ -42,27 +48,42 @@ final class SpeltKeys {
       starts[next++] = all.size();
     }
     bytes = all.toByteArray();
+    numbers = Arrays.copyOf(numbers, size());
+    Arrays.fill(numbers, passed.length, size(), -1);
+    passed = Arrays.copyOf(passed, size());
   }
 
-  /** Returns a view that decodes each key when it is asked for. It is not to be kept. */
-  List<Key> decodedIn(KeyPool pool) {
-    @Nullable Key[] decoded = pool.slotsOf(handle, size());
-    return new AbstractList<>() {
-      @Override
-      public int size() {
-        return decoded.length;
-      }
+  /** Turns to a table, whose numbers it then remembers. */
+  void numberIn(KeyTable table) {
+    if (!numberedIn.refersTo(table)) {
+      numberedIn = new WeakReference<>(table);
+      Arrays.fill(numbers, -1);
+    }
+  }
 
-      @Override
-      public Key get(int number) {
-        Key key = decoded[number];
-        if (key == null) {
-          key = pool.intern(decode(number));
-          decoded[number] = key;
-        }
-        return key;
-      }
-    };
+  /** Returns the number in a table of the key that has a name here, or -1 if none has. */
+  int numberOf(int name, KeyTable table) {
+    if (name >= numbers.length) {
+      return -1;
+    }
+    return numberedIn.refersTo(table) ? remembered(name, table) : table.numberOf(decode(name));
+  }
+
+  /** Does the same for a name that it has, and the table that it last turned to. */
+  int remembered(int name, KeyTable table) {
+    if (numbers[name] < 0) {
+      numbers[name] = table.numberOf(decode(name));
+    }
+    return numbers[name];
+  }
+
+  /** Returns whether a key has passed a test, and no other since. */
+  boolean hasPassed(int name, Object test) {
+    return passed[name] == test;
+  }
+
+  void notePassed(int name, Object test) {
+    passed[name] = test;
   }
 
   private Key decode(int number) {

@@ -38,6 +38,15 @@ public final class Bytes {
     return WireReader.decode(ByteBuffer.wrap(bytes), maxElements, read);
   }
 
+  /** Decodes the bytes from an offset on. */
+  public <T> T decodeFrom(int offset, Function<WireReader, T> read) {
+    return WireReader.decode(ByteBuffer.wrap(bytes, offset, bytes.length - offset), read);
+  }
+
+  public boolean startsWith(byte[] prefix) {
+    return Arrays.equals(bytes, 0, Math.min(bytes.length, prefix.length), prefix, 0, prefix.length);
+  }
+
   public void write(WireWriter out) {
     out.bytes(bytes);
   }

@@ -169,6 +169,11 @@ public final class WireReader {
     return value;
   }
 
+  /** Returns the offset of the next byte. */
+  public int position() {
+    return bytes.position();
+  }
+
   public boolean hasRemaining() {
     return bytes.hasRemaining();
   }

@@ -38,11 +38,11 @@ class ReadingsCodecTest {
       truths.add(randomReadings(random));
       sent.add(encoder.encode(truths.get(report)));
       int arriving = random.nextInt(4) > 0 ? report : random.nextInt(report + 1);
-      Readings read = decoder.accept(sent.get(arriving), new KeyPool());
+      Readings read = decoder.accept(sent.get(arriving));
       if (read == null) {
         encoder.startAgain();
       } else {
-        assertHolds(read.decode(), truths.get(arriving));
+        assertHolds(Decoded.of(read), truths.get(arriving));
       }
     }
   }
@@ -76,7 +76,7 @@ class ReadingsCodecTest {
 
     readings.put(1L, ExpressionReading.unknown(Unknown.TOO_MANY_KEYS));
     assertHolds(
-        requireNonNull(new ReadingsDecoder().accept(encoded, new KeyPool())).decode(), readings);
+        Decoded.of(requireNonNull(new ReadingsDecoder().accept(encoded))), readings);
   }
 
   @Example
@@ -99,7 +99,7 @@ class ReadingsCodecTest {
     WireWriter huge = new WireWriter();
     new Key(Collections.nCopies(6_000, "x")).write(huge);
 
-    assertThat(requireNonNull(new ReadingsDecoder().accept(encoded, new KeyPool())).decode())
+    assertThat(Decoded.of(requireNonNull(new ReadingsDecoder().accept(encoded))))
         .containsEntry(1L, ExpressionReading.unknown(Unknown.KEY_TOO_LARGE));
     assertThatThrownBy(() -> Bytes.of(huge.toBytes()).decode(Key::read))
         .hasMessage("a key is too large");
@@ -143,9 +143,9 @@ class ReadingsCodecTest {
   void aMalformedBodyHasNoReadingsOrValidOnes(@ForAll byte[] body) {
     EncodedReadings good = new ReadingsEncoder().encode(randomReadings(new Random(2)));
     EncodedReadings bad = new EncodedReadings(0, good.expressions(), good.keys(), Bytes.of(body));
-    Readings read = requireNonNull(new ReadingsDecoder().accept(bad, new KeyPool()));
+    Readings read = requireNonNull(new ReadingsDecoder().accept(bad));
 
-    assertThat(read.expressions()).containsAll(read.decode().keySet());
+    assertThat(read.expressions()).containsAll(Decoded.of(read).keySet());
   }
 
   private static Report reportOf(EncodedReadings encoded) {

@@ -26,7 +26,7 @@ class ReadingsEncoderTest {
     assertThat(encoded.size())
         .isBetween(EncodedReadings.MAX_BYTES * 9 / 10, EncodedReadings.MAX_BYTES);
     Map<Long, ExpressionReading> read =
-        Objects.requireNonNull(new ReadingsDecoder().accept(encoded, new KeyPool())).decode();
+        Decoded.of(Objects.requireNonNull(new ReadingsDecoder().accept(encoded)));
     assertThat(read)
         .hasSize(251)
         .containsEntry(250L, groups(1))

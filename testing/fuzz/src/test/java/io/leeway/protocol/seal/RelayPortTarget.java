@@ -1,5 +1,10 @@
 package io.leeway.protocol.seal;
 
+import io.leeway.protocol.keyed.Decoded;
+import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.Packet;
+import io.leeway.protocol.seal.Side;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.fuzz.Target;
@@ -10,7 +15,6 @@ import io.leeway.network.UdpPort;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.MessageCodec;
@@ -136,13 +140,12 @@ public final class RelayPortTarget implements Target {
   private static final class SeriesReader {
     private final Reassembler pieces = new Reassembler();
     private final AgentExpressions expressions = new AgentExpressions(false);
-    private final KeyPool pool = new KeyPool();
 
     void read(Datagram datagram) {
       Datagram whole = datagram instanceof Fragment piece ? pieces.add(piece, 0) : datagram;
-      Readings readings = whole instanceof Report report ? expressions.accept(report, pool) : null;
+      Readings readings = whole instanceof Report report ? expressions.accept(report) : null;
       if (readings != null) {
-        readings.decode();
+        Decoded.of(readings);
       }
     }
   }

@@ -36,7 +36,6 @@ import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.ReportTimes;
@@ -98,7 +97,7 @@ public final class AnyProposal implements Runnable {
                   member ->
                       new Assignment.Enrolled(member.id(), member.fingerprint(), member.limits()))
               .toList());
-  private final DigestChecker relay = new DigestChecker(assignment, new KeyPool());
+  private final DigestChecker relay = new DigestChecker(assignment);
   private final RelaySession coordinator = new RelaySession(1, ZONE, ROSTER.metrics());
   private final Map<Integer, Subject> planned = new TreeMap<>();
   private final Deque<Plan> toRelay = new ArrayDeque<>();

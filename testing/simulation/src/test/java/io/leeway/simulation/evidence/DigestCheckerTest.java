@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.link.Assignment;
 import io.leeway.model.keyed.Listing;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.evidence.DigestChecker;
@@ -44,7 +43,7 @@ class DigestCheckerTest {
   void aTallyIsNotTakenToCountAMemberThatReportsLater() {
     Assignment assignment =
         new Assignment(1, true, Timetable.DEFAULT, ReportTimes.SPREAD_US, List.of(), roster);
-    DigestChecker checker = new DigestChecker(assignment, new KeyPool());
+    DigestChecker checker = new DigestChecker(assignment);
     TrueTallies truth = checker.tally(reports, new Listing[0]);
     reports.add(0, report(0, 5));
     WildProposal proposal = new WildProposal(new SplittableRandom(1), truth, checker.layout());

@@ -16,7 +16,6 @@ import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsEncoder;
@@ -98,7 +97,7 @@ final class RandomZone {
         member,
         member.fingerprint(),
         List.of(GAUGE),
-        requireNonNull(new ReadingsDecoder().accept(encoded, new KeyPool())));
+        requireNonNull(new ReadingsDecoder().accept(encoded)));
   }
 
   /** Returns what a source adds to a term, key by key, or null if that is not known. */

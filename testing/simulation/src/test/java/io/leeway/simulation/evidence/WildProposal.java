@@ -1,5 +1,8 @@
 package io.leeway.simulation.evidence;
 
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.link.evidence.Updates;
+
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Tally;
@@ -26,16 +29,16 @@ record WildProposal(SplittableRandom random, TrueTallies truth, Layout layout)
   }
 
   @Override
-  public List<Update> updates() {
-    return truth.numbers().stream()
+  public void addUpdates(Updates updates) {
+ truth.numbers().stream()
         .filter(number -> random.nextBoolean())
-        .mapToObj(this::updateOf)
-        .toList();
+        .mapToObj(this::updateOf).forEach(update -> update.addTo(updates));
   }
 
   private Update updateOf(int number) {
-    Tally tally = truth.of(number);
-    KeyedSummary honest = truth.listed(number);
+    Rows listed = new Rows(layout.keys());
+    truth.writeListed(number, listed);
+    KeyedSummary honest = KeyedSummary.of(listed, number);
     List<KeyedValue> values = new ArrayList<>();
     for (KeyedValue value :
         isRare() ? KeyedSummary.of(layout.centres(), number).listed() : honest.listed()) {
@@ -61,8 +64,8 @@ record WildProposal(SplittableRandom random, TrueTallies truth, Layout layout)
         number,
         Update.Kind.values()[random.nextInt(Update.Kind.values().length)],
         new KeyedSummary(values, isRare() ? null : honest.unlisted()),
-        isRare() ? List.of() : tally.unknown(),
-        isRare() ? 999 : tally.peak(),
+        isRare() ? List.of() : truth.all().unknown(number),
+        isRare() ? 999 : truth.all().peak(number),
         random.nextInt(KeyedValueCodec.MOST_BITS + 1));
   }
 

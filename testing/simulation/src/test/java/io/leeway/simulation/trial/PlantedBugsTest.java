@@ -40,16 +40,18 @@ class PlantedBugsTest {
         new Patch(
             "protocol.keyed.ReadingsDecoder",
             "edition = new Edition(encoded.edition());",
-            "var old = edition.keys; (edition = new Edition(encoded.edition())).keys.addAll(old.decodedIn(pool));")),
+            "var old = edition.keys; (edition = new Edition(encoded.edition())).keys.addAll(java.util.stream.IntStream.range(0, old.size()).mapToObj(name -> { var table = new KeyTable(); return table.key(old.numberOf(name, table)); }).toList());")),
+
+    /** An agent's keys keep the numbers that they had in the table of an earlier session. */
+    A_KEYS_NUMBER_OUTLASTS_ITS_TABLE(
+        "TrueSeries",
+        new Patch("protocol.keyed.SpeltKeys", "Arrays.fill(numbers, -1);", "for (int name = 0; name < size(); name++) { int right = table.numberOf(decode(name)); if (numbers[name] < 0 || numbers[name] >= table.size() || table.key(numbers[name]).length() != table.key(right).length()) numbers[name] = right; }")),
 
     /** A server that has no value of an expression is taken to have no such series. */
     UNKNOWN_IS_TAKEN_AS_NO_SERIES(
         "TrueSeries",
         new Patch(
-            "relay.evidence.TrueTallies",
-            "long extraBefore = running.extraSeries;",
-            "long extraBefore = running.extraSeries;"
-                + " if (columns.all().get(column).isEvaluatedByAgents()) reason = null;")),
+            "relay.evidence.Folder", "return ZoneReadings.reasonOf(reading);", "return null;")),
 
     /** A missing server is taken to add nothing to any key. */
     A_SILENT_SERVER_HOLDS_NO_KEY(
@@ -171,11 +173,11 @@ while (layout.plans() < digest.changes().plans()) {
         "AnyProposal",
         new Patch(
             "relay.evidence.DigestChecker",
-            "requireNonNull(claims.get(number)).contains(truth.of(number))",
+            "space.claims.contains(number, truth.all(), space.index)",
             "true")),
     A_KEY_THAT_IS_LISTED_TWICE_PASSES_THE_CHECK(
         "AnyProposal",
-        new Patch("model.keyed.KeyedSummary", "unmatched.size() < listed().size()", "false")),
+        new Patch("protocol.keyed.RowIndex", "return areDistinct;", "return true;")),
     ONLY_THE_RELAY_APPLIES_A_SCALE_FACTOR(
         "AnyProposal",
         new Patch(
@@ -211,9 +213,7 @@ layout.apply(
     A_TALLY_LEAVES_OUT_A_MEMBER(
         "Containment",
         new Patch(
-            "relay.evidence.SubjectsBySource",
-            "block[sources.get(member) - blockStart].add(numbers[subject]);",
-            "if (member > 0 || sources.size() <= 2) block[sources.get(member) - blockStart].add(numbers[subject]);")),
+            "relay.evidence.Folder", "reports.isPresent(source) ? add(", "reports.isPresent(source) && (member > 0 || members.size() <= 2) ? add(")),
 
     A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING(
         "Containment",

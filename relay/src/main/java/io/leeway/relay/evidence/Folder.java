@@ -1,0 +1,270 @@
+package io.leeway.relay.evidence;
+
+import io.leeway.protocol.expression.Aggregation;
+import java.util.ArrayList;
+import java.util.BitSet;
+import io.leeway.model.keyed.Combination;
+import java.util.EnumMap;
+import io.leeway.protocol.keyed.FloatGrid;
+import io.leeway.model.formula.HistogramCells;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.protocol.expression.LabelChoice;
+import java.util.List;
+import io.leeway.model.keyed.Listing;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.number.Range;
+import io.leeway.protocol.keyed.ReportedNaN;
+import io.leeway.model.keyed.RowCombiner;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.link.evidence.Subject;
+import io.leeway.protocol.expression.Unknown;
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.protocol.datagram.Reading;
+
+/**
+ * Works out the true tally of one subject after another. Each present member is either listed as
+ * having no value, or combined exactly once.
+ */
+final class Folder {
+  private final Workspace space;
+  private final ZoneReadings readings;
+  private final RowCombiner combiner;
+  private final InstantReports reports;
+  private final Columns columns;
+  private final KeyTable keys;
+  private final LastValues lastValues;
+
+  /** By position, the key that is a source's id. */
+  private final Key[] servers;
+
+  /* These are of the subject that is being folded. */
+  private final Map<Unknown, BitSet> unknown = new EnumMap<>(Unknown.class);
+  private Combination combination = Combination.SUM;
+  private Listing listing = Listing.ALL;
+  private int extraSeries;
+  private double peak;
+
+  Folder(Workspace space, ZoneReadings.Inputs inputs, LastValues lastValues, Key[] servers) {
+    this.space = space;
+    this.readings = space.readings;
+    this.combiner = space.combiner;
+    this.reports = inputs.reports();
+    this.columns = inputs.columns();
+    this.keys = inputs.keys();
+    this.lastValues = lastValues;
+    this.servers = servers;
+  }
+
+  /** Demands the readings that a subject needs. All subjects do so before any is folded. */
+  void demand(int number, Subject subject) {
+    Positions members = subject.sources();
+    Columns.Choice[] choices = columns.choicesOf(number);
+    boolean asksAgents = choices.length > 1 || isEvaluatedByAgents(choices[0].column());
+    for (int member = 0; asksAgents && member < members.size(); member++) {
+      int source = members.get(member);
+      if (reports.isPresent(source)) {
+        Columns.Choice choice = Columns.choose(choices, source);
+        demand(source, choice.column());
+        demand(source, choice.countColumn());
+      }
+    }
+  }
+
+  /**
+   * Writes a subject's tally, and leaves its values in the workspace's combiner too. It gives up,
+   * and returns false, if the table of keys comes to take more than so many bytes.
+   */
+  boolean fold(int number, Subject subject, Listing served, long mostKeyBytes) {
+    combination = subject.combination();
+    listing = served;
+    extraSeries = 0;
+    peak = Double.NaN;
+    combiner.begin(keys, combination, served);
+    LastValues.OfQuestion last = lastValues.of(subject.question());
+    Columns.Choice[] choices = columns.choicesOf(number);
+    Positions members = subject.sources();
+    for (int member = 0; member < members.size(); member++) {
+      int source = members.get(member);
+      Unknown reason = reports.isPresent(source) ? add(source, Columns.choose(choices, source), last) : null;
+      if (reason != null) {
+        unknown.computeIfAbsent(reason, first -> new BitSet()).set(source);
+      } else if (keys.footprint() > mostKeyBytes) {
+        unknown.clear();
+        return false;
+      }
+    }
+    Aggregation sum = histogramOf(number, subject);
+    if (sum != null) {
+      makeCells(sum, requireNonNull(subject.question().histogramQuantile()), members.size());
+    }
+    combiner.writeAll(space.truth.values(), number);
+    space.truth.put(number, subject, takeUnknown(), extraSeries, peak, true);
+    return true;
+  }
+
+  /** Returns the sum of buckets whose cells are a subject's values, if it has one. */
+  @Nullable Aggregation histogramOf(int number, Subject subject) {
+    return subject.question().histogramQuantile() != null
+            && columns.get(columns.columnOf(number)).expression() instanceof Aggregation sum
+            && sum.by().mode() == LabelChoice.Mode.ONLY
+        ? sum
+        : null;
+  }
+
+  private void demand(int source, int column) {
+    if (isEvaluatedByAgents(column)) {
+      readings.demand(source, column);
+    }
+  }
+
+  private boolean isEvaluatedByAgents(int column) {
+    return column != Columns.NONE && columns.get(column).isEvaluatedByAgents();
+  }
+
+  /** Adds a present source's values, or else returns why it has none. */
+  private @Nullable Unknown add(int source, Columns.Choice choice, LastValues.OfQuestion last) {
+    if (choice.column() == Columns.NONE) {
+      return Unknown.TOO_MUCH_WORK;
+    }
+    Column column = columns.get(choice.column());
+    return column.isEvaluatedByAgents() ? addSeries(source, choice, last) : addGauge(source, column, last);
+  }
+
+  private @Nullable Unknown addGauge(int source, Column column, LastValues.OfQuestion last) {
+    if (reports.isRelabelled(source)) {
+      return Unknown.INVALID_KEY;
+    }
+    Reading gauge = reports.gauge(source, column.gauge());
+    if (!gauge.isKnown()) {
+      return Unknown.INPUT_FAILED;
+    }
+    // An agent keeps an infinite value as the largest double.
+    double lo = gauge.lo() == -Double.MAX_VALUE ? Double.NEGATIVE_INFINITY : gauge.lo();
+    double hi = gauge.hi() == Double.MAX_VALUE ? Double.POSITIVE_INFINITY : gauge.hi();
+    Range passes = column.test(lo, hi);
+    if (passes != null) {
+      lo = passes.lo();
+      hi = passes.hi();
+    }
+    combiner.addServer(keyOf(source), lo, hi);
+    last.keepGauge(source, reports.instantUs(), lo, hi);
+    if (combination == Combination.MAX || combination == Combination.MIN) {
+      peak = combination.further(peak, combination == Combination.MAX ? gauge.peak() : gauge.trough());
+    }
+    return null;
+  }
+
+  private @Nullable Unknown addSeries(int source, Columns.Choice choice, LastValues.OfQuestion last) {
+    int reading = readings.find(source, choice.column());
+    if (reading < 0) {
+      return ZoneReadings.reasonOf(reading);
+    } else if (!readings.spend(reading)) {
+      return Unknown.TOO_MUCH_WORK;
+    }
+    Rows rows = readings.rowsOf(source, reading);
+    int row = readings.rowOf(reading);
+    int inPlaceOfGauge = 0;
+    if (choice.standsForGauge()) {
+      int extraBefore = extraSeries;
+      Unknown reason = copyNumbers(rows, row) ? countSeries(source, choice.countColumn()) : Unknown.INPUT_FAILED;
+      if (reason != null) {
+        return reason;
+      }
+      inPlaceOfGauge = 1 + extraSeries - extraBefore;
+      rows = space.scratch;
+      row = 0;
+    }
+    if (combination.keepsServersApart() && !readings.isKept(reading)) {
+      addForemost(source, rows, row);
+    } else {
+      combiner.addServer(keyOf(source), rows, row);
+    }
+    last.keepSeries(source, reports, readings.offsetOf(reading), inPlaceOfGauge);
+    return null;
+  }
+
+  /** Where memory is short, a ranking takes only those of a server's series that it could list. */
+  private void addForemost(int source, Rows rows, int row) {
+    RowCombiner alone = space.ofOneServer;
+    alone.begin(rows.keys(), combination, listing);
+    alone.addServer(rows.keys().numberOf(servers[source]), rows, row);
+    space.scratch.clear(rows.keys());
+    alone.write(listing.withValueBits(FloatGrid.BITS_OF_A_DOUBLE), KeyedSummary.MAX_WEIGHT, space.scratch, 0);
+    combiner.add(space.scratch, 0);
+  }
+
+  private int keyOf(int source) {
+    return combination.keepsServersApart() ? keys.numberOf(servers[source]) : KeyTable.NONE;
+  }
+
+  /**
+   * Copies the series that are not NaN to the scratch row. Among gauges, a max or a ranking passes
+   * over a NaN, and a sum is unknown, for which this returns false.
+   */
+  private boolean copyNumbers(Rows rows, int row) {
+    space.scratch.clear(rows.keys());
+    for (int cell = rows.start(row); cell < rows.end(row); cell++) {
+      if (!isNaN(rows.range(cell), combination)) {
+        space.scratch.add(rows, cell);
+      }
+    }
+    space.scratch.close(0);
+    return !combination.adds() || space.scratch.size(0) == rows.size(row);
+  }
+
+  static boolean isNaN(Range value, Combination combination) {
+    return (combination.direction() > 0 ? ReportedNaN.BELOW_ALL : ReportedNaN.ABOVE_ALL).isIn(value);
+  }
+
+  /** The scratch row's series can stand in for a gauge only if it is certain how many they are. */
+  private @Nullable Unknown countSeries(int source, int countColumn) {
+    Rows found = space.scratch;
+    int series = found.size(0);
+    if (series == 0) {
+      return Unknown.NO_SERIES;
+    }
+    for (int cell = found.start(0); cell < found.end(0); cell++) {
+      if (found.surely(cell) == 0) {
+        return Unknown.NOT_EVALUATED;
+      }
+    }
+    if (countColumn != Columns.NONE) {
+      int counted = readings.find(source, countColumn);
+      if (counted < 0) {
+        return ZoneReadings.reasonOf(counted);
+      }
+      Rows rows = readings.rowsOf(source, counted);
+      int row = readings.rowOf(counted);
+      Range count = rows.size(row) == 1 ? rows.range(rows.start(row)) : Range.ALL;
+      series = (int) Math.ceil(count.lo());
+      if (series < 1 || series > ZoneReadings.MAX_VALUES_PER_SOURCE || series != Math.floor(count.hi())) {
+        return Unknown.NOT_EVALUATED;
+      }
+    }
+    extraSeries += series - 1;
+    return null;
+  }
+
+  /** Replaces the sum of a histogram's buckets with its cells, of the listing's window only. */
+  private void makeCells(Aggregation sum, double q, int members) {
+    KeyedSummary cells = HistogramCells.of(combiner.uncut(), sum, q, listing.window(), members);
+    combiner.begin(keys, combination, Listing.ALL);
+    combiner.add(HistogramCells.fit(cells, sum.by().labels(), q, listing.wanted()));
+  }
+
+  private List<UnknownSources> takeUnknown() {
+    if (unknown.isEmpty()) {
+      return List.of();
+    }
+    List<UnknownSources> leftOut = new ArrayList<>(unknown.size());
+    unknown.forEach((reason, sources) -> leftOut.add(new UnknownSources(reason, Positions.of(sources))));
+    unknown.clear();
+    return leftOut;
+  }
+}

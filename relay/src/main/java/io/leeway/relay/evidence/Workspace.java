@@ -1,0 +1,41 @@
+package io.leeway.relay.evidence;
+
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.model.keyed.RowCombiner;
+import io.leeway.protocol.keyed.RowIndex;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.link.evidence.Tallies;
+import io.leeway.link.evidence.Updates;
+
+/**
+ * The arrays in which one digest is worked out. All the relays on a thread share them, so that they
+ * stay in the processor's cache and a host needs them only once.
+ */
+final class Workspace {
+  private static final ThreadLocal<Workspace> OF_THREAD = ThreadLocal.withInitial(Workspace::new);
+
+  final ZoneReadings readings = new ZoneReadings();
+  final RowCombiner combiner = new RowCombiner();
+  final RowCombiner ofOneServer = new RowCombiner();
+  final RowIndex index = new RowIndex();
+  final Rows scratch = new Rows(new KeyTable());
+  final Tallies truth = new Tallies(scratch.keys());
+  final Tallies claims = new Tallies(scratch.keys());
+  final Updates updates = new Updates(scratch.keys());
+
+  /** Counts how often it has been taken, so that an earlier user can tell that it has lost it. */
+  private long turn;
+
+  private Workspace() {}
+
+  /** Returns this thread's workspace, whose last user must not read it again. */
+  static Workspace take() {
+    Workspace space = OF_THREAD.get();
+    space.turn++;
+    return space;
+  }
+
+  long turn() {
+    return turn;
+  }
+}
