@@ -23,6 +23,7 @@ public final class InstantReports {
   private final BitSet expected = new BitSet();
   private final BitSet present = new BitSet();
   private final BitSet relabelled = new BitSet();
+  private final BitSet late = new BitSet();
   private final List<RangeCheck> ranges;
   private boolean isDigested;
 
@@ -52,6 +53,11 @@ public final class InstantReports {
     }
   }
 
+  /** Notes that a source's report came after its lease had run out. */
+  public void markLate(int source) {
+    late.set(source);
+  }
+
   public long instantUs() {
     return instantUs;
   }
@@ -77,7 +83,7 @@ public final class InstantReports {
         source = expected.nextClearBit(source + 1)) {
       unasked.set(source, !sources.get(source).isVacant());
     }
-    return new Presence(present(), twins, unasked, complete);
+    return new Presence(present(), (BitSet) late.clone(), twins, unasked, complete);
   }
 
   /** Returns whether a digest has been made of the instant. */
