@@ -1,30 +1,30 @@
 package io.leeway.relay;
 
-import java.util.BitSet;
-import io.leeway.relay.evidence.DigestChecker;
-import java.util.function.IntFunction;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.link.evidence.Layout;
-import java.util.List;
-import io.leeway.model.keyed.Listing;
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import io.leeway.model.roster.Positions;
-import io.leeway.protocol.keyed.RowCodec;
-import io.leeway.protocol.keyed.RowIndex;
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.link.evidence.Rule;
-import java.util.Set;
-import io.leeway.link.evidence.Subject;
-import io.leeway.link.evidence.Tallies;
-import io.leeway.relay.evidence.TrueTallies;
-import io.leeway.link.evidence.Updates;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Digest.ScaleFactor;
+import io.leeway.link.evidence.Layout;
+import io.leeway.link.evidence.Rule;
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Update.Kind;
+import io.leeway.link.evidence.Updates;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.RowCodec;
+import io.leeway.protocol.keyed.RowIndex;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.relay.evidence.DigestChecker;
+import io.leeway.relay.evidence.TrueTallies;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses what one digest passes on: each subject that has left its filters or was probed. A group
@@ -80,14 +80,17 @@ final class DigestProposal implements DigestChecker.Proposal {
       }
     }
     for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
-      if (needed.get(number) || (!layout.rule(number).isExact() && reported.contains(subject(number).sources()))) {
+      if (needed.get(number)
+          || (!layout.rule(number).isExact() && reported.contains(subject(number).sources()))) {
         propose(number, needed.get(number), filters.values(), updates);
       }
     }
   }
 
   private boolean needsUpdate(int number, Tallies filters) {
-    return !filters.contains(number, tallies, index) || hasNewPeak(number) || lacksCells(number, filters.values());
+    return !filters.contains(number, tallies, index)
+        || hasNewPeak(number)
+        || lacksCells(number, filters.values());
   }
 
   private void propose(int number, boolean isNeeded, Rows filters, Updates updates) {
@@ -96,7 +99,8 @@ final class DigestProposal implements DigestChecker.Proposal {
     Kind kind = probe != null && !probe.equals(Listing.NAMED) ? Kind.PROBED : Kind.WHOLE;
     if (kind == Kind.WHOLE && maySendChanges(number, filters)) {
       writeChanges(number, filters, probe != null, rows);
-      kind = rows.size(number) < filters.size(number) && canList(rows, number) ? Kind.CHANGES : kind;
+      kind =
+          rows.size(number) < filters.size(number) && canList(rows, number) ? Kind.CHANGES : kind;
     }
     if (kind != Kind.CHANGES) {
       truth.writeListed(number, rows);
@@ -122,8 +126,13 @@ final class DigestProposal implements DigestChecker.Proposal {
   private boolean areCentres(Rows rows, int number) {
     Rows centres = layout.centres();
     boolean same = rows.size(number) == centres.size(number);
-    for (int cell = rows.start(number), centre = centres.start(number); same && cell < rows.end(number); cell++, centre++) {
-      same = rows.key(cell) == centres.key(centre) && rows.contains(cell, centres, centre) && centres.contains(centre, rows, cell);
+    for (int cell = rows.start(number), centre = centres.start(number);
+        same && cell < rows.end(number);
+        cell++, centre++) {
+      same =
+          rows.key(cell) == centres.key(centre)
+              && rows.contains(cell, centres, centre)
+              && centres.contains(centre, rows, cell);
     }
     return same;
   }
@@ -167,14 +176,18 @@ final class DigestProposal implements DigestChecker.Proposal {
     }
     for (int cell = filters.start(number); cell < filters.end(number); cell++) {
       if (!matched.get(cell - filters.start(number))
-          && (filters.possibly(cell) > 0 || (isProbed && rule.named().containsKey(filters.keyOf(cell))))) {
+          && (filters.possibly(cell) > 0
+              || (isProbed && rule.named().containsKey(filters.keyOf(cell))))) {
         changes.add(filters.key(cell), 0, 0, 0, 0);
       }
     }
     if (lacksNamed(rule)) {
-      List<Key> owed = rule.named().keySet().stream().filter(key -> !isIndexed(key)).sorted().toList();
+      List<Key> owed =
+          rule.named().keySet().stream().filter(key -> !isIndexed(key)).sorted().toList();
       index.index(values, number);
-      owed.stream().filter(key -> !isIndexed(key)).forEach(key -> changes.add(changes.keys().numberOf(key), 0, 0, 0, 0));
+      owed.stream()
+          .filter(key -> !isIndexed(key))
+          .forEach(key -> changes.add(changes.keys().numberOf(key), 0, 0, 0, 0));
     }
     changes.close(number);
   }
@@ -230,7 +243,9 @@ final class DigestProposal implements DigestChecker.Proposal {
     double peak = tallies.peak(number);
     int cell = Double.isNaN(peak) ? Rows.ABSENT : values.find(number, KeyTable.NONE);
     return values.possibly(cell) > 0
-        && (subject(number).combination().direction() > 0 ? peak > values.hi(cell) : peak < values.lo(cell))
+        && (subject(number).combination().direction() > 0
+            ? peak > values.hi(cell)
+            : peak < values.lo(cell))
         && !layout.rule(number).slackOf(Key.NONE).roams(peak, peak);
   }
 

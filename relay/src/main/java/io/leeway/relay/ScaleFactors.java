@@ -1,17 +1,13 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.link.evidence.Tallies;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Layout;
-import io.leeway.link.evidence.Tally;
+import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.Combination;
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Question;
-import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.relay.evidence.TrueTallies;
+import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -47,7 +43,9 @@ final class ScaleFactors {
     Rows centres = layout.centres();
     for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
       Question question = requireNonNull(truth.subject(number)).question();
-      if (question.combination() == Combination.SUM && centres.size(number) > 0 && !layout.rule(number).isExact()) {
+      if (question.combination() == Combination.SUM
+          && centres.size(number) > 0
+          && !layout.rule(number).isExact()) {
         Ratios ratios = byQuestion.get(question);
         if (ratios == null) {
           ratios = new Ratios(number, new DoubleArrayList());

@@ -168,8 +168,7 @@ class DigestSizeTest {
     SourceTable sourceTable = new SourceTable();
     sourceTable.assign(roster, 0);
     ReportSchedule slots = ReportSchedule.of("z", sources, ReportTimes.SPREAD_US);
-    return new Session(
-        assignment, sourceTable.roster(), slots, new DigestChecker(assignment));
+    return new Session(assignment, sourceTable.roster(), slots, new DigestChecker(assignment));
   }
 
   private static List<KeyedValue> keys(String prefix, int count) {

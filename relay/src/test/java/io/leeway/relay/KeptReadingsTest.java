@@ -1,7 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.keyed.Decoded;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,7 @@ import io.leeway.link.Probe;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.keyed.Decoded;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
@@ -61,8 +60,7 @@ class KeptReadingsTest {
     sourceTable.assign(assignment.sources(), 0);
     ReportSchedule slots = ReportSchedule.of("z", 1, ReportTimes.SPREAD_US);
     collectors.attach(
-        new Session(
-            assignment, sourceTable.roster(), slots, new DigestChecker(assignment)));
+        new Session(assignment, sourceTable.roster(), slots, new DigestChecker(assignment)));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.keyed.Decoded;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.series.SeriesProbe;
@@ -13,6 +11,7 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.join.JoinServer;
+import io.leeway.protocol.keyed.Decoded;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.ReadingsDecoder;

@@ -5,21 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.roster.KeyValidator;
-import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedExpression;
-import io.leeway.protocol.keyed.ExpressionReading;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +37,10 @@ final class Column {
   Column(EncodedExpression encoded, Map<KeyValidator, KeyValidator> validators) {
     this.encoded = encoded;
     this.expression = decode(encoded);
-    this.validator = expression == null ? null : validators.computeIfAbsent(new KeyValidator(expression), first -> first);
+    this.validator =
+        expression == null
+            ? null
+            : validators.computeIfAbsent(new KeyValidator(expression), first -> first);
     this.gauge = gaugeIn(expression);
     this.screen =
         expression == null ? null : Screens.of(expression).map(EncodedExpression::of).orElse(null);

@@ -1,19 +1,17 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.model.roster.KeyValidator;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.Objects;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Variant;
+import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +66,10 @@ public final class Columns {
     this.orderedCounts = new int[sources];
     Arrays.setAll(orderedBySource, source -> new BitSet());
     if (earlier != null) {
-      earlier.columns.stream().map(Column::validator).filter(Objects::nonNull).forEach(known -> validators.put(known, known));
+      earlier.columns.stream()
+          .map(Column::validator)
+          .filter(Objects::nonNull)
+          .forEach(known -> validators.put(known, known));
     }
     Map<Integer, BitSet> deferredBySource = new TreeMap<>();
     for (int number : layout.numbers()) {

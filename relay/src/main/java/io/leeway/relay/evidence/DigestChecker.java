@@ -1,10 +1,5 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.protocol.keyed.Key;
-import io.leeway.link.evidence.Updates;
-
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -15,9 +10,9 @@ import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
-import io.leeway.link.evidence.Tallies;
-import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.keyed.Key;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -71,7 +66,8 @@ public final class DigestChecker {
     this.columns =
         new Columns(layout, assignment.sources().size(), earlier == null ? null : earlier.columns);
     this.lastValues = earlier == null ? new LastValues(assignment, budget) : earlier.lastValues;
-    this.servers = assignment.sources().stream().map(source -> Key.of(source.id())).toArray(Key[]::new);
+    this.servers =
+        assignment.sources().stream().map(source -> Key.of(source.id())).toArray(Key[]::new);
     outliers.watch(columns.all());
   }
 
@@ -112,7 +108,8 @@ public final class DigestChecker {
   public TrueTallies tally(InstantReports reports, @Nullable Listing[] listings) {
     ZoneBudget left = budget.besides(columns.memberBytes());
     layout.renewKeys(left.keyBytes() / 2);
-    ZoneReadings.Inputs inputs = new ZoneReadings.Inputs(reports, columns, outliers, layout.keys(), left);
+    ZoneReadings.Inputs inputs =
+        new ZoneReadings.Inputs(reports, columns, outliers, layout.keys(), left);
     return new TrueTallies(inputs, layout, lastValues, servers, listings);
   }
 
@@ -145,7 +142,8 @@ public final class DigestChecker {
     proposal.addUpdates(space.updates);
     boolean isBeat = assignment.timetable().isBeat(reports.instantUs());
     BitSet covered = truth.numbers();
-    Digest.Changes changes = layout.apply(factors, space.updates.encode(), isBeat, covered, space.claims);
+    Digest.Changes changes =
+        layout.apply(factors, space.updates.encode(), isBeat, covered, space.claims);
     for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
       covered.set(number, space.claims.contains(number, truth.all(), space.index));
     }

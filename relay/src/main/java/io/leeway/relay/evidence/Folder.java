@@ -1,31 +1,31 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.protocol.expression.Aggregation;
-import java.util.ArrayList;
-import java.util.BitSet;
-import io.leeway.model.keyed.Combination;
-import java.util.EnumMap;
-import io.leeway.protocol.keyed.FloatGrid;
-import io.leeway.model.formula.HistogramCells;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.protocol.expression.LabelChoice;
-import java.util.List;
-import io.leeway.model.keyed.Listing;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.leeway.model.roster.Positions;
-import io.leeway.protocol.number.Range;
-import io.leeway.protocol.keyed.ReportedNaN;
-import io.leeway.model.keyed.RowCombiner;
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.link.evidence.Subject;
-import io.leeway.protocol.expression.Unknown;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.model.formula.HistogramCells;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.RowCombiner;
+import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Reading;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.FloatGrid;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.ReportedNaN;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out the true tally of one subject after another. Each present member is either listed as
@@ -91,7 +91,8 @@ final class Folder {
     Positions members = subject.sources();
     for (int member = 0; member < members.size(); member++) {
       int source = members.get(member);
-      Unknown reason = reports.isPresent(source) ? add(source, Columns.choose(choices, source), last) : null;
+      Unknown reason =
+          reports.isPresent(source) ? add(source, Columns.choose(choices, source), last) : null;
       if (reason != null) {
         unknown.computeIfAbsent(reason, first -> new BitSet()).set(source);
       } else if (keys.footprint() > mostKeyBytes) {
@@ -133,7 +134,9 @@ final class Folder {
       return Unknown.TOO_MUCH_WORK;
     }
     Column column = columns.get(choice.column());
-    return column.isEvaluatedByAgents() ? addSeries(source, choice, last) : addGauge(source, column, last);
+    return column.isEvaluatedByAgents()
+        ? addSeries(source, choice, last)
+        : addGauge(source, column, last);
   }
 
   private @Nullable Unknown addGauge(int source, Column column, LastValues.OfQuestion last) {
@@ -155,12 +158,14 @@ final class Folder {
     combiner.addServer(keyOf(source), lo, hi);
     last.keepGauge(source, reports.instantUs(), lo, hi);
     if (combination == Combination.MAX || combination == Combination.MIN) {
-      peak = combination.further(peak, combination == Combination.MAX ? gauge.peak() : gauge.trough());
+      peak =
+          combination.further(peak, combination == Combination.MAX ? gauge.peak() : gauge.trough());
     }
     return null;
   }
 
-  private @Nullable Unknown addSeries(int source, Columns.Choice choice, LastValues.OfQuestion last) {
+  private @Nullable Unknown addSeries(
+      int source, Columns.Choice choice, LastValues.OfQuestion last) {
     int reading = readings.find(source, choice.column());
     if (reading < 0) {
       return ZoneReadings.reasonOf(reading);
@@ -172,7 +177,8 @@ final class Folder {
     int inPlaceOfGauge = 0;
     if (choice.standsForGauge()) {
       int extraBefore = extraSeries;
-      Unknown reason = copyNumbers(rows, row) ? countSeries(source, choice.countColumn()) : Unknown.INPUT_FAILED;
+      Unknown reason =
+          copyNumbers(rows, row) ? countSeries(source, choice.countColumn()) : Unknown.INPUT_FAILED;
       if (reason != null) {
         return reason;
       }
@@ -195,7 +201,11 @@ final class Folder {
     alone.begin(rows.keys(), combination, listing);
     alone.addServer(rows.keys().numberOf(servers[source]), rows, row);
     space.scratch.clear(rows.keys());
-    alone.write(listing.withValueBits(FloatGrid.BITS_OF_A_DOUBLE), KeyedSummary.MAX_WEIGHT, space.scratch, 0);
+    alone.write(
+        listing.withValueBits(FloatGrid.BITS_OF_A_DOUBLE),
+        KeyedSummary.MAX_WEIGHT,
+        space.scratch,
+        0);
     combiner.add(space.scratch, 0);
   }
 
@@ -219,7 +229,8 @@ final class Folder {
   }
 
   static boolean isNaN(Range value, Combination combination) {
-    return (combination.direction() > 0 ? ReportedNaN.BELOW_ALL : ReportedNaN.ABOVE_ALL).isIn(value);
+    return (combination.direction() > 0 ? ReportedNaN.BELOW_ALL : ReportedNaN.ABOVE_ALL)
+        .isIn(value);
   }
 
   /** The scratch row's series can stand in for a gauge only if it is certain how many they are. */
@@ -243,7 +254,9 @@ final class Folder {
       int row = readings.rowOf(counted);
       Range count = rows.size(row) == 1 ? rows.range(rows.start(row)) : Range.ALL;
       series = (int) Math.ceil(count.lo());
-      if (series < 1 || series > ZoneReadings.MAX_VALUES_PER_SOURCE || series != Math.floor(count.hi())) {
+      if (series < 1
+          || series > ZoneReadings.MAX_VALUES_PER_SOURCE
+          || series != Math.floor(count.hi())) {
         return Unknown.NOT_EVALUATED;
       }
     }
@@ -263,7 +276,8 @@ final class Folder {
       return List.of();
     }
     List<UnknownSources> leftOut = new ArrayList<>(unknown.size());
-    unknown.forEach((reason, sources) -> leftOut.add(new UnknownSources(reason, Positions.of(sources))));
+    unknown.forEach(
+        (reason, sources) -> leftOut.add(new UnknownSources(reason, Positions.of(sources))));
     unknown.clear();
     return leftOut;
   }

@@ -1,30 +1,30 @@
 package io.leeway.relay.evidence;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.link.Assignment;
+import io.leeway.link.evidence.Layout;
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
 import io.leeway.model.keyed.Combination;
-import java.util.HashMap;
-import java.util.stream.IntStream;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Question;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.link.evidence.Layout;
-import java.util.List;
+import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
+import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.leeway.model.keyed.Question;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
-import io.leeway.protocol.keyed.Rows;
-import static java.util.Objects.requireNonNull;
-
-import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value that each source last gave to each question in one session, which decides whether a
@@ -76,7 +76,9 @@ final class LastValues {
 
     /** Returns the report of an instant, or else the one that should make way for it. */
     Held heldFor(long instantUs) {
-      boolean isOne = one.instantUs == instantUs || (other.instantUs != instantUs && one.instantUs < other.instantUs);
+      boolean isOne =
+          one.instantUs == instantUs
+              || (other.instantUs != instantUs && one.instantUs < other.instantUs);
       return isOne ? one : other;
     }
   }
@@ -162,7 +164,8 @@ final class LastValues {
 
     private void decode(int position, Readings readings) {
       OfSource source = sources[position];
-      List<KeyedValue> values = source.decodedValues < mostPerSource ? seriesIn(readings, position) : null;
+      List<KeyedValue> values =
+          source.decodedValues < mostPerSource ? seriesIn(readings, position) : null;
       if (values != null && source.decodedValues + values.size() <= mostPerSource) {
         source.decoded.put(this, values);
         source.decodedValues += values.size();
@@ -186,13 +189,17 @@ final class LastValues {
       long kind = get(position, KIND);
       long last = get(position, OFFSET_AND_COUNT);
       if (kind != IN_REPORT && kind != DECODED) {
-        KeyedValue gauge = KeyedValue.of(Key.NONE, Double.longBitsToDouble(kind), Double.longBitsToDouble(last));
+        KeyedValue gauge =
+            KeyedValue.of(Key.NONE, Double.longBitsToDouble(kind), Double.longBitsToDouble(last));
         return Optional.of(new Recalled.LastValue(item, 1, List.of(gauge)));
       }
       OfSource source = sources[position];
       List<KeyedValue> series =
-          kind == DECODED ? source.decoded.get(this) : seriesIn(source.heldFor(get(position, INSTANT)).readings, position);
-      return Optional.ofNullable(series).map(values -> new Recalled.LastValue(item, Math.max(1, (int) last), values));
+          kind == DECODED
+              ? source.decoded.get(this)
+              : seriesIn(source.heldFor(get(position, INSTANT)).readings, position);
+      return Optional.ofNullable(series)
+          .map(values -> new Recalled.LastValue(item, Math.max(1, (int) last), values));
     }
   }
 
@@ -286,7 +293,8 @@ final class LastValues {
   private void makeWay(int position, Held held) {
     if (held.entries > 0) {
       for (OfQuestion question : byQuestion.values()) {
-        if (question.get(position, KIND) == IN_REPORT && question.get(position, INSTANT) == held.instantUs) {
+        if (question.get(position, KIND) == IN_REPORT
+            && question.get(position, INSTANT) == held.instantUs) {
           question.decode(position, held.readings);
         }
       }

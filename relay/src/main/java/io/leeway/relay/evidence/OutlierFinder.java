@@ -1,8 +1,5 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.protocol.keyed.RowCodec;
-import io.leeway.protocol.keyed.Rows;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
@@ -11,8 +8,8 @@ import io.leeway.model.keyed.ExpressionRange;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.RowCodec;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,26 +1,26 @@
 package io.leeway.relay.evidence;
 
-import java.util.Arrays;
-import java.util.BitSet;
-import io.leeway.model.keyed.Combination;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.link.evidence.Layout;
-import java.util.List;
-import io.leeway.model.keyed.Listing;
-import org.jspecify.annotations.Nullable;
-import io.leeway.model.roster.Positions;
-import io.leeway.model.keyed.RowCombiner;
-import io.leeway.protocol.keyed.RowIndex;
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.link.evidence.Subject;
-import io.leeway.link.evidence.Tallies;
-import io.leeway.protocol.expression.Unknown;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.link.evidence.Layout;
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.RowCombiner;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.RowIndex;
+import io.leeway.protocol.keyed.Rows;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The true tallies of some subjects at one instant, within a zone's budget. They can be read until
@@ -51,7 +51,11 @@ public final class TrueTallies {
 
   /** Combines the subjects that have a listing, which is null for the others. */
   TrueTallies(
-      ZoneReadings.Inputs inputs, Layout layout, LastValues lastValues, Key[] servers, @Nullable Listing[] listings) {
+      ZoneReadings.Inputs inputs,
+      Layout layout,
+      LastValues lastValues,
+      Key[] servers,
+      @Nullable Listing[] listings) {
     this.layout = layout;
     this.budget = inputs.budget();
     this.reports = inputs.reports();
@@ -76,7 +80,8 @@ public final class TrueTallies {
     this.mostWeights = hasRoom ? null : FairShare.byToken(weights, tokens(), MAX_WEIGHT);
     for (int age = 0; age < weights.length; age++) {
       int number = oldestFirst[age];
-      if (weights[age] > mostWeight(number) && subject(number).combination() == Combination.DISTRIBUTION) {
+      if (weights[age] > mostWeight(number)
+          && subject(number).combination() == Combination.DISTRIBUTION) {
         combinerOf(number).fitBins(mostWeight(number));
         space.combiner.writeAll(space.truth.values(), number);
       }
@@ -93,7 +98,9 @@ public final class TrueTallies {
     return space().truth;
   }
 
-  /** Writes a subject's row with only the keys of its listing, or fewer if the digest has no room. */
+  /**
+   * Writes a subject's row with only the keys of its listing, or fewer if the digest has no room.
+   */
   public void writeListed(int number, Rows into) {
     combinerOf(number).write(requireNonNull(listings[number]), mostWeight(number), into, number);
   }
@@ -124,14 +131,21 @@ public final class TrueTallies {
     return present;
   }
 
-  /** Once the keys fill their budget, each further subject may add an equal share of half as much. */
+  /**
+   * Once the keys fill their budget, each further subject may add an equal share of half as much.
+   */
   private void foldAll(Folder folder) {
     for (int age = 0; age < oldestFirst.length; age++) {
       int number = oldestFirst[age];
       Subject subject = subject(number);
       long ownShare = layout.keys().footprint() + budget.keyBytes() / 2 / oldestFirst.length;
-      if (folder.fold(number, subject, requireNonNull(listings[number]), Math.max(budget.keyBytes(), ownShare))) {
-        listings[number] = folder.histogramOf(number, subject) == null ? listings[number] : Listing.ALL;
+      if (folder.fold(
+          number,
+          subject,
+          requireNonNull(listings[number]),
+          Math.max(budget.keyBytes(), ownShare))) {
+        listings[number] =
+            folder.histogramOf(number, subject) == null ? listings[number] : Listing.ALL;
         weights[age] = space.combiner.weight(requireNonNull(listings[number]));
       } else {
         refuse(age);
@@ -165,7 +179,13 @@ public final class TrueTallies {
     int number = oldestFirst[age];
     Positions members = subject(number).sources().within(present);
     space.truth.values().close(number);
-    space.truth.put(number, subject(number), List.of(new UnknownSources(Unknown.TOO_MUCH_WORK, members)), 0, Double.NaN, true);
+    space.truth.put(
+        number,
+        subject(number),
+        List.of(new UnknownSources(Unknown.TOO_MUCH_WORK, members)),
+        0,
+        Double.NaN,
+        true);
     weights[age] = 0;
   }
 
@@ -177,7 +197,9 @@ public final class TrueTallies {
   }
 
   private int mostWeight(int number) {
-    return Math.min(KeyedSummary.MAX_WEIGHT, mostWeights == null ? FairShare.UNLIMITED : mostWeights.get(layout.token(number)));
+    return Math.min(
+        KeyedSummary.MAX_WEIGHT,
+        mostWeights == null ? FairShare.UNLIMITED : mostWeights.get(layout.token(number)));
   }
 
   private int[] tokens() {

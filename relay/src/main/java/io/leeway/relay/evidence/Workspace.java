@@ -1,11 +1,11 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.model.keyed.RowCombiner;
-import io.leeway.protocol.keyed.RowIndex;
-import io.leeway.protocol.keyed.Rows;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Updates;
+import io.leeway.model.keyed.RowCombiner;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.RowIndex;
+import io.leeway.protocol.keyed.Rows;
 
 /**
  * The arrays in which one digest is worked out. All the relays on a thread share them, so that they

@@ -13,7 +13,10 @@ public record ZoneBudget(int values, int cells) {
   /** They take about half a second. */
   private static final int VALUES = 10_000_000;
 
-  /** A cell with a key of its own takes about 200 bytes, and the tallies may have a quarter of the heap. */
+  /**
+   * A cell with a key of its own takes about 200 bytes, and the tallies may have a quarter of the
+   * heap.
+   */
   private static final int HEAP_BYTES_PER_CELL = 800;
 
   private static final int MAX_CELLS = 2_000_000;

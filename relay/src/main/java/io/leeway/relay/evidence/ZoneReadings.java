@@ -1,22 +1,22 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.link.Assignment;
-import java.util.BitSet;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.model.roster.KeyValidator;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import org.jspecify.annotations.Nullable;
-import io.leeway.protocol.keyed.ReadingsDecoder;
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.protocol.expression.Unknown;
-import io.leeway.model.roster.Zone;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.link.Assignment;
+import io.leeway.model.roster.KeyValidator;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
+import io.leeway.protocol.keyed.Rows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The readings of server expressions that one digest needs. A report is decoded when its source is
@@ -27,7 +27,9 @@ import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
  * not kept, and are decoded again for each subject.
  */
 final class ZoneReadings {
-  /** The reading of a source that has shown by a {@linkplain Screens screen} that it has no series. */
+  /**
+   * The reading of a source that has shown by a {@linkplain Screens screen} that it has no series.
+   */
   private static final int NO_SERIES = 0;
 
   private static final int NOT_IN_REPORT = Integer.MIN_VALUE;
@@ -37,7 +39,12 @@ final class ZoneReadings {
   static final int MAX_VALUES_PER_SOURCE = 20_000;
 
   /** What one digest is made from. */
-  record Inputs(InstantReports reports, Columns columns, OutlierFinder outliers, KeyTable keys, ZoneBudget budget) {}
+  record Inputs(
+      InstantReports reports,
+      Columns columns,
+      OutlierFinder outliers,
+      KeyTable keys,
+      ZoneBudget budget) {}
 
   private final Rows kept = new Rows(new KeyTable());
   private final Rows passing = new Rows(kept.keys());

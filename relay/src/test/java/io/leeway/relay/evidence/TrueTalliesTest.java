@@ -1,8 +1,5 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.protocol.keyed.Rows;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,9 +26,11 @@ import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsEncoder;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
@@ -178,7 +177,8 @@ class TrueTalliesTest {
         .containsExactly(
             new Tally.UnknownSources(Unknown.TOO_MUCH_WORK, tallyOf(truth, 7).subject().sources()));
     assertThat(tallyOf(truth, 8).unknown()).isEmpty();
-    assertThat(tallyOf(truth, 8).summary().listed().get(0).range()).isEqualTo(Range.exactly(TERMS + 1));
+    assertThat(tallyOf(truth, 8).summary().listed().get(0).range())
+        .isEqualTo(Range.exactly(TERMS + 1));
   }
 
   /** The subject has every source, or all but one if that is not the first. */

@@ -1,7 +1,5 @@
 package io.leeway.model.roster;
 
-import java.util.Objects;
-
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Schema;
@@ -13,6 +11,7 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +46,9 @@ public final class KeyValidator {
   /** Equal validators accept the same keys. */
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof KeyValidator that && Objects.equals(by, that.by) && replaced.equals(that.replaced);
+    return other instanceof KeyValidator that
+        && Objects.equals(by, that.by)
+        && replaced.equals(that.replaced);
   }
 
   @Override

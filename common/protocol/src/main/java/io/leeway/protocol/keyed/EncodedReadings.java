@@ -52,7 +52,10 @@ public record EncodedReadings(
 
   /** Of the names alone. */
   int bytesOfNames() {
-    int ofKeys = keys.names().isEmpty() ? 0 : new WireWriter().list(keys.names(), Key::write).toBytes().length - 1;
+    int ofKeys =
+        keys.names().isEmpty()
+            ? 0
+            : new WireWriter().list(keys.names(), Key::write).toBytes().length - 1;
     return ofKeys + Long.BYTES * expressions.names().size();
   }
 

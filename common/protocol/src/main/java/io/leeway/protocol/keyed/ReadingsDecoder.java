@@ -1,18 +1,15 @@
 package io.leeway.protocol.keyed;
 
-import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
-
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +23,8 @@ public final class ReadingsDecoder {
   /** Takes a report's readings, one after another. */
   public interface Sink {
     /**
-     * Turns to an expression, and returns an object that stands for the test of its keys, or null if
-     * they need none. A key is not put to the same test twice in a row.
+     * Turns to an expression, and returns an object that stands for the test of its keys, or null
+     * if they need none. A key is not put to the same test twice in a row.
      */
     @Nullable Object begin(long expression);
 
@@ -35,7 +32,8 @@ public final class ReadingsDecoder {
     boolean accepts(Key key);
 
     /**
-     * Takes the reading. Its cells have just been added, and are dropped unless it closes their row.
+     * Takes the reading. Its cells have just been added, and are dropped unless it closes their
+     * row.
      *
      * @param reason why nothing is known, or null if the values are
      * @param offset is where the values can be {@linkplain Readings#read(int, Rows) read again}
@@ -122,7 +120,11 @@ public final class ReadingsDecoder {
      */
     public List<Long> expressions() {
       try {
-        return body.length() == 0 ? List.of() : body.startsWith(edition.lastHeader) ? edition.lastIds : body.decode(this::readIdsOnly);
+        return body.length() == 0
+            ? List.of()
+            : body.startsWith(edition.lastHeader)
+                ? edition.lastIds
+                : body.decode(this::readIdsOnly);
       } catch (MalformedMessageException e) {
         return List.of();
       }
@@ -132,7 +134,10 @@ public final class ReadingsDecoder {
     public boolean read(Rows into, Sink sink) {
       List<Long> ids = expressions();
       try {
-        return ids.isEmpty() || body.decodeFrom(edition.lastHeader.length, in -> new Reader(edition.keys, into, sink).read(ids, in));
+        return ids.isEmpty()
+            || body.decodeFrom(
+                edition.lastHeader.length,
+                in -> new Reader(edition.keys, into, sink).read(ids, in));
       } catch (MalformedMessageException e) {
         into.discard();
         return false;
@@ -239,7 +244,8 @@ public final class ReadingsDecoder {
       }
       if (hasLargeKey) {
         return Unknown.KEY_TOO_LARGE;
-      } else if (into.nextCell() - first > ExpressionReading.MAX_KEYS || lengthOfKeys > EncodedReadings.MAX_BYTES) {
+      } else if (into.nextCell() - first > ExpressionReading.MAX_KEYS
+          || lengthOfKeys > EncodedReadings.MAX_BYTES) {
         return Unknown.TOO_MANY_KEYS;
       }
       return hasInvalidKey ? Unknown.INVALID_KEY : null;
@@ -253,9 +259,7 @@ public final class ReadingsDecoder {
     return encoded.edition() < edition.number;
   }
 
-  /**
-   * Takes in a report's new names. Null if it relies on names that are not here.
-   */
+  /** Takes in a report's new names. Null if it relies on names that are not here. */
   public @Nullable Readings accept(EncodedReadings encoded) {
     if (encoded.edition() > edition.number) {
       edition = new Edition(encoded.edition());

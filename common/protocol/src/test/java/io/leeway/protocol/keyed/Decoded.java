@@ -1,11 +1,11 @@
 package io.leeway.protocol.keyed;
 
+import io.leeway.protocol.expression.Unknown;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.leeway.protocol.expression.Unknown;
 
 /** Gathers the readings of a report as objects, which a test can compare. */
 public final class Decoded implements ReadingsDecoder.Sink {
@@ -36,7 +36,13 @@ public final class Decoded implements ReadingsDecoder.Sink {
   public void end(@Nullable Unknown reason, int offset, int size) {
     List<KeyedValue> values = new ArrayList<>();
     for (int cell = rows.nextCell() - size; reason == null && cell < rows.nextCell(); cell++) {
-      values.add(new KeyedValue(rows.keyOf(cell), rows.lo(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell)));
+      values.add(
+          new KeyedValue(
+              rows.keyOf(cell),
+              rows.lo(cell),
+              rows.hi(cell),
+              rows.surely(cell),
+              rows.possibly(cell)));
     }
     byId.put(id, new ExpressionReading(reason, values));
   }

@@ -75,8 +75,7 @@ class ReadingsCodecTest {
     EncodedReadings encoded = new ReadingsEncoder().encode(readings);
 
     readings.put(1L, ExpressionReading.unknown(Unknown.TOO_MANY_KEYS));
-    assertHolds(
-        Decoded.of(requireNonNull(new ReadingsDecoder().accept(encoded))), readings);
+    assertHolds(Decoded.of(requireNonNull(new ReadingsDecoder().accept(encoded))), readings);
   }
 
   @Example

@@ -1,10 +1,5 @@
 package io.leeway.protocol.seal;
 
-import io.leeway.protocol.keyed.Decoded;
-import io.leeway.protocol.seal.KeyRing;
-import io.leeway.protocol.seal.Packet;
-import io.leeway.protocol.seal.Side;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.fuzz.Target;
@@ -15,6 +10,7 @@ import io.leeway.network.UdpPort;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.keyed.Decoded;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.MessageCodec;

@@ -1,15 +1,13 @@
 package io.leeway.simulation.evidence;
 
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.link.evidence.Updates;
-
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
-import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.TrueTallies;
 import java.util.ArrayList;
@@ -30,9 +28,10 @@ record WildProposal(SplittableRandom random, TrueTallies truth, Layout layout)
 
   @Override
   public void addUpdates(Updates updates) {
- truth.numbers().stream()
+    truth.numbers().stream()
         .filter(number -> random.nextBoolean())
-        .mapToObj(this::updateOf).forEach(update -> update.addTo(updates));
+        .mapToObj(this::updateOf)
+        .forEach(update -> update.addTo(updates));
   }
 
   private Update updateOf(int number) {

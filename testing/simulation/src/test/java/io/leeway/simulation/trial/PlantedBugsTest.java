@@ -45,7 +45,10 @@ class PlantedBugsTest {
     /** An agent's keys keep the numbers that they had in the table of an earlier session. */
     A_KEYS_NUMBER_OUTLASTS_ITS_TABLE(
         "TrueSeries",
-        new Patch("protocol.keyed.SpeltKeys", "Arrays.fill(numbers, -1);", "for (int name = 0; name < size(); name++) { int right = table.numberOf(decode(name)); if (numbers[name] < 0 || numbers[name] >= table.size() || table.key(numbers[name]).length() != table.key(right).length()) numbers[name] = right; }")),
+        new Patch(
+            "protocol.keyed.SpeltKeys",
+            "Arrays.fill(numbers, -1);",
+            "for (int name = 0; name < size(); name++) { int right = table.numberOf(decode(name)); if (numbers[name] < 0 || numbers[name] >= table.size() || table.key(numbers[name]).length() != table.key(right).length()) numbers[name] = right; }")),
 
     /** A server that has no value of an expression is taken to have no such series. */
     UNKNOWN_IS_TAKEN_AS_NO_SERIES(
@@ -176,8 +179,7 @@ while (layout.plans() < digest.changes().plans()) {
             "space.claims.contains(number, truth.all(), space.index)",
             "true")),
     A_KEY_THAT_IS_LISTED_TWICE_PASSES_THE_CHECK(
-        "AnyProposal",
-        new Patch("protocol.keyed.RowIndex", "return areDistinct;", "return true;")),
+        "AnyProposal", new Patch("protocol.keyed.RowIndex", "return areDistinct;", "return true;")),
     ONLY_THE_RELAY_APPLIES_A_SCALE_FACTOR(
         "AnyProposal",
         new Patch(
@@ -213,7 +215,9 @@ layout.apply(
     A_TALLY_LEAVES_OUT_A_MEMBER(
         "Containment",
         new Patch(
-            "relay.evidence.Folder", "reports.isPresent(source) ? add(", "reports.isPresent(source) && (member > 0 || members.size() <= 2) ? add(")),
+            "relay.evidence.Folder",
+            "reports.isPresent(source) ? add(",
+            "reports.isPresent(source) && (member > 0 || members.size() <= 2) ? add(")),
 
     A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING(
         "Containment",
