@@ -1,5 +1,11 @@
 package io.leeway.model.keyed;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -22,23 +28,40 @@ public final class Distribution {
   /** A summary has room for several times as many bins as this. */
   private static final int MOST_BINS = 500;
 
+  /** Missing members seldom add more bins than this. */
+  private static final int SPARE_BINS = 4;
+
   /** Stands for any number of values. It is more than all servers together can report. */
   private static final long COUNTLESS = 1L << 40;
 
-  private record Bin(Range range, long surely, long possibly) {}
+  private interface RankTest {
+    boolean passes(long below, long above);
+  }
 
   /** A double decides all but the closest calls, and is far quicker. */
   private record Share(BigDecimal exactly, double roughly) {}
 
-  private final List<Bin> bins = new ArrayList<>();
+  /* For each bin: its edges, and how many values it surely and possibly has. */
+  private final DoubleList lows;
+  private final DoubleList highs;
+  private final LongList sure;
+  private final LongList possible;
+
+  private long allSure;
+  private long allPossible;
 
   /** Takes a summary that {@link Combination#DISTRIBUTION} made. */
   public Distribution(KeyedSummary summary) {
+    int room = summary.size() + SPARE_BINS;
+    this.lows = new DoubleArrayList(room);
+    this.highs = new DoubleArrayList(room);
+    this.sure = new LongArrayList(room);
+    this.possible = new LongArrayList(room);
     for (int cell = 0; cell < summary.size(); cell++) {
       long surely = fewestOf(summary.lo(cell), summary.surely(cell));
       // A relay made the count, so it may hold no whole number.
       long possibly = Math.max(surely, countOf(summary.hi(cell)));
-      bins.add(new Bin(Bins.rangeOf(summary.key(cell)), surely, possibly));
+      add(Bins.rangeOf(summary.key(cell)), surely, possibly);
     }
     if (summary.hasRest()) {
       addUnknown(Range.ALL);
@@ -68,13 +91,18 @@ public final class Distribution {
   }
 
   /** Adds some values, of which so many certainly exist and so many may. */
-  public void add(Range range, int surely, int possibly) {
-    bins.add(new Bin(range, surely, possibly));
+  public void add(Range range, long surely, long possibly) {
+    lows.add(range.lo());
+    highs.add(range.hi());
+    sure.add(surely);
+    possible.add(possibly);
+    allSure += surely;
+    allPossible += possibly;
   }
 
   /** Adds any number of values. */
   public void addUnknown(Range range) {
-    bins.add(new Bin(range, 0, COUNTLESS));
+    add(range, 0, COUNTLESS);
   }
 
   /** Returns how many values certainly exist, by a row of counts. */
@@ -88,51 +116,62 @@ public final class Distribution {
 
   /** The value of nearest rank. Null if there is certainly no value. */
   public @Nullable KeyedValue quantile(BigDecimal q) {
-    long surely = 0;
-    long possibly = 0;
-    for (Bin bin : bins) {
-      surely += bin.surely();
-      possibly += bin.possibly();
-    }
-    if (possibly == 0) {
+    if (allPossible == 0) {
       return null;
     }
     Share share = new Share(q, q.doubleValue());
+    // It is least if all the doubtful values below it exist, and none above it.
     return new KeyedValue(
         Key.NONE,
-        least(share, surely),
-        greatest(share, possibly),
-        (int) Math.min(surely, KeyedValue.MAX_HOLDERS),
-        (int) Math.min(possibly, KeyedValue.MAX_HOLDERS));
+        firstEdge(lows, possible, sure, allSure, (below, above) -> reaches(share, below, above)),
+        firstEdge(
+            highs,
+            sure,
+            possible,
+            allPossible,
+            (below, above) -> above == 0 || reaches(share, below, above)),
+        (int) Math.min(allSure, KeyedValue.MAX_HOLDERS),
+        (int) Math.min(allPossible, KeyedValue.MAX_HOLDERS));
   }
 
-  /** It is least if all the doubtful values below it exist, and none above it. */
-  private double least(Share q, long surely) {
-    bins.sort(Comparator.comparingDouble(bin -> bin.range().lo()));
+  /**
+   * Returns the lowest edge at which a test passes, by quickselect. The bins up to an edge have one
+   * kind of count, and those beyond it another. The test must pass at the highest edge.
+   */
+  private static double firstEdge(
+      DoubleList edges, LongList ifBelow, LongList ifAbove, long allIfAbove, RankTest test) {
+    int[] bins = new int[edges.size()];
+    Arrays.setAll(bins, bin -> bin);
+    double first = Double.NaN;
     long below = 0;
-    long above = surely;
-    for (Bin bin : bins) {
-      below += bin.possibly();
-      above -= bin.surely();
-      if (reaches(q, below, above)) {
-        return bin.range().lo();
+    long above = allIfAbove;
+    for (int left = bins.length; left > 0; ) {
+      double pivot = edges.getDouble(bins[Math.floorMod(HashCommon.mix(left), left)]);
+      long gained = 0;
+      long lost = 0;
+      for (int index = 0; index < left; index++) {
+        if (edges.getDouble(bins[index]) <= pivot) {
+          gained += ifBelow.getLong(bins[index]);
+          lost += ifAbove.getLong(bins[index]);
+        }
       }
-    }
-    return Range.ALL.lo();
-  }
-
-  private double greatest(Share q, long possibly) {
-    bins.sort(Comparator.comparingDouble(bin -> bin.range().hi()));
-    long below = 0;
-    long above = possibly;
-    for (Bin bin : bins) {
-      below += bin.surely();
-      above -= bin.possibly();
-      if (above == 0 || reaches(q, below, above)) {
-        return bin.range().hi();
+      boolean passes = test.passes(below + gained, above - lost);
+      if (passes) {
+        first = pivot;
+      } else {
+        below += gained;
+        above -= lost;
       }
+      int kept = 0;
+      for (int index = 0; index < left; index++) {
+        double edge = edges.getDouble(bins[index]);
+        if (passes ? edge < pivot : edge > pivot) {
+          bins[kept++] = bins[index];
+        }
+      }
+      left = kept;
     }
-    return Range.ALL.hi();
+    return first;
   }
 
   /** Whether the rank, which is at least 1, is among those below. */

@@ -119,20 +119,13 @@ public final class MemberSet {
   /** How many of the members are in these zones. */
   public int membersIn(BitSet zones) {
     int inside = 0;
-    for (int index = 0; index < census.zones(); index++) {
+    int end = zones.length();
+    for (int index = firstIndexIn(zones);
+        index < census.zones() && census.numberAt(index) < end;
+        index++) {
       inside += zones.get(census.numberAt(index)) ? census.sizeAt(index) : 0;
     }
     return inside;
-  }
-
-  public List<Slice> slicesOutside(BitSet zones) {
-    List<Slice> found = new ArrayList<>();
-    for (int index = 0; index < census.zones(); index++) {
-      if (!zones.get(census.numberAt(index))) {
-        found.add(sliceAt(index));
-      }
-    }
-    return found;
   }
 
   public List<Slice> slicesIn(BitSet zones) {

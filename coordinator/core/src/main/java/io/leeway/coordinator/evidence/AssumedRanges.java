@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evidence;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Optional;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
@@ -24,8 +27,16 @@ final class AssumedRanges {
   private final OutlierRegistry outliers;
   private final OutlierRegistry.Scope scope;
 
-  /** By zone, the range of each metric if all its sources have the same, or else null. */
-  private final List<@Nullable List<Range>> commonByZone = new ArrayList<>();
+  /** For each zone asked about, the range of each metric if all its sources have the same. */
+  private final Int2ObjectMap<Optional<List<Range>>> commonByZone = new Int2ObjectOpenHashMap<>();
+
+  /** The uncovered zones that are not among the {@link #silentZones}. */
+  private final BitSet otherUncoveredZones;
+
+  /** The last result for a zone with common ranges, since a term's next zone has the same. */
+  private @Nullable Common last;
+
+  private record Common(ResolvedTerm term, List<Range> ofMetrics, IntFunction<Range> ofMembers) {}
 
   private final BitSet silentZones = new BitSet();
   private List<Range> inSilentZones = List.of();
@@ -42,15 +53,22 @@ final class AssumedRanges {
 
     this.metrics = metrics;
     this.outliers = outliers;
-    for (Zone zone : scope.roster().zones()) {
-      List<Range> common = findCommon(zone);
-      commonByZone.add(common);
-      boolean isSilent = !merger.covers(zone.number()) && !zone.isOfUnenrolled();
-      if (isSilent && common != null && (silentZones.isEmpty() || common.equals(inSilentZones))) {
+    this.otherUncoveredZones = merger.coveredZones();
+    otherUncoveredZones.flip(0, scope.roster().zones().size());
+    for (int number : otherUncoveredZones.stream().toArray()) {
+      Zone zone = scope.roster().zone(number);
+      List<Range> common = zone == null || zone.isOfUnenrolled() ? null : commonOf(zone);
+      if (common != null && (silentZones.isEmpty() || common.equals(inSilentZones))) {
         inSilentZones = common;
-        silentZones.set(zone.number());
+        silentZones.set(number);
       }
     }
+    otherUncoveredZones.andNot(silentZones);
+  }
+
+  /** Returns the uncovered zones whose members must be listed one by one. */
+  BitSet otherUncoveredZones() {
+    return otherUncoveredZones;
   }
 
   /**
@@ -78,7 +96,7 @@ final class AssumedRanges {
 
   /** Returns the range of each of some members, by its place among them. Any thread may ask. */
   IntFunction<Range> of(ResolvedTerm term, Zone zone, Positions sources) {
-    List<Range> common = commonByZone.get(zone.number());
+    List<Range> common = commonOf(zone);
     if (term.mayHaveSeriesForGauge(zone.commonNames())) {
       IntFunction<Range> gauges = ofEach(term, zone, sources);
       IntFunction<Range> series = ofSeries().ofEach(term, zone, sources);
@@ -86,8 +104,11 @@ final class AssumedRanges {
           (term.hasSeriesForGauge(zone.member(sources.get(member))) ? series : gauges)
               .apply(member);
     } else if (common != null) {
-      Range range = term.assumedRange(metrics, common);
-      return member -> range;
+      if (last == null || last.term() != term || !last.ofMetrics().equals(common)) {
+        Range range = term.assumedRange(metrics, common);
+        last = new Common(term, common, member -> range);
+      }
+      return last.ofMembers();
     }
     return ofEach(term, zone, sources);
   }
@@ -113,6 +134,12 @@ final class AssumedRanges {
             metrics,
             byMetric.stream().map(ranges -> ranges.apply(sources.get(member))).toList(),
             zone.member(sources.get(member)));
+  }
+
+  private @Nullable List<Range> commonOf(Zone zone) {
+    return commonByZone
+        .computeIfAbsent(zone.number(), number -> Optional.ofNullable(findCommon(zone)))
+        .orElse(null);
   }
 
   private @Nullable List<Range> findCommon(Zone zone) {

@@ -189,7 +189,7 @@ public final class PartialMerger {
    */
   TermSummary mergeNamingAll(ResolvedTerm term, MemberSet members) {
     TermSummary plain = merge(term);
-    if (plain.reporting() == members.members()
+    if (plain.accountedFor() == members.members()
         || plain.accountedFor() >= members.membersIn(countedZones)) {
       return plain;
     }

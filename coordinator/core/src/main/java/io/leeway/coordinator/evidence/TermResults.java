@@ -145,7 +145,7 @@ final class TermResults {
             + guests.count()
             + (absentZones == AbsentZones.AWAITED ? 0 : inSilentZones.count());
     List<Part> parts = new ArrayList<>();
-    for (Absence absence : absences(summary, scope, assumed.silentZones())) {
+    for (Absence absence : absences(summary, scope, assumed.otherUncoveredZones())) {
       Zone zone = roster.zones().get(absence.zone());
       IntFunction<Range> ranges =
           allowingForRuns(term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
@@ -268,17 +268,12 @@ final class TermResults {
     return new Part(slice.zone(), slice.positions(), Reason.ZONE_SILENT, term.assuming(ranges));
   }
 
-  /**
-   * Returns those that the partials list, and those in zones that no partial covers, but for some
-   * zones.
-   */
-  private List<Absence> absences(TermSummary summary, MemberSet scope, BitSet except) {
-    BitSet accounted = merger.coveredZones();
-    accounted.or(except);
+  /** Returns those that the partials list, and those in some zones that no partial covers. */
+  private List<Absence> absences(TermSummary summary, MemberSet scope, BitSet uncovered) {
     List<Absence> absences = new ArrayList<>(summary.absences());
     absences.removeIf(Absence::haveNone);
     boolean awaited = absentZones == AbsentZones.AWAITED;
-    for (Slice slice : scope.slicesOutside(accounted)) {
+    for (Slice slice : scope.slicesIn(uncovered)) {
       int zone = slice.zone().number();
       absences.add(
           slice.zone().isOfUnenrolled()
