@@ -16,7 +16,6 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.KeyedValueCodec;
 import java.util.Arrays;
@@ -30,8 +29,8 @@ public final class ScriptedRelay {
   private final Layout layout;
 
   public ScriptedRelay(Roster roster, int zone) {
-    this.session = new RelaySession(1, roster.zones().get(zone), roster.metrics(), new KeyPool());
-    this.layout = new Layout(session.zone().slots(), session.zone().size(), new KeyPool());
+    this.session = new RelaySession(1, roster.zones().get(zone), roster.metrics());
+    this.layout = new Layout(session.zone().slots(), session.zone().size());
   }
 
   /** Returns an update that gives a subject's one value. */

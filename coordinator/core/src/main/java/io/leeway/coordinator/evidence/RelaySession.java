@@ -10,13 +10,14 @@ import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -35,6 +36,9 @@ public final class RelaySession {
 
   /** A relay that has not followed so many plans is taken to have followed the oldest. */
   private static final int MAX_PLANS_IN_FLIGHT = 512;
+
+  /** Limits the memory of the keys that a relay has sent and no centre has. */
+  private static final long MAX_SPARE_KEY_BYTES = 8 << 20;
 
   private final long session;
 
@@ -59,19 +63,18 @@ public final class RelaySession {
   private Zone digestedZone;
 
   /** Creates a session with a relay whose heap is no limit. */
-  public RelaySession(long session, Zone zone, List<Metric> metrics, KeyPool keys) {
-    this(session, zone, metrics, keys, () -> Long.MAX_VALUE);
+  public RelaySession(long session, Zone zone, List<Metric> metrics) {
+    this(session, zone, metrics, () -> Long.MAX_VALUE);
   }
 
-  public RelaySession(
-      long session, Zone zone, List<Metric> metrics, KeyPool keys, LongSupplier relayHeapBytes) {
+  public RelaySession(long session, Zone zone, List<Metric> metrics, LongSupplier relayHeapBytes) {
     this.relayHeapBytes = relayHeapBytes;
     this.session = session;
     this.zone = zone;
     this.metrics = metrics;
 
     this.digestedZone = zone;
-    this.layout = new Layout(zone.slots(), zone.size(), keys);
+    this.layout = new Layout(zone.slots(), zone.size());
   }
 
   public long id() {
@@ -154,7 +157,12 @@ public final class RelaySession {
   /** Returns the values last reported of a subject. They are evidence for no answer. */
   public List<KeyedValue> centresOf(Subject subject) {
     int number = layout.numberOf(subject);
-    return number < 0 ? List.of() : layout.centres(number);
+    return number < 0 ? List.of() : KeyedSummary.of(layout.centres(), number).listed();
+  }
+
+  /** Returns the values last reported of each subject, by number. */
+  public Rows centres() {
+    return layout.centres();
   }
 
   /** Has a listener told of every value that is reported at a beat. */
@@ -179,14 +187,9 @@ public final class RelaySession {
     check(digest);
     instantUs = digest.instantUs();
     layout.scale(digest.changes().factors());
-    var bySubject = layout.apply(digest.changes(), digest.covered(), listener);
-    Tallies claims = new Tallies(new io.leeway.protocol.keyed.KeyTable());
-    for (int number = 0; number < bySubject.length; number++) {
-      var tally = bySubject[number];
-      if (tally != null) {
-        claims.put(number, tally);
-      }
-    }
+    layout.renewKeys(MAX_SPARE_KEY_BYTES);
+    Tallies claims = layout.roomFor(digest.covered());
+    layout.apply(digest.changes(), digest.covered(), listener, claims);
     return new Claims(this, digestedZone, digest, claims);
   }
 
