@@ -164,6 +164,11 @@ public final class ZoneEvidence {
     return silent;
   }
 
+  /** Returns the sources that reported after their leases had run out. */
+  BitSet late() {
+    return (BitSet) latest.presence().late().clone();
+  }
+
   void add(Claims claims) {
     amended.clear();
     if (!latest.presence().equals(claims.digest().presence())) {
