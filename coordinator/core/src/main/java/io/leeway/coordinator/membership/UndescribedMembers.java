@@ -173,7 +173,9 @@ public final class UndescribedMembers {
 
   /** Returns the positions of the runs that a term misses. */
   public Positions missedBy(Term term) {
-    return listed.isEmpty() || runs.findMembers(term).isEmpty() ? NOBODY : Positions.of(oneOfEachServer(newTo(List.of(term))));
+    return listed.isEmpty() || runs.findMembers(term).isEmpty()
+        ? NOBODY
+        : Positions.of(oneOfEachServer(newTo(List.of(term))));
   }
 
   /** Returns the same, but for the servers that another term misses too. */
