@@ -63,6 +63,7 @@ final class CoordinatorLink {
   private final Deque<TimeFix> arrivals = new ArrayDeque<>();
 
   private @Nullable TimeFix quickest;
+  private long jitterUs;
   private List<Expiry> keysSent = List.of();
   private int heartbeatsSent;
   private boolean heartbeatWanted;
@@ -166,6 +167,10 @@ final class CoordinatorLink {
     return quickest == null ? Long.MIN_VALUE : quickest.at(nowUs).latestUs();
   }
 
+  long jitterUs() {
+    return jitterUs;
+  }
+
   private void noteArrival(Echo echo, long nowUs) {
     long arrivedUs = echo.time().latestUs() - echo.heldUs();
     if (quickest != null) {
@@ -181,6 +186,7 @@ final class CoordinatorLink {
       arrivals.remove();
     }
     quickest = Collections.min(arrivals, Comparator.comparingLong(fix -> fix.at(nowUs).latestUs()));
+    jitterUs = arrivals.stream().mapToLong(fix -> fix.at(nowUs).earliestUs() - arrivalUs(nowUs)).reduce(0, Math::max);
   }
 
   /** Has the next poll send a heartbeat. */

@@ -57,10 +57,10 @@ final class ProvableTime {
       // The agent went by a time that it was told after the instant, when this clock may have
       // lagged.
       long toldAtUs = told.latestBefore(report.instantUs(), atUs - ClockTimes.UNSEEN_LAG_US);
-      atUs = Math.max(atUs, toldAtUs) - ClockTimes.UNSEEN_LAG_US;
+      atUs = Math.max(atUs, toldAtUs) - dating.coveredUs();
     } else if (dating != null) {
       long latenessUs = Math.max(0, now.time().latestUs() - dating.sent().latestUs());
-      atUs -= ClockTimes.UNSEEN_LAG_US + dating.steadyUs() - latenessUs;
+      atUs -= dating.coveredUs() - latenessUs;
     }
     // No arrival can check a declared clock more finely than this, so the rest is assumed of it.
     long assumedUs =
@@ -82,7 +82,7 @@ final class ProvableTime {
   private TimeFix asProvable(TimeFix now) {
     long latestUs =
         Math.max(now.time().latestUs(), uplink.arrivalUs(now.monotonicUs()))
-            + ClockTimes.PROOF_MARGIN_US;
+            + ClockTimes.proofMarginUs(uplink.jitterUs());
     return new TimeFix(now.monotonicUs(), new TimeInterval(now.time().earliestUs(), latestUs));
   }
 }

@@ -110,6 +110,11 @@ final class Uplink {
     return assignedBy == null ? Long.MIN_VALUE : assignedBy.arrivalUs(nowUs);
   }
 
+  /** Returns by how much the delays of the last few frames to that coordinator have differed. */
+  long jitterUs() {
+    return assignedBy == null ? 0 : assignedBy.jitterUs();
+  }
+
   void onFrame(Link from, Frame frame, long nowUs) {
     CoordinatorLink link = links.find(from);
     if (link == null) {

@@ -140,6 +140,15 @@ final class History {
     return slot == null ? 0 : Math.max(0, atUs - slot.lastUs() - 1);
   }
 
+  /** Returns whether a value was set by itself, and not in a burst, between two times. */
+  boolean hasStepBetween(long fromUs, long untilUs) {
+    Slot slot = newest();
+    while (slot != null && slot.firstUs() > untilUs) {
+      slot = before(slot);
+    }
+    return slot != null && slot.firstUs() >= fromUs && slot.firstUs() == slot.lastUs();
+  }
+
   /** The value last set; NaN if there is none, or it is older than {@code maxAgeUs}. */
   double latest(long nowUs, long maxAgeUs) {
     Slot slot = newest();

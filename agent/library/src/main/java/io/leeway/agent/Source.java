@@ -54,6 +54,7 @@ public final class Source implements StateMachine {
   private final RandomGenerator random;
   private final DatagramPort port;
   private final ClockSync time;
+  private final LagCover cover = new LagCover();
   private final List<Filter> filters = new ArrayList<>();
   private final SeriesStore series;
   private final ExpressionReporter expressions;
@@ -298,6 +299,9 @@ public final class Source implements StateMachine {
   }
 
   private void onReportRequest(InetSocketAddress from, ReportRequest request) {
+    if (request.instantUs() == lastBeatUs) {
+      cover.onAskedAgain();
+    }
     if (request.introduce() || !from.equals(relay)) {
       reportedForUs = NEVER;
     }
@@ -374,6 +378,7 @@ public final class Source implements StateMachine {
       beatPhase =
           new BeatPhase(timetable, now.monotonicBefore(lastBeatUs), now.monotonicAfter(lastBeatUs));
       ready = enrolled;
+      cover.onBeat();
       recentreFilters(now);
       boolean wantsTime = wantsTime(now);
       report(now, lastBeatUs, wantsTime);
@@ -428,7 +433,9 @@ public final class Source implements StateMachine {
 
   private void report(TimeFix now, long instantUs, boolean wantsTime) {
     TimeFix then = time.forInstant(instantUs, now);
-    long fromUs = time.coverFromUs(instantUs, now);
+    long coverUs = coverUs();
+    long beforeUs = time.beforeInstantUs(instantUs, now);
+    long fromUs = beforeUs - coverUs;
     // If the host has slept since the instant, that was at a later reading than it now seems.
     long untilUs =
         Math.max(Math.min(then.monotonicAfter(instantUs), now.monotonicUs()), time.awakeSinceUs());
@@ -440,12 +447,17 @@ public final class Source implements StateMachine {
             time.awakeSinceUs());
     long spikesSinceUs = instantUs == lastBeatUs ? previousBeatUs : NEVER;
     List<Reading> readings = new ArrayList<>(filters.size());
-    long steadyUs = Long.MAX_VALUE;
+    long steadyUs = timetable.beatUs();
+    boolean isNearAStep = false;
     for (Filter filter : filters) {
       readings.add(filter.read(fromUs, untilUs, spikesSinceUs));
       steadyUs = Math.min(steadyUs, filter.gauge().history().steadyUs(fromUs));
+      isNearAStep |= filter.gauge().history().hasStepBetween(fromUs - ClockTimes.NEAR_STEP_US, untilUs + ClockTimes.NEAR_STEP_US);
     }
-    EncodedReadings ofSeries = expressions.read(fromUs, untilUs);
+    EncodedReadings ofSeries = expressions.read(beforeUs - ClockTimes.UNSEEN_LAG_US, untilUs);
+    long coveredUs = Math.min(coverUs + steadyUs, ofSeries == null ? NEVER : ClockTimes.UNSEEN_LAG_US);
+    cover.onReport(coveredUs);
+    boolean gainsByTime = isNearAStep && !time.believesWall() && now.time().widthUs() < ClockTimes.LARGE_UNCERTAINTY_US;
     reportedForUs = instantUs;
     reportedAtUs = clock.monotonicUs();
     Report report =
@@ -455,18 +467,23 @@ public final class Source implements StateMachine {
             reportedAtUs,
             instantUs,
             orderId,
-            wantsTime,
+            wantsTime || gainsByTime,
             leaving,
             readings,
             ofSeries,
-            time.date(instantUs, now).steadyFor(ofSeries == null ? steadyUs : 0));
+            time.date(instantUs, now).covering(coveredUs));
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
+  }
+
+  /** A lag of a believed wall clock can hide in the drift since the last round trip. */
+  private long coverUs() {
+    return time.believesWall() ? ClockTimes.UNSEEN_LAG_US : cover.lengthUs();
   }
 
   /** The filters are polled first, so that a spike which has just happened is in this report. */
   private void recentreFilters(TimeFix now) {
     pollFilters(now);
-    long fromUs = time.coverFromUs(lastBeatUs, now);
+    long fromUs = time.beforeInstantUs(lastBeatUs, now) - coverUs();
     long untilUs = now.monotonicAfter(lastBeatUs);
     filters.forEach(filter -> filter.onBeat(fromUs, untilUs, now.monotonicUs()));
   }

@@ -173,11 +173,13 @@ public final class ClockSync {
       raisedUs += lagUs;
       measured = new TimeFix(nowUs, new TimeInterval(sent.earliestUs(), known.latestUs() + lagUs));
     }
+    if (lagUs > ClockTimes.PROOF_MARGIN_US) {
+      suspectWall(nowUs);
+    }
     if (lagUs <= ReportTimes.SITE_ROUND_TRIP_US) {
       return false;
     }
     laggedAtUs = nowUs;
-    suspectWall(nowUs);
     return true;
   }
 
@@ -269,18 +271,17 @@ public final class ClockSync {
   }
 
   /**
-   * Returns the reading of the monotonic clock from which a report of an instant must cover all
-   * values. It allows for any lag with which that report would still be {@linkplain
-   * Dating#isCredible credible}, unless the lag breaks a declared clock error.
+   * Returns the reading of the monotonic clock before which an instant has not come, unless the
+   * clocks lag. A report's {@link Dating} shows any lag that does not break a declared clock error.
    *
    * @param now as {@link #read} last returned it
    */
-  public long coverFromUs(long instantUs, TimeFix now) {
+  public long beforeInstantUs(long instantUs, TimeFix now) {
     long fromUs = forInstant(instantUs, now).monotonicBefore(instantUs);
     if (!believesWall()) {
       fromUs = Math.min(fromUs, requireNonNull(latestEcho).monotonicBefore(instantUs));
     }
-    return fromUs - ClockTimes.UNSEEN_LAG_US;
+    return fromUs;
   }
 
   /**

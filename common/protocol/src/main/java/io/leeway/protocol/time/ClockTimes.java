@@ -43,13 +43,19 @@ public final class ClockTimes {
   public static final long SLIGHT_LAG_US = 2_000;
 
   /**
-   * A report that is this late still counts, though its agent's clock may lag by as much. So every
-   * reading also covers this long before its instant.
+   * A report that is this late is taken to be punctual, though its agent's clock may lag by as much.
+   * So readings cover up to this long before their instant.
    */
   public static final long UNSEEN_LAG_US = ReportTimes.SITE_ROUND_TRIP_US;
 
+  /** Readings cover only this long before their instant until that has cost a second report. */
+  public static final long LEAST_COVER_US = 1_000;
+
+  /** An agent asks the time if a gauge steps this near its readings, which drift would soon span. */
+  public static final long NEAR_STEP_US = 1_000;
+
   /**
-   * A relay's readings begin this much sooner than its frames' usual delay demands, so that a frame
+   * A relay's readings begin at least this much sooner than its frames' usual delay demands, so that a frame
    * which is slower by as much still proves their time.
    */
   public static final long PROOF_MARGIN_US = 5_000;
@@ -83,6 +89,11 @@ public final class ClockTimes {
       Timetable.LONGEST_ROUND_TRIP_US + AnswerTimes.FRESH_GRID_US / 2;
 
   private ClockTimes() {}
+
+  /** Returns the margin for proofs over a path whose recent delays have differed by so much. */
+  public static long proofMarginUs(long jitterUs) {
+    return Math.max(PROOF_MARGIN_US, Math.min(2 * jitterUs, PROOF_MARGIN_US + UNSEEN_LAG_US));
+  }
 
   static void check(long beatUs) {
     require(

@@ -9,17 +9,17 @@ import org.jspecify.annotations.Nullable;
  * slewed, which it cannot see. Its relay can, by comparing this with the report's arrival.
  *
  * @param sent the true time at sending, if the agent's clocks have kept their rate
- * @param steadyUs how long the readings had held before they began, so that they are right even if
- *     the clocks lag by that much more
+ * @param coveredUs how long before their instant the readings hold too, so that they are right even
+ *     if the clocks lag by that much
  */
-public record Dating(TimeInterval sent, Basis basis, long steadyUs) {
+public record Dating(TimeInterval sent, Basis basis, long coveredUs) {
   /** The most that it adds to a datagram. */
   public static final int MAX_BYTES = 23;
 
-  /** Steadiness is sent as one byte of whole milliseconds. */
-  private static final long STEADY_STEP_US = 1_000;
+  /** The covered time is sent as one byte of whole milliseconds. */
+  private static final long STEP_US = 1_000;
 
-  private static final long MOST_STEADY_US = 255 * STEADY_STEP_US;
+  private static final long MOST_COVERED_US = 255 * STEP_US;
 
   /**
    * What the agent's idea of the report's instant rests on. The order is part of the wire format.
@@ -33,24 +33,24 @@ public record Dating(TimeInterval sent, Basis basis, long steadyUs) {
     CONFIRMED
   }
 
-  /** Dates a report that says nothing of how steady its readings were. */
+  /** Dates a report whose readings cover any lag that leaves it credible, as older agents' do. */
   public Dating(TimeInterval sent, Basis basis) {
-    this(sent, basis, 0);
+    this(sent, basis, ClockTimes.UNSEEN_LAG_US);
   }
 
-  /** Returns the same dating, of readings that had held for so long before they began. */
-  public Dating steadyFor(long lengthUs) {
-    long keptUs = Math.max(0, Math.min(lengthUs, MOST_STEADY_US));
-    return new Dating(sent, basis, keptUs - keptUs % STEADY_STEP_US);
+  /** Returns the same dating, of readings that hold for so long before their instant. */
+  public Dating covering(long lengthUs) {
+    long keptUs = Math.min(lengthUs, MOST_COVERED_US);
+    return new Dating(sent, basis, keptUs - keptUs % STEP_US);
   }
 
-  /** Returns whether the readings were steady for as long as the agent's clock may lag. */
+  /** Returns whether the readings go back as far as the agent's clock may lag. */
   public boolean coversInstant(TimeInterval arrival) {
-    return isCredible(arrival, ClockTimes.UNSEEN_LAG_US + steadyUs);
+    return isCredible(arrival, coveredUs);
   }
 
   /**
-   * Returns whether the report may count. One that seems to have been slow may instead come from a
+   * Returns whether the report's stamps may be believed. One that seems to have been slow may instead come from a
    * clock that lags, and only another round trip can tell which. The agent has its time from the
    * relay, so like ends are compared, and the relay's own uncertainty hides no error.
    */
@@ -80,7 +80,7 @@ public record Dating(TimeInterval sent, Basis basis, long steadyUs) {
         (given, o) ->
             o.bracket(given.sent)
                 .octet(given.basis.ordinal())
-                .octet((int) (given.steadyUs / STEADY_STEP_US)));
+                .octet((int) (given.coveredUs / STEP_US)));
   }
 
   public static @Nullable Dating read(WireReader in) {
@@ -91,7 +91,7 @@ public record Dating(TimeInterval sent, Basis basis, long steadyUs) {
     TimeInterval sent = in.bracket();
     int basis = in.octet();
     WireReader.require(basis < Basis.values().length, "an unknown basis of a report's time");
-    long steadyUs = in.hasRemaining() ? in.octet() * STEADY_STEP_US : 0;
-    return new Dating(sent, Basis.values()[basis], steadyUs);
+    Dating dating = new Dating(sent, Basis.values()[basis]);
+    return in.hasRemaining() ? dating.covering(in.octet() * STEP_US) : dating;
   }
 }

@@ -17,9 +17,9 @@ import java.util.List;
  */
 final class TimeProofs {
   /** Those of an instant at which the relay did lag are never proved, and make room for others. */
-  private static final int MOST_WAITING = 32;
+  private static final int MOST_WAITING = 64;
 
-  private static final int MOST_ASKS_OF_AN_INSTANT = 8;
+  private static final int MOST_ASKS_OF_AN_INSTANT = 24;
 
   private final RecentFixes arrivals = new RecentFixes();
   private final List<Claims> waiting = new ArrayList<>(0);
