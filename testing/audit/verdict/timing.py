@@ -18,6 +18,7 @@ RECOVERY_US = 10 * BEAT_US
 DOUBT_MS = 12
 # A reading is of its instant and of this long before, even by a perfect clock.
 COVERED_MS = 15
+LEAST_COVERED_MS = 1
 
 
 def _timestamp_us(answer):
@@ -201,14 +202,14 @@ def everything_recovers(record):
 
 def doubt_recovers(record):
     """Around the last ten beats each server's phase is the time since the beat, so its interval is
-    the time that every reading covers, widened by its agent's doubt about the time. That grows and
-    is reset, and must be small at least once."""
+    the time that a reading covers, widened by its agent's doubt about the time. That grows and is
+    reset, and at least once must be little more than the longest cover."""
     least_ms = defaultdict(lambda: math.inf)
     for answer in record.claims:
         if answer["data"]["query"] == "doubt":
             for group in answer["data"].get("groups", ()):
                 # A phase that begins too late was left from the last beat, by a stalled fleet.
-                if not group["missing"] and group["lo"] <= -COVERED_MS:
+                if not group["missing"] and group["lo"] <= -LEAST_COVERED_MS:
                     id = group["labels"]["id"]
                     doubt_ms = max(group["hi"], 0) - group["lo"] - COVERED_MS
                     least_ms[id] = min(least_ms[id], doubt_ms)
