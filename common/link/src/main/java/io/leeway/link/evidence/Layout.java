@@ -190,7 +190,7 @@ public final class Layout {
                     new Entry(intern(added.subject()), plan.sinceUs(), added.token())));
     for (Plan.NewRule changed : plan.rules()) {
       Entry entry = entry(changed.number());
-      entry.rule = changed.rule();
+      entry.rule = changed.replacing(entry.rule);
       entry.filter = null;
     }
   }

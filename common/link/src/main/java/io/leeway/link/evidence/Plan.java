@@ -72,14 +72,33 @@ public record Plan(
     }
   }
 
-  /** The rule that the subject with this number has from now on. */
-  public record NewRule(int number, Rule rule) {
+  /**
+   * The rule that the subject with this number has from now on.
+   *
+   * @param rule is null if only the stretch is new
+   */
+  public record NewRule(int number, @Nullable Rule rule, Stretch stretch) {
+    public NewRule(int number, Rule rule) {
+      this(number, rule, rule.stretch());
+    }
+
+    public Rule replacing(Rule old) {
+      return rule == null ? old.with(stretch) : rule;
+    }
+
     private void write(WireWriter out) {
-      rule.write(out.unsigned(number));
+      if (rule == null) {
+        stretch.write(out.unsigned(2L * number));
+      } else {
+        rule.write(out.unsigned(2L * number + 1));
+      }
     }
 
     private static NewRule read(WireReader in) {
-      return new NewRule(in.index(), Rule.read(in));
+      int head = in.index();
+      return head % 2 == 0
+          ? new NewRule(head / 2, null, Stretch.read(in))
+          : new NewRule(head / 2, Rule.read(in));
     }
   }
 

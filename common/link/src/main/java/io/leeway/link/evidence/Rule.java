@@ -12,7 +12,6 @@ import io.leeway.protocol.wire.WireWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * How closely a relay is to follow a subject's cells. Any rule gives true answers.
@@ -21,8 +20,14 @@ import java.util.TreeMap;
  * @param others the slack of any other key. If it has a band, one filter bounds all the keys that
  *     are in it
  * @param listing the keys to list when the subject is reported whole
+ * @param stretch is all that differs between the subjects of one sum, which share the rest
  */
-public record Rule(Map<Key, Slack> named, Slack others, Listing listing) {
+public record Rule(Map<Key, Slack> named, Slack others, Listing listing, Stretch stretch) {
+  /** Makes a rule in which weights give no slack. */
+  public Rule(Map<Key, Slack> named, Slack others, Listing listing) {
+    this(named, others, listing, Stretch.NONE);
+  }
+
   /** Returns a rule that hides no change. */
   public static Rule exact(Listing listing) {
     return new Rule(Map.of(), Slack.NONE, listing);
@@ -32,26 +37,31 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing) {
     return named.getOrDefault(key, others);
   }
 
-  /** Returns a rule that serves both, for cells that are near these centres. */
-  public Rule and(Rule other, List<KeyedValue> centres) {
+  /** Returns how far a key's filter reaches from a centre. */
+  public double reachOf(Key key, double centre, Combination combination) {
+    return slackOf(key).reach(centre, stretch, combination);
+  }
+
+  public Rule with(Stretch other) {
+    return new Rule(named, others, listing, other);
+  }
+
+  /** Returns a rule that serves both, for cells of about this value. It has this one's stretch. */
+  public Rule and(Rule other, double value) {
     if (equals(other)) {
       return this;
     }
-    Map<Key, Double> values = new HashMap<>();
-    centres.forEach(centre -> values.put(centre.key(), centre.range().middle()));
-    double first = centres.isEmpty() ? 1 : centres.get(0).range().middle();
-    Map<Key, Slack> both = new TreeMap<>(named);
+    Map<Key, Slack> both = new HashMap<>(named);
     both.putAll(other.named);
-    both.replaceAll(
-        (key, either) -> slackOf(key).and(other.slackOf(key), values.getOrDefault(key, first)));
-    return new Rule(both, others.and(other.others, first), listing.and(other.listing));
+    both.replaceAll((key, either) -> slackOf(key).and(other.slackOf(key), value));
+    return new Rule(both, others.and(other.others, value), listing.and(other.listing), stretch);
   }
 
   /** Returns the filters of a subject's cells. Both ends of a link work them out here. */
   void writeFilters(Rows centres, int number, Subject subject, Rows filters) {
     for (int cell = centres.start(number); cell < centres.end(number); cell++) {
       Slack slack = named.isEmpty() ? others : slackOf(centres.keyOf(cell));
-      slack.addFilter(centres, cell, subject, filters);
+      slack.addFilter(centres, cell, subject, stretch, filters);
     }
     Slack.Band band = others.band();
     if (band == null) {
@@ -80,7 +90,7 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing) {
 
   /** Returns whether no cell has any slack. */
   public boolean isExact() {
-    return named.isEmpty() && others.equals(Slack.NONE);
+    return named.isEmpty() && others.isExact(stretch);
   }
 
   void write(WireWriter out) {
@@ -92,6 +102,7 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing) {
         });
     others.write(out);
     out.shared(listing, Listing::write);
+    stretch.write(out);
   }
 
   static Rule read(WireReader in) {
@@ -102,6 +113,6 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing) {
     return new Rule(
         named.size() > 1 ? named : Map.copyOf(named),
         Slack.read(in),
-        in.shared(Listing.class, Listing::read));
+        in.shared(Listing.class, Listing::read), Stretch.read(in));
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.link.evidence;
 
+import io.leeway.model.keyed.Combination;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
@@ -12,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * How far a cell's filter reaches from its centre, which is the value that was last reported.
  *
  * @param band lets a cell roam while it is too far behind to affect a max, a min or a ranking
+ * @param weight how many times its subject's {@link Stretch} it reaches besides. It is rounded down
+ *     to eight bits
  */
-public record Slack(HalfWidth halfWidth, @Nullable Band band) {
+public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
   public static final Slack NONE = new Slack(HalfWidth.NONE, null);
 
   /** A centre that is no wider than this share of its value is wide only through rounding. */
@@ -63,6 +66,29 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
     }
   }
 
+  public Slack {
+    weight = Stretch.expanded(Stretch.shortened(weight));
+  }
+
+  /** Makes a slack that is the same whatever the stretch. */
+  public Slack(HalfWidth halfWidth, @Nullable Band band) {
+    this(halfWidth, band, 0);
+  }
+
+  public static Slack weighing(double weight) {
+    return new Slack(HalfWidth.NONE, null, (float) weight);
+  }
+
+  /** Returns how far a filter reaches. A sum's cell may rise by its band's ceiling besides. */
+  public double reach(double centre, Stretch stretch, Combination combination) {
+    double reach = halfWidth.at(centre) + (weight == 0 ? 0 : weight * stretch.at(centre));
+    return band != null && combination.adds() ? reach + Math.max(0, band.filter.hi()) : reach;
+  }
+
+  boolean isExact(Stretch stretch) {
+    return band == null && halfWidth.amount() == 0 && (weight == 0 || stretch.amount() == 0);
+  }
+
   /** Returns whether a cell with this centre is left to roam. */
   public boolean roams(Range centre) {
     return band != null && band.centres.contains(centre);
@@ -70,6 +96,12 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
 
   /** Returns a slack that serves both, for a cell of about this value. */
   Slack and(Slack other, double value) {
+    if (equals(NONE) || other.equals(NONE)) {
+      return NONE;
+    } else if (weight > 0 || other.weight > 0) {
+      // A sum gives weights to the keys that matter to it, and needs little of the others.
+      return other.weight == 0 || (weight > 0 && weight <= other.weight) ? this : other;
+    }
     boolean isTighter = halfWidth.at(value) <= other.halfWidth.at(value);
     return new Slack(isTighter ? halfWidth : other.halfWidth, Band.and(band, other.band));
   }
@@ -79,7 +111,7 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
    * or the answer would stay wide after the doubt had passed. Only an exact filter says how many of
    * the servers have the key.
    */
-  void addFilter(Rows centres, int cell, Subject subject, Rows filters) {
+  void addFilter(Rows centres, int cell, Subject subject, Stretch stretch, Rows filters) {
     int key = filters.keys().numberOf(centres.keys(), centres.key(cell));
     int members = subject.sources().size();
     int holders = centres.possibly(cell);
@@ -90,12 +122,12 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
       return;
     }
     double middle = centres.middle(cell);
-    double reach = halfWidth.at(middle);
+    double reach = reach(middle, stretch, subject.combination());
     boolean isNarrow = isNarrow(centreLo, centreHi);
     double lo = isNarrow ? Math.min(middle - reach, centreLo) : middle - reach;
     double hi = isNarrow ? Math.max(middle + reach, centreHi) : middle + reach;
     if (band == null) {
-      boolean isExact = halfWidth.equals(HalfWidth.NONE);
+      boolean isExact = isExact(stretch);
       filters.add(key, lo, hi, isExact ? holders : 1, isExact ? holders : members);
     } else if (subject.combination().adds()) {
       // A key of a sum that is far behind needs only a ceiling, and may come and go.
@@ -119,11 +151,17 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
   }
 
   void write(WireWriter out) {
-    halfWidth.write(out);
-    out.optional(band, (some, to) -> to.shared(some, Band::write));
+    boolean hasOnlyWeight = halfWidth.amount() == 0 && band == null;
+    out.unsigned(2L * Stretch.shortened(weight) + (hasOnlyWeight ? 0 : 1));
+    if (!hasOnlyWeight) {
+      halfWidth.write(out);
+      out.optional(band, (some, to) -> to.shared(some, Band::write));
+    }
   }
 
   static Slack read(WireReader in) {
-    return new Slack(HalfWidth.read(in), in.optional(from -> from.shared(Band.class, Band::read)));
+    int head = in.index();
+    float weight = Stretch.expanded(head / 2);
+    return head % 2 == 0 ? weighing(weight) : new Slack(HalfWidth.read(in), in.optional(from -> from.shared(Band.class, Band::read)), weight);
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -17,7 +18,7 @@ import java.util.function.ToDoubleFunction;
  * moves the result. It is a first-order rule that guides allocation, and no answer relies on it.
  */
 public final class Sensitivity {
-  /** The share that is given out where terms meet. The rest is for higher-order effects. */
+  /** The share that is given out where terms are multiplied or divided. The rest is for higher-order effects. */
   private static final double MARGIN = 0.9;
 
   /**
@@ -28,26 +29,35 @@ public final class Sensitivity {
   /** A value that only decides a condition may be this share of its size wide. */
   private static final double CONDITION_SHARE = 0.1;
 
-  /**
-   * In multiples of k, how many groups of a ranking are kept as narrow as leaders, since they may
-   * soon lead.
-   */
-  private static final int CONTENDERS_PER_LEADER = 3;
+  /** A group that is behind a ranking's leaders may be as wide as this share of its gap to them. */
+  private static final double SHARE_OF_GAP = 0.4;
 
+  private final Formula formula;
   private final Formula.Inputs inputs;
+  private final ToDoubleFunction<Range> allowedWidth;
   private final Map<Formula, Vector> results = new IdentityHashMap<>(4);
   private final Vector whole;
   private final List<Map<Labels, Double>> widths = new ArrayList<>();
+  private IntToDoubleFunction claims;
 
   /**
    * Shares out the widths that are allowed to the formula's groups, if its terms have these exact
    * values.
    */
   public Sensitivity(Formula formula, Formula.Inputs inputs, ToDoubleFunction<Range> allowedWidth) {
+    this.formula = formula;
     this.inputs = inputs;
+    this.allowedWidth = allowedWidth;
+    this.whole = resultOf(formula);
+    shareBy(term -> 1);
+  }
+
+  /** Shares the widths again, so that where terms meet each has a part in proportion to its claim. */
+  public void shareBy(IntToDoubleFunction claimsOfTerms) {
+    claims = claimsOfTerms;
+    widths.clear();
     inputs.terms().forEach(term -> widths.add(new HashMap<>(2)));
     Map<Labels, Double> allowed = new HashMap<>(2);
-    this.whole = resultOf(formula);
     whole
         .listed()
         .forEach(
@@ -121,19 +131,15 @@ public final class Sensitivity {
     }
   }
 
-  /** A group that is far behind may reach half of the way to the last leader. */
   private Map<Labels, Double> widenBehindLeaders(Ranking ranking, Map<Labels, Double> allowed) {
     Vector groups = resultOf(ranking);
-    List<Labels> foremost =
-        new Ranking(CONTENDERS_PER_LEADER * ranking.k(), ranking.direction(), ranking.operand())
-            .leaders(groups);
-    if (foremost.size() > ranking.k()) {
-      Set<Labels> contenders = Set.copyOf(foremost);
+    List<Labels> foremost = ranking.leaders(groups);
+    if (foremost.size() == ranking.k()) {
       double lastLeader = valueOf(groups, foremost.get(ranking.k() - 1));
       allowed.replaceAll(
           (group, width) -> {
             double gap = ranking.direction() * (lastLeader - valueOf(groups, group));
-            return gap > width && !contenders.contains(group) ? gap : width;
+            return SHARE_OF_GAP * gap > width ? SHARE_OF_GAP * gap : width;
           });
     }
     return allowed;
@@ -165,9 +171,10 @@ public final class Sensitivity {
     Formula right = arithmetic.right();
     List<String> leftLabels = left.labels();
     List<String> rightLabels = right.labels();
-    double leftTerms = (double) countTerms(left);
-    double rightTerms = (double) countTerms(right);
-    double shareOfEach = (leftTerms > 0 && rightTerms > 0 ? MARGIN : 1) / (leftTerms + rightTerms);
+    double leftClaim = claimOf(left);
+    double rightClaim = claimOf(right);
+    boolean isLinear = arithmetic.operator() == Operator.ADD || arithmetic.operator() == Operator.SUBTRACT;
+    double shareOfEach = (leftClaim > 0 && rightClaim > 0 && !isLinear ? MARGIN : 1) / (leftClaim + rightClaim);
     Map<Labels, Double> forLeft = new HashMap<>();
     Map<Labels, Double> forRight = new HashMap<>();
     allowed.forEach(
@@ -175,7 +182,7 @@ public final class Sensitivity {
           Labels onLeft = group.only(leftLabels);
           Labels onRight = group.only(rightLabels);
           Pair sizes = new Pair(sizeOf(resultOf(left), onLeft), sizeOf(resultOf(right), onRight));
-          Pair parts = new Pair(width * shareOfEach * leftTerms, width * shareOfEach * rightTerms);
+          Pair parts = new Pair(width * shareOfEach * leftClaim, width * shareOfEach * rightClaim);
           Pair operandWidths = widthsOfOperands(arithmetic.operator(), width, parts, sizes);
           forLeft.merge(onLeft, operandWidths.left(), Math::min);
           forRight.merge(onRight, operandWidths.right(), Math::min);
@@ -224,7 +231,9 @@ public final class Sensitivity {
     return range == null ? Double.NaN : range.middle();
   }
 
-  private static long countTerms(Formula formula) {
-    return formula.parts().filter(Formula.Leaf.class::isInstance).count();
+  private double claimOf(Formula part) {
+    return part instanceof Formula.Leaf leaf
+        ? claims.applyAsDouble(leaf.term())
+        : part.operands().stream().mapToDouble(this::claimOf).sum();
   }
 }

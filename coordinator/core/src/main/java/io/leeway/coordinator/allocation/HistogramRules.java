@@ -33,8 +33,6 @@ final class HistogramRules {
   /** A new window makes every group report, so one is kept until it reaches this factor too far. */
   private static final double LARGEST_MARGIN = 2;
 
-  private static final BinaryOperator<KeyedValue> LARGER =
-      BinaryOperator.maxBy(Comparator.comparingDouble(cell -> cell.range().smallestMagnitude()));
 
   private final LiveTerm term;
   private final double q;
@@ -44,32 +42,18 @@ final class HistogramRules {
     this.q = q;
   }
 
-  Key histogramOf(Key cell) {
-    return HistogramCells.histogramOf(cell, term.term().keys());
+  /** Returns the key of the budget that a cell shares with the rest of its histogram. */
+  static Key budgetKeyOf(Key cell, LiveTerm term) {
+    List<String> labels = term.term().keys();
+    return labels.size() == 1 ? Key.NONE : HistogramCells.histogramOf(cell, labels);
   }
 
-  /**
-   * Orders reported cells by how far they have moved, since the furthest is a histogram's noise.
-   */
-  static List<KeyedValue> furthestFirst(KeyedSummary centres, List<KeyedValue> values) {
-    Map<Key, KeyedValue> before = centres.byKey();
-    ToDoubleFunction<KeyedValue> moveOf =
-        value ->
-            Math.abs(
-                value.range().middle() - before.getOrDefault(value.key(), value).range().middle());
-    return values.stream().sorted(Comparator.comparingDouble(moveOf).reversed()).toList();
-  }
-
-  /** Returns each histogram's largest cell, which stands for all of them in a plan. */
-  Collection<KeyedValue> plannedCentres(PlannedSubject subject) {
-    Map<Key, KeyedValue> largest = new LinkedHashMap<>();
-    subject.centres().forEach(centre -> largest.merge(histogramOf(centre.key()), centre, LARGER));
-    return largest.values();
-  }
-
-  /** Gives the subjects their rules. Takes what each histogram of the latest result is allowed. */
-  void grant(
-      Collection<PlannedSubject> subjects, KeyedSummary latest, Map<Key, HalfWidth> allowed) {
+  /** Returns the rule of all the term's subjects, but for their stretches. */
+  Rule shapeFor(KeyedSummary latest) {
+    Map<Key, HalfWidth> allowed = new HashMap<>();
+    term.allowance()
+        .byKey()
+        .forEach((cell, width) -> allowed.put(HistogramCells.histogramOf(cell, term.term().keys()), width));
     Range needed =
         HistogramCells.reachOfQuantiles(
             latest,
@@ -83,7 +67,9 @@ final class HistogramRules {
     Range window = hasSlack && q < 1 ? windowAround(needed, held.window()) : Range.ALL;
     Listing listing = Listing.of(Integer.MAX_VALUE, windowsOfEach(latest, held), window);
     term.statistics().onListingChosen(listing);
-    subjects.forEach(subject -> subject.require(term, ruleOf(subject, allowed, listing)));
+    Map<Key, Slack> named = KeyWeights.choose(term.statistics().named(), weightsOfCells());
+    term.statistics().onKeysWeighed(named);
+    return new Rule(named, hasSlack ? Slack.weighing(1) : Slack.NONE, listing);
   }
 
   /** Buckets that only the common window has hidden are no sign that zones are short of room. */
@@ -103,27 +89,19 @@ final class HistogramRules {
     return isKept ? held : widened(needed, MARGIN);
   }
 
-  /** A rule names only the cells of the looser histograms, so with one histogram it names none. */
-  private Rule ruleOf(PlannedSubject subject, Map<Key, HalfWidth> allowed, Listing listing) {
-    Map<Key, HalfWidth> granted = new HashMap<>();
-    for (KeyedValue centre : plannedCentres(subject)) {
-      Key histogram = histogramOf(centre.key());
-      Cell cell = subject.cell(centre.key());
-      boolean hasSlack = allowed.getOrDefault(histogram, HalfWidth.NONE).amount() > 0;
-      granted.put(histogram, hasSlack && cell != null ? cell.granted() : HalfWidth.NONE);
-    }
-    HalfWidth least =
-        granted.values().stream()
-            .min(Comparator.comparingDouble(HalfWidth::amount))
-            .orElse(HalfWidth.NONE);
+  /** The strictest histogram's cells weigh 1 and are not named, so a lone histogram names none. */
+  private Map<Key, Slack> weightsOfCells() {
+    Map<Key, HalfWidth> allowed = term.allowance().byKey();
+    double least =
+        allowed.values().stream().mapToDouble(HalfWidth::amount).filter(amount -> amount > 0).min().orElse(0);
     Map<Key, Slack> named = new HashMap<>();
-    for (KeyedValue centre : subject.centres()) {
-      HalfWidth slack = granted.getOrDefault(histogramOf(centre.key()), least);
-      if (!slack.equals(least)) {
-        named.put(centre.key(), new Slack(slack, null));
-      }
-    }
-    return new Rule(named, new Slack(least, null), listing);
+    allowed.forEach(
+        (cell, width) -> {
+          if (width.amount() != least) {
+            named.put(cell, Slack.weighing(width.amount() / least));
+          }
+        });
+    return named;
   }
 
   private static Range widened(Range range, double factor) {

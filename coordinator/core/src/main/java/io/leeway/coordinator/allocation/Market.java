@@ -1,28 +1,31 @@
 package io.leeway.coordinator.allocation;
 
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Shares width by price. Each budget has a price for slack. Each cell buys slack until any more
- * would save fewer reports ({@link MarginalSavings}) than it costs at the sum of its budgets'
- * prices. Prices rise where a budget is overspent and fall where it is not. They are the Lagrange
- * multipliers of the cheapest split, so that is where this settles.
+ * Shares width by price, which is this system's form of the adaptive filters of Olston, Jiang and
+ * Widom (SIGMOD 2003). A budget is this coordinator's share of the slack of one key of one sum, and
+ * has a price. Each subject buys slack until any more would save fewer reports ({@link
+ * MarginalSavings}) than it costs in all its budgets. Prices rise where a budget is overspent and
+ * fall where it is not. They are the Lagrange multipliers of the cheapest split, so that is where
+ * this settles.
  *
- * <p>Every round visits all the cells, so they are copied into arrays that stay in the processor's
- * cache.
+ * <p>Buyers and prices each take half a step at a time, on a logarithmic scale. Full steps make a
+ * buyer on the flat part of its curve swing between everything and nothing.
  *
- * <p>Cells and prices each take half a step at a time, on a logarithmic scale. Full steps make a
- * cell on the flat part of its curve swing between everything and nothing.
+ * <p>Every round visits all the buyers, so they are held in arrays, which the next plan reuses.
  */
 final class Market {
   static final int ROUNDS = 20;
-  static final double LARGEST_STEP = 2;
+  private static final double LARGEST_STEP = 2;
 
   /**
-   * A cell that never moves is given this share of its greatest slack as its noise, to keep the
+   * A buyer that never moves is given this share of its greatest slack as its noise, to keep the
    * arithmetic finite.
    */
   private static final double LEAST_NOISE_SHARE = 1e-6;
@@ -30,93 +33,201 @@ final class Market {
   /** A price that falls for ever could not recover in time when it is needed. */
   private static final double LOWEST_PRICE_SHARE = 1e-3;
 
-  private final List<WidthBudget> budgets;
-  private final List<Cell> cells;
+  /** A group's subjects often escape together, so each crowds the others only by this share. */
+  private static final double CROWDING = 1;
 
-  // By cell.
-  private final double[] slacks;
-  private final double[] noises;
-  private final double[] caps;
+  private final List<Buyer> buyers = new ArrayList<>();
+  private final Long2IntOpenHashMap groupNumbers = new Long2IntOpenHashMap();
+  private boolean hasEveryBuyer;
+  private double[] restlessnessOfGroups = {};
+
+  // By buyer.
+  private int[] groups = {};
+  private double[] slacks = {};
+  private double[] noises = {};
+  private double[] caps = {};
+  private double[] restlessness = {};
+  private double[] leastCrowding = {};
+  private double[] scratch = {};
 
   // By budget.
-  private final int[][] buyers;
-  private final double[] lowestPrices;
+  private int budgets;
+  private double[] limits = {};
+  private double[] spent = {};
+  private double[] prices = {};
+  private double[] lowestPrices = {};
+
+  // By stake, which is what one unit of a buyer's slack takes of a budget.
+  private int stakes;
+  private int[] stakeBuyers = {};
+  private int[] stakeBudgets = {};
+  private double[] widths = {};
+
+  /** Begins a plan, which is of all sums or of only some. */
+  void clear(boolean isOfAllSums) {
+    hasEveryBuyer = isOfAllSums;
+    buyers.clear();
+    groupNumbers.clear();
+    budgets = 0;
+    stakes = 0;
+  }
+
+  /** Adds some budgets, and returns the number of the first. Each must be given a limit. */
+  int addBudgets(int count) {
+    budgets += count;
+    limits = DoubleArrays.grow(limits, budgets);
+    return budgets - count;
+  }
+
+  /** Sets the most that the slacks in a budget may add up to. */
+  void setLimit(int budget, double limit) {
+    limits[budget] = limit > Float.MIN_NORMAL ? limit : Float.MIN_NORMAL;
+  }
+
+  boolean has(Buyer buyer) {
+    return buyer.place < buyers.size() && buyers.get(buyer.place) == buyer;
+  }
 
   /**
-   * Each cell starts with an equal part.
+   * Adds a buyer whose noise is known.
    *
-   * @param budgets those that have several cells; any other is only a cap on its cell
+   * @param group the same number for the subjects that are reported together
    */
-  Market(List<WidthBudget> budgets, List<Cell> cells) {
-    this.budgets = budgets;
-    this.cells = cells;
-    this.slacks = new double[cells.size()];
-    this.noises = new double[cells.size()];
-    this.caps = new double[cells.size()];
-    Object2IntMap<Cell> numbers = new Object2IntOpenHashMap<>(cells.size());
-    for (int number = 0; number < cells.size(); number++) {
-      Cell cell = cells.get(number);
-      numbers.put(cell, number);
-      slacks[number] = cell.equalPart();
-      caps[number] = cell.leastLimit();
-      noises[number] = Math.max(cell.noise, LEAST_NOISE_SHARE * caps[number]);
+  void add(Buyer buyer, long group, double mostSlack) {
+    buyer.place = buyers.size();
+    buyers.add(buyer);
+    groups = IntArrays.grow(groups, buyers.size());
+    caps = DoubleArrays.grow(caps, buyers.size());
+    groupNumbers.putIfAbsent(group, groupNumbers.size());
+    groups[buyer.place] = groupNumbers.get(group);
+    caps[buyer.place] = mostSlack;
+  }
+
+  /** Says that each unit of a buyer's slack takes so much of a budget, which is more than none. */
+  void addStake(Buyer buyer, int budget, double width) {
+    stakeBuyers = IntArrays.grow(stakeBuyers, stakes + 1);
+    stakeBudgets = IntArrays.grow(stakeBudgets, stakes + 1);
+    widths = DoubleArrays.grow(widths, stakes + 1);
+    stakeBuyers[stakes] = buyer.place;
+    stakeBudgets[stakes] = budget;
+    widths[stakes++] = width;
+  }
+
+  /** Gives each buyer the slack that it would have if its strictest budget were shared equally. */
+  void shareEqually() {
+    slacks = DoubleArrays.grow(slacks, buyers.size());
+    scratch = DoubleArrays.grow(scratch, buyers.size());
+    spent = DoubleArrays.grow(spent, budgets);
+    Arrays.fill(slacks, 0, buyers.size(), 1);
+    fit(Double.MAX_VALUE);
+  }
+
+  /** Sets each price to about what it would be if the budget's buyers were in no other. */
+  void open() {
+    noises = DoubleArrays.grow(noises, buyers.size());
+    restlessness = DoubleArrays.grow(restlessness, buyers.size());
+    leastCrowding = DoubleArrays.grow(leastCrowding, buyers.size());
+    restlessnessOfGroups = DoubleArrays.grow(restlessnessOfGroups, groupNumbers.size());
+    prices = DoubleArrays.grow(prices, budgets);
+    lowestPrices = DoubleArrays.grow(lowestPrices, budgets);
+    double[] budgetsOfBuyers = scratch;
+    Arrays.fill(budgetsOfBuyers, 0, buyers.size(), 0);
+    for (int stake = 0; stake < stakes; stake++) {
+      int buyer = stakeBuyers[stake];
+      caps[buyer] = Math.min(caps[buyer], limits[stakeBudgets[stake]] / widths[stake]);
+      budgetsOfBuyers[buyer]++;
     }
-    this.buyers = new int[budgets.size()][];
-    this.lowestPrices = new double[budgets.size()];
-    for (int budget = 0; budget < buyers.length; budget++) {
-      buyers[budget] = budgets.get(budget).cells.stream().mapToInt(numbers::getInt).toArray();
-      budgets.get(budget).price = priceAlone(budget);
-      lowestPrices[budget] = LOWEST_PRICE_SHARE * budgets.get(budget).price;
+    for (int buyer = 0; buyer < buyers.size(); buyer++) {
+      noises[buyer] = Math.max(buyers.get(buyer).noise, LEAST_NOISE_SHARE * caps[buyer]);
+      leastCrowding[buyer] = hasEveryBuyer ? 0 : buyers.get(buyer).crowding;
+    }
+    measureRestlessness();
+    Arrays.fill(prices, 0, budgets, 0);
+    for (int stake = 0; stake < stakes; stake++) {
+      int buyer = stakeBuyers[stake];
+      double offer = savingOf(buyer) * slacks[buyer] / budgetsOfBuyers[buyer];
+      prices[stakeBudgets[stake]] += offer / limits[stakeBudgets[stake]];
+    }
+    for (int budget = 0; budget < budgets; budget++) {
+      lowestPrices[budget] = LOWEST_PRICE_SHARE * prices[budget];
     }
   }
 
-  /** One round: the cells buy at the budgets' prices, and the prices follow what was bought. */
+  /** One round: the subjects buy at the budgets' prices, and the prices follow what was bought. */
   void trade() {
-    double[] prices = new double[slacks.length];
-    for (int budget = 0; budget < buyers.length; budget++) {
-      for (int cell : buyers[budget]) {
-        prices[cell] += budgets.get(budget).price;
+    double[] costs = scratch;
+    Arrays.fill(costs, 0, buyers.size(), 0);
+    for (int stake = 0; stake < stakes; stake++) {
+      costs[stakeBuyers[stake]] += widths[stake] * prices[stakeBudgets[stake]];
+    }
+    for (int buyer = 0; buyer < buyers.size(); buyer++) {
+      double wanted = slacks[buyer] * Math.sqrt(savingOf(buyer) / costs[buyer]);
+      slacks[buyer] = wanted > 0 ? Math.min(caps[buyer], wanted) : slacks[buyer];
+    }
+    measureRestlessness();
+    addUpSpending();
+    for (int budget = 0; budget < budgets; budget++) {
+      double step = Math.sqrt(spent[budget] / limits[budget]);
+      step = Math.max(1 / LARGEST_STEP, Math.min(LARGEST_STEP, step));
+      prices[budget] = Math.max(lowestPrices[budget], prices[budget] * step);
+    }
+  }
+
+  /** Ends the trading. Every budget then fits, and what is left over has been given out. */
+  void close() {
+    fit(1);
+    fit(LARGEST_STEP);
+    for (int buyer = 0; buyer < buyers.size() && hasEveryBuyer; buyer++) {
+      buyers.get(buyer).crowding = (float) crowdingOf(buyer);
+    }
+  }
+
+  double slackOf(Buyer buyer) {
+    return slacks[buyer.place];
+  }
+
+  /** Scales each buyer's slack by the room in its fullest budget. */
+  private void fit(double mostGrowth) {
+    addUpSpending();
+    double[] factors = scratch;
+    Arrays.fill(factors, 0, buyers.size(), mostGrowth);
+    for (int stake = 0; stake < stakes; stake++) {
+      double room = limits[stakeBudgets[stake]] / spent[stakeBudgets[stake]];
+      if (room < factors[stakeBuyers[stake]]) {
+        factors[stakeBuyers[stake]] = room;
       }
     }
-    Arrays.setAll(slacks, cell -> buy(cell, prices[cell]));
-    for (int budget = 0; budget < buyers.length; budget++) {
-      adjustPrice(budget);
+    for (int buyer = 0; buyer < buyers.size(); buyer++) {
+      slacks[buyer] = Math.min(caps[buyer], slacks[buyer] * factors[buyer]);
     }
   }
 
-  /** Gives each cell the slack that it has bought. */
-  void close() {
-    for (int cell = 0; cell < slacks.length; cell++) {
-      cells.get(cell).slack = slacks[cell];
+  private void addUpSpending() {
+    Arrays.fill(spent, 0, budgets, 0);
+    for (int stake = 0; stake < stakes; stake++) {
+      spent[stakeBudgets[stake]] += widths[stake] * slacks[stakeBuyers[stake]];
     }
   }
 
-  private double buy(int cell, double price) {
-    if (price == 0) {
-      return caps[cell];
+  private void measureRestlessness() {
+    Arrays.fill(restlessnessOfGroups, 0, groupNumbers.size(), 0);
+    for (int buyer = 0; buyer < buyers.size(); buyer++) {
+      restlessness[buyer] = orZero(MarginalSavings.restlessness(slacks[buyer], noises[buyer]));
+      restlessnessOfGroups[groups[buyer]] += restlessness[buyer];
     }
-    double saving = MarginalSavings.at(slacks[cell], noises[cell]);
-    return Math.min(caps[cell], slacks[cell] * Math.sqrt(saving / price));
   }
 
-  private void adjustPrice(int number) {
-    WidthBudget budget = budgets.get(number);
-    double spent = 0;
-    for (int cell : buyers[number]) {
-      spent += slacks[cell];
-    }
-    double step = Math.sqrt(spent / budget.limit);
-    step = Math.max(1 / LARGEST_STEP, Math.min(LARGEST_STEP, step));
-    budget.price = Math.max(lowestPrices[number], budget.price * step);
+  private double crowdingOf(int buyer) {
+    double others = restlessnessOfGroups[groups[buyer]] - restlessness[buyer];
+    return Math.max(leastCrowding[buyer], CROWDING * others);
   }
 
-  /** About what the price would be if the budget's cells were in no other. */
-  private double priceAlone(int budget) {
-    double part = budgets.get(budget).limit / buyers[budget].length;
-    double saved = 0;
-    for (int cell : buyers[budget]) {
-      saved += MarginalSavings.at(part, noises[cell]);
-    }
-    return saved / buyers[budget].length;
+  private double savingOf(int buyer) {
+    return orZero(MarginalSavings.at(slacks[buyer], noises[buyer], crowdingOf(buyer)));
+  }
+
+  /** One agent can report anything, and that must not spoil the prices that other zones pay. */
+  private static double orZero(double number) {
+    return Double.isFinite(number) ? number : 0;
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import java.util.Objects;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.LiveGroup;
@@ -71,11 +72,12 @@ public final class MovePlanner {
     tasks.forEach(plans.all(), Planner.ZONES_PER_TASK, zone -> zone.planMoves(multiple, budget));
   }
 
-  private static void aim(LiveTerm term, Roster roster, boolean hasBudget) {
+  private void aim(LiveTerm term, Roster roster, boolean hasBudget) {
     Target last = term.statistics().target();
     Target wanted = term.term().isOfGauge() ? targetOf(term, roster, hasBudget) : null;
-    if (last == null || wanted == null || !isNear(last, wanted)) {
+    if (last == null || wanted == null ? !Objects.equals(last, wanted) : !isNear(last, wanted)) {
       term.statistics().onAimed(wanted);
+      plans.subjectsOf(term, roster).forEach(PlannedSubject::onTargetChanged);
     }
   }
 

@@ -1,5 +1,9 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.link.evidence.Stretch.Growth;
+import io.leeway.link.evidence.Stretch;
+import io.leeway.link.evidence.Plan;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.terms.LiveTerm;
@@ -29,14 +33,28 @@ import org.jspecify.annotations.Nullable;
  * that serves them all.
  */
 public final class PlannedSubject {
+  private static final Rule EXACT = Rule.exact(Listing.ALL);
+
   private final ZonePlan zone;
   private final int number;
 
   private final int metric;
-  private final Map<LiveTerm, Rule> rules = new LinkedHashMap<>(2);
+  private List<LiveTerm> terms = List.of();
+
+  /** The rule that each term needs, but for its stretch. */
+  private Rule[] rules = {};
+
+  /** The rule that serves all the terms, or null if it has to be worked out again. */
+  private @Nullable Rule shape;
+
+  /** The least weight in that rule, to whose keys the buyer's slack and noise refer. */
+  private float leastWeight = 1;
+
+  private Growth growth = Growth.FIXED;
+  private boolean hasNewShape;
   private Subject subject;
-  private Map<Key, Cell> cells = Map.of();
-  private Rule sent = Rule.exact(Listing.ALL);
+  private @Nullable Buyer buyer;
+  private Rule sent = EXACT;
   private @Nullable Target sentTarget;
 
   PlannedSubject(ZonePlan zone, int number, Subject subject, int metric) {
@@ -60,7 +78,7 @@ public final class PlannedSubject {
   }
 
   public Collection<LiveTerm> terms() {
-    return rules.keySet();
+    return terms;
   }
 
   /** Returns the values last reported of it. */
@@ -68,9 +86,9 @@ public final class PlannedSubject {
     return zone.session().centresOf(subject);
   }
 
-  /** Returns the cells that have been given slack, which only those of a sum are. */
-  public Collection<Cell> cells() {
-    return cells.values();
+  /** Returns null unless it has been in a budget, which only the subjects of sums are. */
+  public @Nullable Buyer buyer() {
+    return buyer;
   }
 
   /** Returns a key's slack in the rule that the relay was last sent. */
@@ -78,52 +96,58 @@ public final class PlannedSubject {
     return sent.slackOf(key);
   }
 
-  /** Returns null if the key has never been given any slack. */
-  @Nullable Cell cell(Key key) {
-    return cells.get(plannedKeyOf(key));
-  }
-
-  Cell findOrCreateCell(KeyedValue centre) {
-    if (cells.isEmpty()) {
-      cells = new HashMap<>(2);
+  Buyer findOrCreateBuyer() {
+    if (buyer == null) {
+      buyer = new Buyer(zone.session().instantUs());
     }
-    return cells.computeIfAbsent(
-        plannedKeyOf(centre.key()), key -> new Cell(centre, zone.session().instantUs()));
+    return buyer;
   }
 
-  /** All the cells of a histogram are planned as one. */
-  private Key plannedKeyOf(Key key) {
-    return isOfHistograms() && !rules.isEmpty()
-        ? HistogramCells.histogramOf(key, terms().iterator().next().term().keys())
-        : key;
+  /** Returns a number that the subjects of its group share, and others seldom have. */
+  long group() {
+    return (long) subject.sources().hashCode() << Integer.SIZE | zone.zone().number();
   }
 
-  private boolean isOfHistograms() {
-    return subject.question().histogramQuantile() != null;
+  /** Returns how far one unit of its buyer's slack lets a cell move from a centre. */
+  double reachPerSlack(Key key, double centre) {
+    Rule rule = shape();
+    float weight = rule.slackOf(key).weight();
+    return weight == 0 ? 0 : rule.stretch().growth().at(centre) * weight / leastWeight;
   }
 
-  /** Sets the rule that one term needs. */
+  /** Sets the rule that one term needs. Its stretch says only how filters grow. */
   void require(LiveTerm term, Rule rule) {
-    if (!rule.equals(rules.get(term))) {
-      rules.put(term, rule);
+    int index = terms.indexOf(term);
+    if (index < 0) {
+      index = terms.size();
+      LiveTerm[] more = terms.toArray(new LiveTerm[index + 1]);
+      more[index] = term;
+      terms = List.of(more);
+      rules = Arrays.copyOf(rules, index + 1);
+      onTargetChanged();
+    }
+    if (rule != rules[index] && !rule.equals(rules[index])) {
+      onShapeChanged();
+    }
+    rules[index] = rule;
+  }
+
+  /** Puts the slack that its buyer has bought into effect. */
+  void grant(double slack) {
+    Buyer granted = requireNonNull(buyer);
+    granted.slack = slack;
+    granted.grant();
+    if (!stretch().equals(sent.stretch())) {
       zone.onRuleChanged(this);
     }
-    forgetKeysThatHaveGone();
   }
 
-  private void forgetKeysThatHaveGone() {
-    if (cells.size() > 1 && cells.size() > 2 * centres().size()) {
-      Set<Key> present = new HashSet<>();
-      centres().forEach(centre -> present.add(plannedKeyOf(centre.key())));
-      cells.keySet().retainAll(present);
-    }
-  }
-
-  /** Takes over a term's rule, and the noise of its cells, from its subject until now. */
+  /** Takes over a term's rule, and the noise and the slack, from its subject until now. */
   void inherit(LiveTerm term, PlannedSubject earlier) {
-    require(term, requireNonNull(earlier.rules.get(term)));
-    if (cells.isEmpty()) {
-      cells = new HashMap<>(earlier.cells);
+    require(term, earlier.rules[earlier.terms.indexOf(term)]);
+    if (buyer == null && earlier.buyer != null) {
+      buyer = earlier.buyer.copy();
+      growth = earlier.growth;
     }
   }
 
@@ -132,49 +156,62 @@ public final class PlannedSubject {
   }
 
   void release(LiveTerm term) {
-    rules.remove(term);
-    zone.onRuleChanged(this);
+    int index = terms.indexOf(term);
+    if (index >= 0) {
+      terms = terms.stream().filter(other -> other != term).toList();
+      System.arraycopy(rules, index + 1, rules, index, terms.size() - index);
+      rules = Arrays.copyOf(rules, terms.size());
+      onTargetChanged();
+      onShapeChanged();
+    }
   }
 
   /** Forgets the terms that no query needs any more, and returns whether any is left. */
   boolean dropUnusedTerms() {
-    if (rules.keySet().removeIf(term -> term.groups().isEmpty())) {
-      zone.onRuleChanged(this);
+    for (int index = terms.size() - 1; index >= 0; index--) {
+      if (terms.get(index).groups().isEmpty()) {
+        release(terms.get(index));
+      }
     }
-    return !rules.isEmpty();
+    return !terms.isEmpty();
   }
 
   void onRecentred(List<KeyedValue> centres, List<KeyedValue> values, long instantUs) {
-    if (cells.isEmpty()) {
+    if (buyer == null) {
       return;
     }
-    KeyedSummary before = new KeyedSummary(centres, null);
-    Function<Key, @Nullable KeyedValue> centreOf =
-        centres.size() > 1 ? before.byKey()::get : before::get;
-    for (KeyedValue value :
-        isOfHistograms() ? HistogramRules.furthestFirst(before, values) : values) {
-      Cell cell = cell(value.key());
-      KeyedValue centre = cell == null ? null : centreOf.apply(value.key());
-      if (cell != null && centre != null && centre.possibly() > 0 && value.possibly() > 0) {
-        cell.onReported(centre, value, instantUs);
+    Map<Key, KeyedValue> before = new HashMap<>();
+    centres.forEach(centre -> before.put(centre.key(), centre));
+    double furthest = -1;
+    for (KeyedValue value : values) {
+      KeyedValue centre = before.get(value.key());
+      if (centre != null && centre.possibly() > 0 && value.possibly() > 0) {
+        double reach = reachPerSlack(value.key(), centre.range().middle());
+        if (reach > 0) {
+          furthest = Math.max(furthest, Math.abs(value.range().middle() - centre.range().middle()) / reach);
+        }
       }
+    }
+    if (furthest >= 0 && buyer != null) {
+      KeyedValue first = values.get(0);
+      buyer.onReported(furthest, first.key().equals(Key.NONE) && first.lo() == first.hi() && first.lo() == Math.rint(first.lo()), instantUs);
     }
   }
 
-  /** Returns the rule that serves all its terms, or null if the relay already has it. */
-  @Nullable Rule takeNewRule() {
-    List<KeyedValue> centres = rules.size() > 1 ? centres() : List.of();
-
-    Rule wanted =
-        rules.values().stream().reduce((one, other) -> one.and(other, centres)).orElse(sent);
-    if (wanted.equals(sent)) {
+  /** Returns what the relay lacks of the rule that serves all its terms, or null if nothing. */
+  Plan.@Nullable NewRule takeNewRule() {
+    Rule wanted = shape().with(stretch());
+    boolean isReshaped = hasNewShape && !wanted.with(sent.stretch()).equals(sent);
+    hasNewShape = false;
+    if (!isReshaped && wanted.stretch().equals(sent.stretch())) {
       return null;
     }
     sent = wanted;
-    if (cells.size() > 2 * wanted.named().size() + 1 && cells.size() > centres().size()) {
-      cells.keySet().retainAll(wanted.named().keySet());
-    }
-    return wanted;
+    return new Plan.NewRule(number, isReshaped ? wanted : null, wanted.stretch());
+  }
+
+  void onTargetChanged() {
+    zone.onTargetChanged(this);
   }
 
   /** Returns the target that serves all its terms, or null if the relay already has it. */
@@ -191,5 +228,47 @@ public final class PlannedSubject {
     }
     sentTarget = wanted;
     return new MovePlan.NewTarget(number, wanted);
+  }
+
+  private void onShapeChanged() {
+    shape = null;
+    hasNewShape = true;
+    zone.onRuleChanged(this);
+  }
+
+  private Rule shape() {
+    if (shape == null) {
+      Rule all = rules.length == 0 ? sent : rules[0];
+      for (int index = 1; index < rules.length; index++) {
+        all = all.and(rules[index], firstCentre());
+      }
+      shape = all;
+      leastWeight = leastWeightOf(all);
+      // Noise that was measured against filters of another growth is in another unit.
+      if (leastWeight > 0 && growth != all.stretch().growth()) {
+        growth = all.stretch().growth();
+        buyer = null;
+      }
+    }
+    return shape;
+  }
+
+  private Stretch stretch() {
+    Stretch none = shape().stretch();
+    return buyer == null || leastWeight == 0 ? none : buyer.stretchFor(leastWeight, growth);
+  }
+
+  private double firstCentre() {
+    List<KeyedValue> centres = centres();
+    return centres.isEmpty() ? 1 : centres.get(0).range().middle();
+  }
+
+  /** Returns zero only if no key has any weight. */
+  private static float leastWeightOf(Rule rule) {
+    float least = rule.others().weight();
+    for (Slack slack : rule.named().values()) {
+      least = least == 0 || (slack.weight() > 0 && slack.weight() < least) ? slack.weight() : least;
+    }
+    return least;
   }
 }

@@ -30,7 +30,6 @@ public final class Planner {
   private static final int FULL_PLANS_AT_FIRST = 3;
 
   static final int TERMS_PER_TASK = 200;
-  private static final int CELLS_PER_TASK = 20_000;
   static final int ZONES_PER_TASK = 16;
 
   private final Allocator allocator;
@@ -38,6 +37,7 @@ public final class Planner {
   private final ZonePlans plans;
   private final MovePlanner moves;
   private final TaskQueue tasks;
+  private final Market market = new Market();
 
   /** The rule that all the subjects of a term have, for terms that are not sums. */
   private final Map<LiveTerm, Rule> given = new HashMap<>();
@@ -97,14 +97,12 @@ public final class Planner {
         List.copyOf(registry.terms()),
         TERMS_PER_TASK,
         term -> {
-          if (isFull
-              || term.question().combination() != Combination.SUM
-              || term.statistics().needsPlan()
-              || term.hasUnwatchedLeader()) {
-            plan(term, roster, sums);
+          boolean isDue = isFull || term.statistics().needsPlan();
+          if (isDue || term.question().combination() != Combination.SUM || term.hasUnwatchedLeader()) {
+            plan(term, isDue, roster, sums);
           }
         });
-    tasks.then(() -> share(sums, settings.timetable().beatUs()));
+    tasks.then(() -> share(sums, isFull, settings.timetable().beatUs()));
     moves.plan(tasks, roster, settings);
     tasks.forEach(plans.all(), ZONES_PER_TASK, plans::send);
   }
@@ -116,19 +114,22 @@ public final class Planner {
   }
 
   /** Sums share their cells' widths, so they are only collected here. */
-  private void plan(LiveTerm term, Roster roster, List<SumRules> sums) {
+  private void plan(LiveTerm term, boolean isDue, Roster roster, List<SumRules> sums) {
     TermResult latest = term.statistics().latest();
     if (latest == null || term.groups().isEmpty() || !plans.hasSubjectsOf(term, roster)) {
       return;
     }
-    term.beginPlan();
+    if (isDue || term.term().hasKeys() || term.hasAlerts()) {
+      term.beginPlan(plannedBeatUs);
+    }
     if (term.isPickedFrom()) {
       // With so many keys, one would nearly always leave its filter, and the group be reported.
       Rule exact = Rule.exact(term.firstListing());
       plans.subjectsOf(term, roster).forEach(subject -> subject.require(term, exact));
     } else if (term.question().combination() == Combination.SUM) {
-      sums.add(
-          new SumRules(term, plans.subjectsOf(term, roster), term.resolveMembers(roster), latest));
+      SumRules sum = new SumRules(term, plans.subjectsOf(term, roster), term.resolveMembers(roster), latest.overReported());
+      sum.giveShapes();
+      sums.add(sum);
     } else {
       Rule rule =
           term.reduction() instanceof Quantile
@@ -140,33 +141,17 @@ public final class Planner {
     }
   }
 
-  private void share(List<SumRules> sums, long beatUs) {
-    List<WidthBudget> budgets = new ArrayList<>();
-    List<Cell> cells = new ArrayList<>();
-    tasks.forEach(
-        sums, TERMS_PER_TASK, sum -> budgets.addAll(sum.findBudgets(cells, plannedBeatUs, beatUs)));
-    tasks.then(
-        () -> {
-          cells.forEach(cell -> cell.slack = cell.equalPart());
-          if (allocator == Allocator.PRICED) {
-            trade(budgets, cells);
-          }
-          tasks.forEach(cells, CELLS_PER_TASK, Cell::grant);
-        });
-    tasks.forEach(sums, TERMS_PER_TASK, SumRules::grant);
-  }
-
-  private void trade(List<WidthBudget> budgets, List<Cell> cells) {
-    Market market =
-        new Market(budgets.stream().filter(budget -> budget.cells.size() > 1).toList(), cells);
-    for (int round = 0; round < Market.ROUNDS; round++) {
-      tasks.then(market::trade);
+  private void share(List<SumRules> sums, boolean isFull, long beatUs) {
+    market.clear(isFull);
+    tasks.forEach(sums, TERMS_PER_TASK, sum -> sum.enter(market, isFull, plannedBeatUs, beatUs));
+    tasks.then(market::shareEqually);
+    if (allocator == Allocator.PRICED) {
+      tasks.then(market::open);
+      for (int round = 0; round < Market.ROUNDS; round++) {
+        tasks.then(market::trade);
+      }
+      tasks.then(market::close);
     }
-    tasks.then(
-        () -> {
-          market.close();
-          WidthBudget.fit(budgets, cells, 1);
-          WidthBudget.fit(budgets, cells, Market.LARGEST_STEP);
-        });
+    tasks.forEach(sums, TERMS_PER_TASK, sum -> sum.grant(market));
   }
 }

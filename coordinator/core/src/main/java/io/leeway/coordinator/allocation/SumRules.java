@@ -1,5 +1,14 @@
 package io.leeway.coordinator.allocation;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
+import io.leeway.link.evidence.Stretch.Growth;
+import io.leeway.link.evidence.Stretch;
+import java.util.Arrays;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -20,8 +29,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One sum's part in a plan: a budget for each key that matters, and then the rules that its
- * subjects have from them.
+ * One sum's part in a plan. All its subjects get one shape of rule, in which each key that matters
+ * has a weight. Each such key has a budget in the market, where each subject buys its stretch.
  */
 final class SumRules {
   /**
@@ -31,7 +40,7 @@ final class SumRules {
   private static final double USUAL_ERROR = 0.4;
 
   /**
-   * A cell's noise counts in a claim for width up to this multiple of what the whole sum is
+   * A subject's noise counts in a claim for width up to this multiple of what the whole sum is
    * allowed.
    */
   private static final double MOST_DEMAND = 1;
@@ -39,118 +48,182 @@ final class SumRules {
   /** A key that has no budget has no more than this share of its value as its slack. */
   private static final float MOST_FOR_OTHERS = 0.25f;
 
-  /**
-   * A ranking gives out only this share of its width, for rounding. Some leader always uses all its
-   * slack, and a probe asks every group.
-   */
-  private static final double FOR_RANKINGS = 0.9;
+
+  private static final Rule OF_ONE_CELL = new Rule(Map.of(), Slack.weighing(1), Listing.ALL);
 
   private final LiveTerm term;
   private final List<PlannedSubject> subjects;
   private final MemberSet members;
-  private final TermResult latest;
+  private final KeyedSummary latest;
   private final Allowance allowance;
-  private final Map<Key, HalfWidth> allowedByBudget = new HashMap<>();
-  private final Map<Key, WidthBudget> budgets = new LinkedHashMap<>();
 
   /** The keys that matter to a ranking, or null if every key matters. */
-  private final @Nullable Watchlist watched;
+  private @Nullable Set<Key> watched;
 
-  /** It is null unless the term is of histograms. */
-  private final @Nullable HistogramRules histograms;
+  /** The number of each key's budget, among this sum's. The cells of a histogram have one. */
+  private final Object2IntMap<Key> budgets = new Object2IntOpenHashMap<>(1);
 
-  SumRules(LiveTerm term, List<PlannedSubject> subjects, MemberSet members, TermResult latest) {
+  /** By budget, the half-width that the whole sum is allowed. */
+  private final DoubleList allowed = new DoubleArrayList(1);
+
+  private double demand;
+
+  SumRules(LiveTerm term, List<PlannedSubject> subjects, MemberSet members, KeyedSummary latest) {
     this.term = term;
     this.subjects = subjects;
     this.members = members;
     this.latest = latest;
     this.allowance = term.allowance();
-    this.watched =
-        term.isCoarse()
-            ? new Watchlist(term, latest.overReported(), (double) ownMembers() / members.members())
-            : null;
-    this.histograms =
-        term.reduction() instanceof HistogramSum sum ? new HistogramRules(term, sum.q()) : null;
-    allowance.byKey().forEach((key, allowed) -> allowedByBudget.put(budgetKeyOf(key), allowed));
   }
 
-  /** Makes the budgets, and adds to a plan those of their cells that it does not have yet. */
-  Collection<WidthBudget> findBudgets(List<Cell> cells, long nowUs, long beatUs) {
-    for (PlannedSubject subject : subjects) {
-      for (KeyedValue centre :
-          histograms == null ? subject.centres() : histograms.plannedCentres(subject)) {
-        HalfWidth allowed = allowedByBudget.getOrDefault(budgetKeyOf(centre.key()), HalfWidth.NONE);
-        if (allowed.amount() > 0
-            && centre.possibly() > 0
-            && !centre.range().isOpen()
-            && (watched == null || watched.keys().contains(centre.key()))) {
-          Cell cell = subject.findOrCreateCell(centre);
-          if (cell.budgets.isEmpty()) {
-            cell.begin(centre, nowUs, beatUs);
-            cells.add(cell);
-          }
-          WidthBudget budget =
-              budgets.computeIfAbsent(budgetKeyOf(centre.key()), key -> new WidthBudget());
-          budget.cells.add(cell);
-          cell.join(budget, allowed.relative());
-        }
+  /** Gives each subject its rule but for the stretch. All sums must, before any enters a market. */
+  void giveShapes() {
+    if (term.isCoarse()) {
+      Watchlist watchlist = new Watchlist(term, latest, members.members(), ownMembers());
+      watched = watchlist.keys();
+      term.measureOnly(watched);
+      Rule shape = shapeOfKeys(Slack.NONE);
+      for (PlannedSubject subject : subjects) {
+        subject.require(term, watchlist.ruleOf(subject.subject().sources().size(), shape));
       }
+      term.statistics().onListingChosen(watchlist.ownListing());
+    } else {
+      Rule shape = commonShape();
+      subjects.forEach(subject -> subject.require(term, shape));
     }
-    setLimits();
-    return budgets.values();
   }
 
-  /** Gives each subject its rule, once the cells have been granted their slacks. */
-  void grant() {
-    if (histograms != null) {
-      histograms.grant(subjects, latest.overReported(), allowedByBudget);
+  /** Adds its budgets to a market, and the stakes that its subjects have in them. */
+  void enter(Market market, boolean isFull, long nowUs, long beatUs) {
+    findBudgets();
+    if (allowed.isEmpty()) {
       return;
     }
-
-    Slack others = new Slack(term.term().hasKeys() ? unbudgeted() : HalfWidth.NONE, null);
+    int first = market.addBudgets(allowed.size());
+    boolean isRelative = !term.term().hasKeys() && allowance.isRelative();
+    double[] stakes = new double[allowed.size()];
     for (PlannedSubject subject : subjects) {
-      if (watched == null) {
-        subject.require(
-            term,
-            new Rule(namedOf(subject, budgets.keySet(), others), others, term.firstListing()));
-      } else {
-        double share = (double) subject.subject().sources().size() / members.members();
-        subject.require(term, watched.ruleOf(share, namedOf(subject, watched.keys(), others)));
+      double size = findStakes(subject, stakes);
+      if (size >= 0) {
+        Buyer buyer = subject.findOrCreateBuyer();
+        if (!market.has(buyer)) {
+          buyer.begin(size, nowUs, beatUs);
+          market.add(buyer, subject.group(), isFull ? Double.MAX_VALUE : mostSlackOf(subject, buyer, nowUs));
+        }
+        if (!isRelative) {
+          buyer.forbidRelativeSlack();
+        }
+        addStakes(buyer, stakes, first, market);
       }
     }
-    term.statistics().onListingChosen(watched == null ? null : watched.ownListing());
+    double share = bookedShare();
+    for (int budget = 0; budget < allowed.size(); budget++) {
+      market.setLimit(first + budget, share * allowed.getDouble(budget));
+    }
+  }
+
+  void grant(Market market) {
+    for (PlannedSubject subject : subjects) {
+      Buyer buyer = subject.buyer();
+      if (buyer != null && market.has(buyer)) {
+        subject.grant(market.slackOf(buyer));
+      }
+    }
+  }
+
+  /** A subject may not grow while a sum that shares it is not there to keep its own budgets. */
+  private static double mostSlackOf(PlannedSubject subject, Buyer buyer, long nowUs) {
+    boolean areAllThere =
+        subject.terms().stream().allMatch(term -> term.statistics().plannedUs() == nowUs);
+    return areAllThere || buyer.slack == 0 ? Double.MAX_VALUE : buyer.slack;
+  }
+
+  private Rule commonShape() {
+    if (term.reduction() instanceof HistogramSum sum) {
+      return new HistogramRules(term, sum.q()).shapeFor(latest);
+    }
+    term.statistics().onListingChosen(null);
+    if (term.term().hasKeys()) {
+      return shapeOfKeys(new Slack(unbudgeted(), null));
+    }
+    return allowance.strictest().amount() > 0 ? OF_ONE_CELL : Rule.exact(Listing.ALL);
+  }
+
+  /**
+   * Weighs the keys so that, if all zones were alike, a stretch of 1 would use just what each key
+   * is allowed. The weights of two sums that share a subject can then be compared.
+   */
+  private Rule shapeOfKeys(Slack others) {
+    Growth growth = allowance.isRelative() ? Growth.TAPERED : Growth.FIXED;
+    int zones = members.slices().size();
+    Map<Key, Slack> wanted = new HashMap<>();
+    for (int cell = 0; cell < latest.size(); cell++) {
+      if (matters(latest.key(cell))) {
+        double weight =
+            allowance.widthOf(latest, cell) / 2 / zones / growth.at(latest.middle(cell) / zones);
+        wanted.put(latest.key(cell), Slack.weighing(Double.isFinite(weight) ? weight : 0));
+      }
+    }
+    Map<Key, Slack> named = KeyWeights.choose(term.statistics().named(), wanted);
+    term.statistics().onKeysWeighed(named);
+    return new Rule(named, others, term.firstListing(), new Stretch(0, growth));
+  }
+
+  private boolean matters(Key key) {
+    return watched == null || watched.contains(key);
+  }
+
+  private void findBudgets() {
+    for (int cell = 0; cell < latest.size(); cell++) {
+      double half = allowance.widthOf(latest, cell) / 2;
+      Key key = budgetKeyOf(latest.key(cell));
+      if (half > 0 && matters(key) && !budgets.containsKey(key)) {
+        budgets.put(key, allowed.size());
+        allowed.add(half);
+      }
+    }
   }
 
   private Key budgetKeyOf(Key key) {
-    return histograms == null ? key : histograms.histogramOf(key);
+    return term.term().isOfHistogram() ? HistogramRules.budgetKeyOf(key, term) : key;
   }
 
-  private Map<Key, Slack> namedOf(PlannedSubject subject, Set<Key> keys, Slack others) {
-    Map<Key, Slack> named = new HashMap<>();
-    for (Key key : keys) {
-      Cell cell = budgets.containsKey(key) ? subject.cell(key) : null;
-      Slack slack = cell == null ? others : new Slack(cell.granted(), null);
-      if (watched != null || !slack.equals(others)) {
-        named.put(key, slack);
+  /**
+   * Finds what one unit of a subject's slack takes of each budget. Returns the size of its largest
+   * cell that has one, or a negative number if none has.
+   */
+  private double findStakes(PlannedSubject subject, double[] stakes) {
+    Arrays.fill(stakes, 0);
+    double size = -1;
+    for (KeyedValue centre : subject.centres()) {
+      double value = centre.range().middle();
+      int budget = budgets.getOrDefault(budgetKeyOf(centre.key()), -1);
+      if (budget >= 0 && centre.possibly() > 0 && Double.isFinite(value)) {
+        stakes[budget] = Math.max(stakes[budget], subject.reachPerSlack(centre.key(), value));
+        size = stakes[budget] > 0 ? Math.max(size, Math.abs(value)) : size;
       }
     }
-    // A key that is allowed no slack must not be given that of the others.
-    allowance
-        .byKey()
-        .forEach(
-            (key, allowed) -> {
-              if (allowed.amount() == 0 && watched == null && !others.equals(Slack.NONE)) {
-                named.put(key, Slack.NONE);
-              }
-            });
-    return named.size() == 1 ? Map.copyOf(named) : named;
+    return size;
+  }
+
+  private void addStakes(Buyer buyer, double[] stakes, int first, Market market) {
+    double noise = 0;
+    for (int budget = 0; budget < stakes.length; budget++) {
+      if (stakes[budget] > 0) {
+        market.addStake(buyer, first + budget, stakes[budget]);
+        noise += buyer.noise * stakes[budget] / allowed.getDouble(budget) / stakes.length;
+      }
+    }
+    // A subject that is far noisier than any slack it could have would otherwise claim it all.
+    noise = Math.min(noise, MOST_DEMAND);
+    demand += Math.cbrt(noise * noise);
   }
 
   /** Shares of the cells' own values add up to that share of the whole, so they need no budget. */
   private HalfWidth unbudgeted() {
     double least = Double.POSITIVE_INFINITY;
-    for (KeyedValue value : latest.overReported().listed()) {
-      double share = allowance.widthOf(value) / 2 / Math.abs(value.range().middle());
+    for (int cell = 0; cell < latest.size(); cell++) {
+      double share = allowance.widthOf(latest, cell) / 2 / Math.abs(latest.middle(cell));
       least = share > 0 ? Math.min(least, share) : least;
     }
     return Double.isInfinite(least)
@@ -158,44 +231,24 @@ final class SumRules {
         : new HalfWidth(Math.min(MOST_FOR_OTHERS, Math.scalb(1f, Math.getExponent(least))), true);
   }
 
-  private void setLimits() {
-    TermStatistics statistics = term.statistics();
-    double booked = statistics.bookWidth(members.slices().size());
-    if (watched != null) {
-      booked = Math.min(booked, FOR_RANKINGS);
-    }
+  /** Returns the share of each key's allowance that this coordinator gives out. */
+  private double bookedShare() {
+    double booked = term.statistics().bookWidth(members.slices().size());
     if (term.hasEstimates()) {
       booked = Math.min(booked, USUAL_ERROR * Math.sqrt(members.slices().size()));
     }
 
-    for (KeyedValue value : latest.overReported().listed()) {
-      WidthBudget budget = budgets.get(budgetKeyOf(value.key()));
-      if (budget != null) {
-        budget.limit = allowance.widthOf(value) / 2;
-      }
-    }
-    double share = booked * term.shareBesideMissing() * claimShare();
-    budgets
-        .values()
-        .forEach(budget -> budget.limit = Math.max(share * budget.limit, Float.MIN_NORMAL));
+    return booked * term.shareBesideMissing() * claimShare();
   }
 
   /** Coordinators share a width as one would share it among all their cells: by the cube root. */
   private double claimShare() {
     TermStatistics statistics = term.statistics();
-    double demand = 0;
-    for (WidthBudget budget : budgets.values()) {
-      double allowed = budget.limit;
-      for (Cell cell : budget.cells) {
-        // A cell that is far noisier than any slack it could have would otherwise claim it all.
-        double noise = Math.min(cell.noise, MOST_DEMAND * allowed);
-        demand += Math.cbrt(noise * noise);
-      }
-    }
     // The others know only the last claim. With the new one, the shares would not add up to 1.
     double claimed = statistics.ownDemand();
     double others = statistics.othersDemand();
-    statistics.demand(demand);
+    double width = allowed.doubleStream().average().orElseThrow();
+    statistics.demand(demand * Math.cbrt(width * width));
     return Double.isNaN(others) || claimed == 0
         ? (double) ownMembers() / members.members()
         : claimed / (claimed + others);

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.coordinator.terms.TermStatistics.Headroom;
+import java.util.HashMap;
 import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Rule;
@@ -31,13 +33,22 @@ final class Watchlist {
    * Relays' ceilings may overstate any other key by this share of the gap between the last leader
    * and the best such key.
    */
-  private static final double AT_RELAYS = 0.4;
+  private static final double AT_RELAYS = 0.35;
+
+  /** The best such key may be overstated by this share of the gap besides, and others in proportion. */
+  private static final double FOR_RISES = 0.2;
+
+  /** No key may rise by more than this share of itself unreported. */
+  private static final double LARGEST_RISE = 0.5;
+
+  /** New ceilings go to every subject, so the old are kept until they are out by this factor. */
+  private static final double TOLERANCE = 1.25;
 
   /**
    * The bounds that the coordinators put on the keys which they leave out may overstate one by this
    * share of the gap.
    */
-  private static final double AT_COORDINATORS = 0.6;
+  private static final double AT_COORDINATORS = 0.65;
 
   /** The set has this many keys for each leader when it is chosen. */
   private static final int KEYS_PER_LEADER = 3;
@@ -45,24 +56,31 @@ final class Watchlist {
   /** Rounding may take one part in two to this power of a leader's width. */
   private static final int SPARE_BITS = 6;
 
+  /** The number of members is rounded up to this grid, so that a join seldom changes a ceiling. */
+  private static final FloatGrid COUNTS = new FloatGrid(2);
+
   private final LiveTerm term;
   private final double ownShare;
   private final Set<Key> keys;
   private final double gap;
   private final double lastLeader;
   private final int valueBits;
+  private final int members;
+  private final Headroom headroom;
+  private final Map<Integer, Rule> rulesBySize = new HashMap<>();
 
-  /** Takes the share of the term's members that are in this coordinator's zones. */
-  Watchlist(LiveTerm term, KeyedSummary latest, double ownShare) {
+  /** Takes how many members the term has, and how many of them are in this coordinator's zones. */
+  Watchlist(LiveTerm term, KeyedSummary latest, int members, int ownMembers) {
     this.term = term;
-    this.ownShare = ownShare;
+    this.members = members;
+    this.ownShare = (double) ownMembers / members;
     Listing held = term.listing();
-    double overstated = term.statistics().gap() * AT_RELAYS;
+    Headroom given = term.statistics().headroom();
     ToDoubleFunction<KeyedValue> likely =
         value ->
             value.range().isOpen()
                 ? value.hi()
-                : Math.max(value.range().middle(), value.hi() - overstated);
+                : Math.max(value.range().middle(), (value.hi() - given.ceiling()) / (1 + given.rise()));
     List<KeyedValue> ranked =
         latest.listed().stream().sorted(Comparator.comparingDouble(likely).reversed()).toList();
     this.keys =
@@ -76,25 +94,31 @@ final class Watchlist {
             .orElse(0);
     this.lastLeader = last == null || last.isOpen() ? 0 : last.lo();
     this.gap = Double.isFinite(lastLeader - rival) ? Math.max(0, lastLeader - rival) : 0;
-    this.valueBits =
+    int bits =
         bitsFor(ranked.subList(0, Math.min(ranked.size(), term.leadersNeeded())), term.allowance());
-    term.statistics().onGapChosen(gap);
+    this.valueBits = held.valueBits() == bits + 1 ? bits + 1 : bits;
+    float rise = gap == 0 ? 0 : (float) Math.min(LARGEST_RISE, FOR_RISES * gap / Math.abs(rival));
+    boolean isKept = isNear(given.rise(), rise, TOLERANCE * TOLERANCE) && isNear(given.ceiling(), AT_RELAYS * gap, TOLERANCE);
+    this.headroom = isKept ? given : new Headroom(rise, AT_RELAYS * gap);
+    term.statistics().onHeadroomChosen(headroom);
   }
 
   Set<Key> keys() {
     return keys;
   }
 
-  /**
-   * Returns the rule of a subject that has this share of the term's members, and these slacks for
-   * the watched keys.
-   */
-  Rule ruleOf(double share, Map<Key, Slack> named) {
-    double ceiling = AT_RELAYS * gap * share;
-    Slack.Band band =
-        ceiling > 0 ? new Slack.Band(new Range(0, ceiling / 2), new Range(0, ceiling)) : null;
-    return new Rule(
-        named, new Slack(HalfWidth.of(ceiling, 0, false), band), listingAbove(ceiling / 2));
+  /** Returns the rule of a subject with so many members, given one that weighs the watched keys. */
+  Rule ruleOf(int size, Rule weighed) {
+    Rule rule = rulesBySize.get(size);
+    if (rule == null) {
+      double ceiling = headroom.ceiling() * size / COUNTS.valueAt(COUNTS.ceiling(members));
+      Slack.Band band =
+          ceiling > 0 ? new Slack.Band(new Range(0, ceiling / 2), new Range(0, ceiling)) : null;
+      Slack others = new Slack(new HalfWidth(headroom.rise(), true), band);
+      rule = new Rule(weighed.named(), others, listingAbove(ceiling / 2), weighed.stretch());
+      rulesBySize.put(size, rule);
+    }
+    return rule;
   }
 
   /**
@@ -112,6 +136,10 @@ final class Watchlist {
             ? Listing.of(Integer.MAX_VALUE, keys, new Range(floor, Range.ALL.hi()))
             : Listing.of(term.firstListing().leaders(), keys, Range.ALL);
     return listing.withValueBits(valueBits);
+  }
+
+  private static boolean isNear(double one, double other, double factor) {
+    return one <= factor * other && other <= factor * one;
   }
 
   private static int bitsFor(List<KeyedValue> leaders, Allowance allowance) {

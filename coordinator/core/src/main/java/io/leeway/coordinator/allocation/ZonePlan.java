@@ -78,6 +78,7 @@ public final class ZonePlan {
   private List<Plan.Addition> added = new ArrayList<>();
   private long addedSinceUs = Long.MIN_VALUE;
   private final BitSet withNewRules = new BitSet();
+  private final BitSet withNewTargets = new BitSet();
   private @Nullable MovePlan moves;
   private boolean hasPlannedMoves;
 
@@ -286,11 +287,13 @@ public final class ZonePlan {
     if (!hasPlannedMoves || !byMetric.isEmpty()) {
       hasPlannedMoves = true;
       List<MovePlan.NewTarget> targets =
-          byMetric.values().stream()
-              .flatMap(Set::stream)
-              .map(PlannedSubject::takeNewTarget)
+          withNewTargets.stream()
+              .mapToObj(byNumber::get)
+              .filter(subject -> subject != null && subject.metric() >= 0)
+              .map(subject -> requireNonNull(subject).takeNewTarget())
               .filter(Objects::nonNull)
               .toList();
+      withNewTargets.clear();
       moves =
           new MovePlan((float) noiseMultiple, (float) (budget * session.zone().size()), targets);
     }
@@ -299,6 +302,10 @@ public final class ZonePlan {
   /** Adds to the next plan any change in what the servers in maintenance are to evaluate. */
   void planWarmups(Supplier<Set<Expression>> queriesLookingBack) {
     warmups.follow(zone, queriesLookingBack);
+  }
+
+  void onTargetChanged(PlannedSubject subject) {
+    withNewTargets.set(subject.number());
   }
 
   void onRuleChanged(PlannedSubject subject) {
@@ -325,9 +332,9 @@ public final class ZonePlan {
     withNewRules.stream()
         .forEach(
             number -> {
-              Rule rule = requireNonNull(byNumber.get(number)).takeNewRule();
+              Plan.NewRule rule = requireNonNull(byNumber.get(number)).takeNewRule();
               if (rule != null) {
-                rules.add(new Plan.NewRule(number, rule));
+                rules.add(rule);
               }
             });
     withNewRules.clear();

@@ -1,6 +1,6 @@
 package io.leeway.coordinator.explain;
 
-import io.leeway.coordinator.allocation.Cell;
+import io.leeway.coordinator.allocation.Buyer;
 import io.leeway.coordinator.allocation.PlannedSubject;
 import io.leeway.coordinator.allocation.ZonePlan;
 import io.leeway.coordinator.terms.LiveGroup;
@@ -40,15 +40,15 @@ final class CellCosts {
     return group.terms().stream().map(zone::subjectOf).filter(Objects::nonNull).toList();
   }
 
-  /** One report carries all the cells. A subject that has none is exact, and may always be sent. */
+  /** One report carries all the cells. A subject that buys no slack is exact, and may always be sent. */
   private static double chanceOfReport(List<PlannedSubject> subjects, int factor) {
     double allStay = 1;
     for (PlannedSubject subject : subjects) {
-      if (subject.cells().isEmpty() && !subject.centres().isEmpty()) {
+      Buyer buyer = subject.buyer();
+      if (buyer != null) {
+        allStay *= 1 - CostModel.escapes(factor * buyer.slack(), buyer.noise());
+      } else if (!subject.centres().isEmpty()) {
         return 1;
-      }
-      for (Cell cell : subject.cells()) {
-        allStay *= 1 - CostModel.escapes(factor * cell.slack(), cell.noise());
       }
     }
     return 1 - allStay;

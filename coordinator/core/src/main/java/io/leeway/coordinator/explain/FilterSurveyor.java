@@ -100,8 +100,8 @@ record FilterSurveyor(RoundContext context, ZonePlans plans, GaugeCache gauges, 
       return subject.centres().stream()
           .map(centre -> new ZonePool(zone, size, noise, widthAround(centre, subject)));
     }
-    return subject.cells().stream()
-        .map(cell -> new ZonePool(zone, size, cell.noise(), 2 * cell.slack()));
+    return Stream.ofNullable(subject.buyer())
+        .map(buyer -> new ZonePool(zone, size, buyer.noise(), 2 * buyer.slack()));
   }
 
   /** Returns twice the distance from a max or a min to the edge at which it would be reported. */

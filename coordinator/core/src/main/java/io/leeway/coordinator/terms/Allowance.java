@@ -23,6 +23,23 @@ public record Allowance(Map<Key, HalfWidth> byKey) {
             .at(value.range().isOpen() ? 0 : value.range().middle());
   }
 
+  /** Returns the same for one of a summary's cells. */
+  public double widthOf(KeyedSummary values, int cell) {
+    double middle = values.middle(cell);
+    return 2
+        * byKey.getOrDefault(values.key(cell), HalfWidth.NONE).at(Double.isFinite(middle) ? middle : 0);
+  }
+
+  /** Returns whether each key that is allowed any width is allowed a share of its value. */
+  public boolean isRelative() {
+    for (HalfWidth width : byKey.values()) {
+      if (!width.relative() && width.amount() > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns one half-width that is within every key's. It is none if there are no keys. */
   public HalfWidth strictest() {
     boolean isRelative = byKey.values().stream().allMatch(HalfWidth::relative);
@@ -39,22 +56,27 @@ public record Allowance(Map<Key, HalfWidth> byKey) {
    * Returns the value that uses the greatest share of its width, or null if none is allowed any.
    */
   public @Nullable KeyedValue widestOf(KeyedSummary values) {
-    KeyedValue widest = null;
-    for (KeyedValue value : values.listed()) {
-      if (widthOf(value) > 0 && (widest == null || shareUsedBy(value) > shareUsedBy(widest))) {
-        widest = value;
-      }
-    }
-    return widest;
+    int widest = widestCellOf(values);
+    return widest < 0 ? null : values.listed().get(widest);
   }
 
   /** Returns the greatest share of its width that any value uses, or NaN if none is allowed any. */
   public double shareUsedBy(KeyedSummary values) {
-    KeyedValue widest = widestOf(values);
-    return widest == null ? Double.NaN : shareUsedBy(widest);
+    int widest = widestCellOf(values);
+    return widest < 0 ? Double.NaN : (values.hi(widest) - values.lo(widest)) / widthOf(values, widest);
   }
 
-  private double shareUsedBy(KeyedValue value) {
-    return (value.hi() - value.lo()) / widthOf(value);
+  private int widestCellOf(KeyedSummary values) {
+    int widest = -1;
+    double most = 0;
+    for (int cell = 0; cell < values.size() && !byKey.isEmpty(); cell++) {
+      double allowed = widthOf(values, cell);
+      double share = (values.hi(cell) - values.lo(cell)) / allowed;
+      if (allowed > 0 && (widest < 0 || share > most)) {
+        widest = cell;
+        most = share;
+      }
+    }
+    return widest;
   }
 }

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Combination;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertDeciders;
@@ -35,6 +38,9 @@ public final class LiveGroup implements Certifier.Group {
    * terms.
    */
   private static final long PLANNING_STEPS_PER_KEY = 500;
+
+  /** A term that is quiet keeps about this share of a query's width, in case it wakes. */
+  private static final double LEAST_CLAIM = 0.03;
 
   private final LiveQuery query;
   private final SortedMap<String, String> labels;
@@ -123,13 +129,47 @@ public final class LiveGroup implements Certifier.Group {
     WorkMeter meter = new WorkMeter(PLANNING_STEPS_PER_KEY * keys);
     try {
       Formula.Inputs inputs = new Formula.Inputs(values, latest.instantUs(), meter);
-      return allowancesOf(
-          term,
-          latest,
-          new Sensitivity(expression.formula(), inputs, value -> allowedWidth(asked, value)));
+      Sensitivity sensitivity =
+          new Sensitivity(expression.formula(), inputs, value -> allowedWidth(asked, value));
+      if (terms.size() > 1) {
+        favourNoisyTerms(sensitivity);
+      }
+      return allowancesOf(term, latest, sensitivity);
     } catch (WorkMeter.Overrun e) {
       return Map.of();
     }
+  }
+
+  /**
+   * Shares the width among sums as one sum's is shared among its subjects, by the noise that each
+   * adds to the result. The parts stay equal unless every term is a sum whose noise is known.
+   */
+  private void favourNoisyTerms(Sensitivity sensitivity) {
+    double[] claims = new double[terms.size()];
+    for (int index = 0; index < claims.length; index++) {
+      LiveTerm term = terms.get(index);
+      TermResult latest = term.statistics().latest();
+      if (latest == null || term.question().combination() != Combination.SUM || term.term().isOfHistogram()) {
+        return;
+      }
+      KeyedSummary values = latest.overReported();
+      double width = 0;
+      for (int cell = 0; cell < values.size(); cell++) {
+        width += widthOf(index, values.key(cell), latest, sensitivity) / values.size();
+      }
+      claims[index] =
+          (term.statistics().ownDemand() + term.statistics().othersDemand()) / Math.cbrt(width * width);
+    }
+    double all = Arrays.stream(claims).sum();
+    if (all > 0 && Double.isFinite(all)) {
+      sensitivity.shareBy(index -> LEAST_CLAIM + claims[index] / all);
+    }
+  }
+
+  private double widthOf(int index, Key key, TermResult latest, Sensitivity sensitivity) {
+    boolean averages = expression.uses().get(index).aggregate() == Aggregate.AVG;
+    return sensitivity.widthOf(index, terms.get(index).term().labelsOf(key.values()))
+        * (averages ? latest.summary().reporting() : 1);
   }
 
   private Map<Key, HalfWidth> allowancesOf(
@@ -140,16 +180,10 @@ public final class LiveGroup implements Certifier.Group {
             && sensitivity.results().stream().allMatch(asked.bound()::isRelativeAt);
     Map<Key, HalfWidth> allowances = new HashMap<>();
     for (KeyedValue value : latest.overReported().listed()) {
-      Labels group = term.term().labelsOf(value.key().values());
       double strictest = Double.POSITIVE_INFINITY;
       for (int index = 0; index < terms.size(); index++) {
         if (terms.get(index) == term) {
-          boolean averages = expression.uses().get(index).aggregate() == Aggregate.AVG;
-          strictest =
-              Math.min(
-                  strictest,
-                  sensitivity.widthOf(index, group)
-                      * (averages ? latest.summary().reporting() : 1));
+          strictest = Math.min(strictest, widthOf(index, value.key(), latest, sensitivity));
         }
       }
       allowances.put(

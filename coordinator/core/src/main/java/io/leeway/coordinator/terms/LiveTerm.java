@@ -1,5 +1,8 @@
 package io.leeway.coordinator.terms;
 
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.ResolvedTerm;
@@ -73,6 +76,16 @@ public final class LiveTerm extends ResolvedTerm {
         .mapToLong(group -> group.query().standing().sinceUs())
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns whether any of its queries is an alert, whose allowance follows its value closely. */
+  public boolean hasAlerts() {
+    for (LiveGroup group : groups) {
+      if (group.query().standing().query().alert() != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether any of its queries is of a kind that has estimates, and has not opted out. */
@@ -149,11 +162,13 @@ public final class LiveTerm extends ResolvedTerm {
   public boolean hasUnwatchedLeader() {
     TermResult latest = statistics.latest();
     Set<Key> watched = listing().wanted();
-    return latest != null
-        && !watched.isEmpty()
-        && foremostFirst(latest.overReported()).stream()
-            .limit(leadersNeeded())
-            .anyMatch(leader -> !watched.contains(leader.key()));
+    if (latest == null || watched.isEmpty() || leadersNeeded() == 0) {
+      return false;
+    }
+    KeyedSummary values = latest.overReported();
+    return Arrays.stream(foremostFirst(values))
+        .limit(leadersNeeded())
+        .anyMatch(leader -> !watched.contains(values.key(leader)));
   }
 
   /** Returns whether the true values behind two lists of ranges are certain to differ. */
@@ -173,7 +188,7 @@ public final class LiveTerm extends ResolvedTerm {
     int k = leadersNeeded();
     Set<Key> watched = listing().wanted();
     int leaders = k == 0 ? KEYS_PLANNED : Math.max(k, 4 * k - watched.size());
-    if (summary.values().listed().size() <= leaders
+    if (summary.values().size() <= leaders
         || reduction() instanceof Quantile
         || term().isOfHistogram()) {
       return summary;
@@ -188,29 +203,37 @@ public final class LiveTerm extends ResolvedTerm {
    */
   public @Nullable Range pivotOf(KeyedSummary values) {
     int k = term().hasKeys() ? leadersNeeded() : 1;
-    List<KeyedValue> leaders = k == 0 ? List.of() : foremostFirst(values);
-    return k == 0 || leaders.size() < k ? null : leaders.get(k - 1).range();
+    if (k == 0 || values.size() < k) {
+      return null;
+    }
+    int[] cells = foremostFirst(values);
+    return cells.length < k ? null : values.range(cells[k - 1]);
   }
 
   /** Returns where the values are that its answers show: a ranking's leaders, or else all. */
   public List<Range> leadersOf(KeyedSummary values) {
     int k = leadersNeeded();
-    return foremostFirst(values).stream()
+    return Arrays.stream(foremostFirst(values))
         .limit(k == 0 ? KEYS_PLANNED : k)
-        .map(KeyedValue::range)
+        .mapToObj(values::range)
         .toList();
   }
 
-  /** Returns the listed values that certainly exist, in the order of a ranking. */
-  public List<KeyedValue> foremostFirst(KeyedSummary values) {
-    Comparator<KeyedValue> order =
+  /** Returns the listed cells that certainly exist, in the order of a ranking. */
+  public int[] foremostFirst(KeyedSummary values) {
+    int[] cells = new int[values.size()];
+    int count = 0;
+    for (int cell = 0; cell < cells.length; cell++) {
+      if (values.surely(cell) > 0) {
+        cells[count++] = cell;
+      }
+    }
+    IntComparator order =
         reduction().combination().direction() > 0
-            ? Comparator.comparingDouble(value -> -value.lo())
-            : Comparator.comparingDouble(KeyedValue::hi);
-    List<KeyedValue> listed = values.listed();
-    return listed.size() == 1 && listed.get(0).surely() > 0
-        ? listed
-        : listed.stream().filter(value -> value.surely() > 0).sorted(order).toList();
+            ? (one, other) -> Double.compare(values.lo(other), values.lo(one))
+            : (one, other) -> Double.compare(values.hi(one), values.hi(other));
+    IntArrays.stableSort(cells, 0, count, order);
+    return IntArrays.trim(cells, count);
   }
 
   /** The greatest k among its queries, or 0 if any of them needs more than its leading keys. */
@@ -256,9 +279,16 @@ public final class LiveTerm extends ResolvedTerm {
   }
 
   /** Works out its allowance anew, for a plan that is about to be made. */
-  public void beginPlan() {
+  public void beginPlan(long beatUs) {
     statistics.setAllowance(findAllowance());
-    statistics.onPlanned();
+    statistics.onPlanned(beatUs);
+  }
+
+  /** Keeps only some keys' allowances until the next plan, since the widths of the others are no measure of it. */
+  public void measureOnly(Set<Key> keys) {
+    Map<Key, HalfWidth> kept = new HashMap<>(allowance().byKey());
+    kept.keySet().retainAll(keys);
+    statistics.setAllowance(new Allowance(kept));
   }
 
   /** Returns what the strictest of its queries allows each of its latest values. */

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.link.evidence.Slack;
+import io.leeway.protocol.keyed.Key;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.TermResult;
@@ -14,6 +17,16 @@ import org.jspecify.annotations.Nullable;
 public final class TermStatistics {
   /** How sharp a beat's evidence was, as given to {@link #onWidth}. */
   public record Width(boolean fitted, double shareOfAllowed) {}
+
+  /**
+   * How far all the relays together may overstate a key that a ranking does not watch.
+   *
+   * @param rise a share of the key's own value
+   * @param ceiling an amount besides
+   */
+  public record Headroom(float rise, double ceiling) {
+    public static final Headroom NONE = new Headroom(0, 0);
+  }
 
   private static final int BEATS_KEPT = 16;
 
@@ -33,6 +46,8 @@ public final class TermStatistics {
 
   private long beats;
   private int plans;
+  private long plannedUs = Long.MIN_VALUE;
+  private Map<Key, Slack> named = Map.of();
   private @Nullable TermResult latest;
   private Range ownPart = Range.ALL;
   private long ownPartUs = Long.MIN_VALUE;
@@ -43,7 +58,7 @@ public final class TermStatistics {
   private double booked = MOST_TRUST;
   private @Nullable Allowance allowance;
   private boolean hasMoved;
-  private double gap;
+  private Headroom headroom = Headroom.NONE;
   private @Nullable Listing listing;
   private @Nullable Target target;
 
@@ -125,7 +140,22 @@ public final class TermStatistics {
     hasMoved = true;
   }
 
-  void onPlanned() {
+  /** Returns the beat after which it was last planned. */
+  public long plannedUs() {
+    return plannedUs;
+  }
+
+  /** Returns the slacks that the last plan gave to the keys of a sum. */
+  public Map<Key, Slack> named() {
+    return named;
+  }
+
+  public void onKeysWeighed(Map<Key, Slack> chosen) {
+    named = chosen;
+  }
+
+  void onPlanned(long beatUs) {
+    plannedUs = beatUs;
     plans = Math.min(plans + 1, FIRST_PLANS);
   }
 
@@ -150,13 +180,13 @@ public final class TermStatistics {
     return listing;
   }
 
-  /** Returns the gap behind a ranked sum's leaders that the last plan relied on. */
-  public double gap() {
-    return gap;
+  /** Returns the room that the last plan gave to the keys which a ranking does not watch. */
+  public Headroom headroom() {
+    return headroom;
   }
 
-  public void onGapChosen(double chosen) {
-    gap = chosen;
+  public void onHeadroomChosen(Headroom chosen) {
+    headroom = chosen;
   }
 
   public void onListingChosen(@Nullable Listing chosen) {

@@ -1,0 +1,137 @@
+package io.leeway.coordinator.allocation;
+
+import io.leeway.link.evidence.Stretch;
+import io.leeway.link.evidence.Stretch.Growth;
+import io.leeway.protocol.time.PlanningTimes;
+
+/**
+ * One subject of a sum, as the {@link Market} sees it: how noisy it is, and how much slack it has.
+ * With several keys, its move is that of the cell which has gone furthest towards its filter's edge.
+ *
+ * <p>The noise is measured from the reports alone. By Wald's identity, the squared moves between a
+ * random walk's reports add up to its variance times the time, whatever made it report.
+ */
+public final class Buyer {
+  /**
+   * A jump counts as no more than this many times the usual move, or as that fraction of itself.
+   */
+  private static final double OUTLIER = 4;
+
+  /** A slack within this factor of the one that is wanted is left as it is. */
+  private static final double TOLERANCE = 1.05;
+
+  /**
+   * A subject gets no more than this multiple of its noise. More would save almost nothing, and one
+   * that stays put is then exact.
+   */
+  private static final double MOST_NOISES = 20;
+
+  /** The slack of a whole number is rounded down to a whole number while it is under this. */
+  private static final double ROUNDED_BELOW = 16;
+
+  /** Its place in the arrays of the last market that it entered. */
+  int place;
+
+  /** How much the rest of its group lowered the worth of its slack, in the last full plan. */
+  float crowding;
+
+  double noise;
+  double slack;
+
+  private double magnitude;
+  private boolean mayBeRelative;
+  private double squaredMoves;
+  private double observedUs;
+  private long reportedAtUs;
+  private boolean isWhole;
+  private double granted;
+  private boolean isRelative;
+
+  Buyer(long nowUs) {
+    this.reportedAtUs = nowUs;
+  }
+
+  /** Returns one that goes on from here for another subject. */
+  Buyer copy() {
+    Buyer copy = new Buyer(reportedAtUs);
+    copy.crowding = crowding;
+    copy.noise = noise;
+    copy.slack = slack;
+    copy.magnitude = magnitude;
+    copy.squaredMoves = squaredMoves;
+    copy.observedUs = observedUs;
+    copy.isWhole = isWhole;
+    copy.granted = granted;
+    copy.isRelative = isRelative;
+    return copy;
+  }
+
+  /** Returns the deviation of its move from one beat to the next, as of its last plan. */
+  public double noise() {
+    return noise;
+  }
+
+  /** Returns the half-width that its last plan allotted it. A quiet subject is granted less. */
+  public double slack() {
+    return slack;
+  }
+
+  /**
+   * Takes in a report, unless there has been one of the same instant.
+   *
+   * @param isWholeNumber whether the subject has one cell, whose value is a whole number
+   */
+  void onReported(double move, boolean isWholeNumber, long instantUs) {
+    double sinceUs = (double) (instantUs - reportedAtUs);
+    if (sinceUs > 0 && Double.isFinite(move * move)) {
+      double usual =
+          Math.max(held(), observedUs == 0 ? move : Math.sqrt(squaredMoves / observedUs * sinceUs));
+      double counted = Math.min(move, Math.max(OUTLIER * usual, move / OUTLIER));
+      double decay = Math.exp(-sinceUs / (double) PlanningTimes.NOISE_MEMORY_US);
+      squaredMoves = decay * squaredMoves + counted * counted;
+      observedUs = decay * observedUs + sinceUs;
+    }
+    isWhole = sinceUs > 0 ? isWholeNumber : isWhole;
+    reportedAtUs = instantUs;
+  }
+
+  /** Enters a plan, with a value of about this size. */
+  void begin(double size, long nowUs, long beatUs) {
+    magnitude = size;
+    mayBeRelative = true;
+    double silentUs = (double) Math.max(0, nowUs - reportedAtUs);
+    double perUs = observedUs == 0 ? 0 : squaredMoves / observedUs;
+    // A silent subject has moved by less than its slack.
+    double unseen = Math.min(perUs * silentUs, held() * held() / 4);
+    double decay = Math.exp(-silentUs / (double) PlanningTimes.NOISE_MEMORY_US);
+    double spanUs = decay * observedUs + silentUs;
+    noise = Math.sqrt(beatUs * (spanUs == 0 ? perUs : (decay * squaredMoves + unseen) / spanUs));
+  }
+
+  /** Keeps this plan from making its slack a share of its value. */
+  void forbidRelativeSlack() {
+    mayBeRelative = false;
+  }
+
+  /** Puts the slack that it has bought into effect. */
+  void grant() {
+    double wanted = Math.min(slack, MOST_NOISES * noise);
+    if (isWhole && wanted < ROUNDED_BELOW) {
+      granted = Math.floor(wanted);
+      isRelative = false;
+    } else if (held() > TOLERANCE * wanted || wanted > TOLERANCE * held()) {
+      // A slack that is large beside the value is fixed, since one jump could multiply a share.
+      isRelative = mayBeRelative && wanted < magnitude / 2;
+      granted = isRelative ? wanted / magnitude : wanted;
+    }
+  }
+
+  /** Returns the stretch that gives its slack to a key of this weight. */
+  Stretch stretchFor(double weight, Growth growth) {
+    return new Stretch((float) (granted / weight), isRelative ? Growth.PROPORTIONAL : growth);
+  }
+
+  private double held() {
+    return isRelative ? granted * magnitude : granted;
+  }
+}
