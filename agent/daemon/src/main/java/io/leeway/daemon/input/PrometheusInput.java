@@ -16,14 +16,18 @@ import io.leeway.daemon.input.ExporterHealth.FailedParts;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +42,15 @@ public final class PrometheusInput implements Input {
   private record Feeds(
       SeriesStore store, Feed up, UnknownMetrics unseen, UnknownMetrics failedParts) {}
 
+  private static final int READS_PER_RETRY = 60;
+
   private final List<?> settings;
   private final Endpoint endpoint;
   private final Page page;
+
+  /** What tells this page from others in a checkpoint. It is a digest, as a URL may be secret. */
+  private final UUID identity;
+
   private final MetricNames expected;
   private final Sampling sampling;
   private final FeedConfig feedConfig;
@@ -50,6 +60,10 @@ public final class PrometheusInput implements Input {
   private @Nullable Feeds feeds;
   private volatile @Nullable Feed pageFeed;
   private Duration lastReadTook = Duration.ZERO;
+  private long reads;
+
+  /** The metrics that no query needs and that could not be recorded, which are seldom tried. */
+  private Set<String> leftOut = Set.of();
 
   /** The series named {@code up} on the last page that was read, as a federated one has. */
   private Family pagesUp = Scrape.EMPTY.family(UP);
@@ -76,6 +90,11 @@ public final class PrometheusInput implements Input {
     this.endpoint = endpoint;
     this.settings = List.of(endpoint, asksForUtf8Names, labels, expected, gauges, rates, sampling);
     this.page = new Page(endpoint, asksForUtf8Names ? Page.UTF8_NAMES : Page.CLASSIC_NAMES);
+    this.identity =
+        UUID.nameUUIDFromBytes(
+            List.of(endpoint.url(), asksForUtf8Names, labels)
+                .toString()
+                .getBytes(StandardCharsets.UTF_8));
     this.expected = expected;
     this.sampling = sampling;
     this.health = new ExporterHealth(expected);
@@ -121,6 +140,7 @@ public final class PrometheusInput implements Input {
   @Override
   public void addFeeds(SeriesStore store) {
     Feed up = store.addFeed(feedConfig.withOnly(UP::equals));
+    up.outlastRestartsAs("up " + identity);
     // A read that has not ended has not failed, so the last verdict stands until it does.
     up.standFor(sampling.maxAge().plus(endpoint.timeout()));
     feeds =
@@ -147,12 +167,16 @@ public final class PrometheusInput implements Input {
 
   @Override
   public void check() throws IOException {
-    fetch(new PageParser(new Scrape.Builder(metric -> false, maxBytes), Map.of(), 0));
+    fetch(new PageParser(new Scrape.Builder(any -> false, any -> false, maxBytes), Map.of(), 0));
   }
 
   @Override
   public void read(InputSample sample) throws IOException {
-    Scrape.Builder builder = new Scrape.Builder(this::wants, maxBytes);
+    if (++reads % READS_PER_RETRY == 0) {
+      leftOut = Set.of();
+    }
+    Scrape.Builder builder =
+        new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes);
     PageParser parser = new PageParser(builder, lastSamples, sample.wallUs());
     TimeInterval when = sample.time(() -> fetch(parser));
     lastSamples = parser.samples();
@@ -166,11 +190,14 @@ public final class PrometheusInput implements Input {
     if (parser.problem() != null) {
       problems.add(parser.problem());
     }
+    leftOut = new HashSet<>();
     scrape
         .metrics()
         .forEach(
             (metric, family) -> {
-              if (family.problem() != null && family.problem() != Unknown.NOT_EVALUATED) {
+              if (family.problem() != null && !wants(metric)) {
+                leftOut.add(metric);
+              } else if (family.problem() != null && family.problem() != Unknown.NOT_EVALUATED) {
                 problems.add(metric + " is unknown, because " + family.problem().explanation());
               }
             });
@@ -222,6 +249,7 @@ public final class PrometheusInput implements Input {
     Feed feed = pageFeed;
     if (feed == null) {
       feed = requireNonNull(feeds).store().addFeed(feedConfig.withOnly(it -> !it.equals(UP)));
+      feed.outlastRestartsAs("page " + identity);
       pageFeed = feed;
     }
     Duration untilNext = sampling.interval().plus(lastReadTook.multipliedBy(2));

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.RowIndex;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.link.evidence.Stretch.Growth;
 import io.leeway.link.evidence.Stretch;
 import io.leeway.link.evidence.Plan;
@@ -84,6 +87,16 @@ public final class PlannedSubject {
   /** Returns the values last reported of it. */
   public List<KeyedValue> centres() {
     return zone.session().centresOf(subject);
+  }
+
+  /** Returns the centres of all its zone's subjects. */
+  Rows zoneCentres() {
+    return zone.session().centres();
+  }
+
+  /** Returns its row of those, or -1 if the relay has not been heard to have it. */
+  int row() {
+    return zone.session().numberOf(subject);
   }
 
   /** Returns null unless it has been in a budget, which only the subjects of sums are. */
@@ -176,25 +189,28 @@ public final class PlannedSubject {
     return !terms.isEmpty();
   }
 
-  void onRecentred(List<KeyedValue> centres, List<KeyedValue> values, long instantUs) {
+  /** Measures how far it has moved, from its row of centres to its row of values. */
+  void onRecentred(Rows centres, Rows values, RowIndex index, long instantUs) {
     if (buyer == null) {
       return;
     }
-    Map<Key, KeyedValue> before = new HashMap<>();
-    centres.forEach(centre -> before.put(centre.key(), centre));
+    index.index(values, number);
     double furthest = -1;
-    for (KeyedValue value : values) {
-      KeyedValue centre = before.get(value.key());
-      if (centre != null && centre.possibly() > 0 && value.possibly() > 0) {
-        double reach = reachPerSlack(value.key(), centre.range().middle());
-        if (reach > 0) {
-          furthest = Math.max(furthest, Math.abs(value.range().middle() - centre.range().middle()) / reach);
-        }
+    boolean isWhole = false;
+    for (int centre = centres.start(number); centre < centres.end(number); centre++) {
+      int value = index.find(centres.key(centre));
+      if (value >= 0 && centres.possibly(centre) > 0 && values.possibly(value) > 0) {
+        double reach = reachPerSlack(centres.keyOf(centre), centres.middle(centre));
+        double move = Math.abs(values.middle(value) - centres.middle(centre));
+        furthest = reach > 0 ? Math.max(furthest, move / reach) : furthest;
+        isWhole =
+            centres.key(centre) == KeyTable.NONE
+                && values.lo(value) == values.hi(value)
+                && values.lo(value) == Math.rint(values.lo(value));
       }
     }
-    if (furthest >= 0 && buyer != null) {
-      KeyedValue first = values.get(0);
-      buyer.onReported(furthest, first.key().equals(Key.NONE) && first.lo() == first.hi() && first.lo() == Math.rint(first.lo()), instantUs);
+    if (furthest >= 0) {
+      findOrCreateBuyer().onReported(furthest, isWhole, instantUs);
     }
   }
 
@@ -259,8 +275,9 @@ public final class PlannedSubject {
   }
 
   private double firstCentre() {
-    List<KeyedValue> centres = centres();
-    return centres.isEmpty() ? 1 : centres.get(0).range().middle();
+    int row = row();
+    Rows centres = zoneCentres();
+    return row < 0 || centres.size(row) == 0 ? 1 : centres.middle(centres.start(row));
   }
 
   /** Returns zero only if no key has any weight. */

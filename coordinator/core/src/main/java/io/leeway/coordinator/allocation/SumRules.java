@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -195,11 +196,16 @@ final class SumRules {
   private double findStakes(PlannedSubject subject, double[] stakes) {
     Arrays.fill(stakes, 0);
     double size = -1;
-    for (KeyedValue centre : subject.centres()) {
-      double value = centre.range().middle();
-      int budget = budgets.getOrDefault(budgetKeyOf(centre.key()), -1);
-      if (budget >= 0 && centre.possibly() > 0 && Double.isFinite(value)) {
-        stakes[budget] = Math.max(stakes[budget], subject.reachPerSlack(centre.key(), value));
+    int row = subject.row();
+    if (row < 0) {
+      return size;
+    }
+    Rows centres = subject.zoneCentres();
+    for (int cell = centres.start(row); cell < centres.end(row); cell++) {
+      double value = centres.middle(cell);
+      int budget = budgets.getOrDefault(budgetKeyOf(centres.keyOf(cell)), -1);
+      if (budget >= 0 && centres.possibly(cell) > 0 && Double.isFinite(value)) {
+        stakes[budget] = Math.max(stakes[budget], subject.reachPerSlack(centres.keyOf(cell), value));
         size = stakes[budget] > 0 ? Math.max(size, Math.abs(value)) : size;
       }
     }

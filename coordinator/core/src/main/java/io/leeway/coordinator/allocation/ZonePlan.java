@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.protocol.keyed.RowIndex;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -11,11 +12,12 @@ import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Subject;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.seal.Sha256;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -48,6 +50,7 @@ public final class ZonePlan {
   private static final int PARTS_OF_THE_ROOM = 100;
 
   private final RelaySession session;
+  private final RowIndex index = new RowIndex();
   private final Warmups warmups = new Warmups();
   private final Map<Subject, PlannedSubject> subjects = new HashMap<>();
   private final Map<LiveTerm, PlannedSubject> byTerm = new HashMap<>();
@@ -398,10 +401,12 @@ public final class ZonePlan {
         : -1;
   }
 
-  private void onRecentred(int number, List<KeyedValue> centres, List<KeyedValue> values) {
+  private void onRecentred(int number, Rows centres, Rows values) {
     PlannedSubject subject = number < byNumber.size() ? byNumber.get(number) : null;
     if (subject != null) {
-      subject.onRecentred(centres, values, session.instantUs());
+      subject.onRecentred(
+centres, values, index,
+          session.instantUs());
     }
   }
 }

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LocalAggregatorTest {
@@ -131,6 +132,29 @@ class LocalAggregatorTest {
     own.add(relay.say(BEAT_US, false), 0);
 
     assertThat(own.amend(List.of(), 0)).isNull();
+  }
+
+  @Test
+  void aLaterDigestAmendsOnlyTheTermsWhoseTalliesItChanges() {
+    LiveTerm max = Fixtures.termOf(registry, "max(load) within 1");
+    int other = relay.add(max, Slack.NONE);
+    LocalEvidence evidence = new LocalEvidence(BEAT_US, roster);
+    evidence.add(relay.say(BEAT_US, true, update(number, 100), update(other, 60)));
+    evidence.amend(
+        Stream.of(sum, max)
+            .map(it -> new LocalEvidence.Request(it, Listing.ALL, false, 0))
+            .toList(),
+        new OutlierRegistry(),
+        FailureListener.RETHROW,
+        Progress.IGNORED);
+    Digest late = relay.digest(BEAT_US, false, relay.everyone(), List.of(), update(other, 70));
+    late.covered().clear(number);
+
+    evidence.add(relay.session.apply(late));
+
+    List<Object> amended = new ArrayList<>();
+    evidence.forEachAmended(0, amended::add);
+    assertThat(amended).containsExactly(max);
   }
 
   @Test

@@ -12,13 +12,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MarketTest {
-  private final List<WidthBudget> budgets = new ArrayList<>();
-  private final List<Cell> cells = new ArrayList<>();
+  private record Budget(double limit, List<Buyer> cells) {}
+
+  private final List<Budget> budgets = new ArrayList<>();
+  private final List<Buyer> cells = new ArrayList<>();
+  private final Market market = new Market();
 
   @Test
   void withRoomToSpareTheNoisierCellGetsMore() {
-    Cell quiet = cell(1);
-    Cell noisy = cell(8);
+    Buyer quiet = cell(1);
+    Buyer noisy = cell(8);
     budget(300, quiet, noisy);
 
     share();
@@ -30,7 +33,7 @@ class MarketTest {
 
   @Test
   void aCellThatWouldEscapeAnywayGivesUpItsShare() {
-    Cell quiet = cell(1);
+    Buyer quiet = cell(1);
     budget(4, quiet, cell(1_000));
 
     share();
@@ -40,8 +43,8 @@ class MarketTest {
 
   @Test
   void aNoisyCellGetsSomeSlackSinceItSeldomUsesIt() {
-    Cell quiet = cell(1);
-    Cell noisy = cell(10);
+    Buyer quiet = cell(1);
+    Buyer noisy = cell(10);
     budget(2, quiet, noisy);
 
     share();
@@ -51,8 +54,8 @@ class MarketTest {
 
   @Test
   void everyOneOfSeveralOverlappingBudgetsIsKept() {
-    Cell shared = cell(3);
-    Cell right = cell(3);
+    Buyer shared = cell(3);
+    Buyer right = cell(3);
     budget(10, cell(3), shared);
     budget(50, shared, right);
 
@@ -69,10 +72,10 @@ class MarketTest {
   @ParameterizedTest
   @ValueSource(doubles = {1e100, 1e200, 1e308})
   void aCellWithAnAbsurdValueCostsTheOthersNothing(double value) {
-    Cell absurd = cell(0);
-    absurd.begin(KeyedValue.of(Key.NONE, value, value), 0, 1_800_000);
-    Cell shared = cell(1);
-    Cell other = cell(1);
+    Buyer absurd = cell(0);
+    absurd.begin(value, 0, 1_800_000);
+    Buyer shared = cell(1);
+    Buyer other = cell(1);
     budget(value / 100, absurd, shared);
     budget(10, shared, other);
 
@@ -81,28 +84,64 @@ class MarketTest {
     assertThat(List.of(shared.slack, other.slack)).allMatch(slack -> slack > 4 && slack < 6);
   }
 
-  private Cell cell(double noise) {
-    Cell cell = new Cell(KeyedValue.of(Key.NONE, 1e6, 1e6), 0);
+  @Test
+  void slackGoesToTheGroupThatItCanKeepSilent() {
+    Buyer alone = cell(1);
+    Buyer crowded = cellOfGroup(-1, 1);
+    budget(4, alone, crowded);
+    for (int other = 0; other < 3; other++) {
+      budget(0.1, cellOfGroup(-1, 1));
+    }
+
+    share();
+
+    assertThat(alone.slack).isGreaterThan(1.5 * crowded.slack);
+  }
+
+  @Test
+  void aSubjectWithSeveralKeysFillsTheBudgetOfOneAndOverspendsNone() {
+    Buyer left = cell(1);
+    Buyer right = cell(1);
+    int first = market.addBudgets(2);
+    market.setLimit(first, 10);
+    market.setLimit(first + 1, 10);
+    market.addStake(left, first, 1);
+    market.addStake(right, first, 1);
+    market.addStake(left, first + 1, 8);
+    market.addStake(right, first + 1, 1);
+
+    share();
+
+    assertThat(8 * left.slack + right.slack).isBetween(9.9, 10.001);
+    assertThat(right.slack).isGreaterThan(2 * left.slack);
+  }
+
+  private Buyer cell(double noise) {
+    return cellOfGroup(cells.size(), noise);
+  }
+
+  private Buyer cellOfGroup(long group, double noise) {
+    Buyer cell = new Buyer(0);
     cell.noise = noise;
     cells.add(cell);
+    market.add(cell, group, Double.MAX_VALUE);
     return cell;
   }
 
-  private void budget(double limit, Cell... members) {
-    WidthBudget budget = new WidthBudget();
-    budget.limit = limit;
-    for (Cell cell : members) {
-      budget.cells.add(cell);
-      cell.join(budget, false);
+  private void budget(double limit, Buyer... members) {
+    int budget = market.addBudgets(1);
+    market.setLimit(budget, limit);
+    for (Buyer cell : members) {
+      market.addStake(cell, budget, 1);
     }
-    budgets.add(budget);
+    budgets.add(new Budget(limit, List.of(members)));
   }
 
   private void share() {
-    Market market = new Market(budgets, cells);
+    market.shareEqually();
+    market.open();
     IntStream.range(0, Market.ROUNDS).forEach(round -> market.trade());
     market.close();
-    WidthBudget.fit(budgets, cells, 1);
-    WidthBudget.fit(budgets, cells, Market.LARGEST_STEP);
+    cells.forEach(cell -> cell.slack = market.slackOf(cell));
   }
 }

@@ -156,7 +156,7 @@ class CellWidthsTest {
         plan.rules()
             .forEach(
                 rule ->
-                    slacks.put(relay.zone(), rule.rule().slackOf(Key.NONE).halfWidth().at(START)));
+                    slacks.put(relay.zone(), rule.stretch().at(START)));
       } else if (message instanceof Digest digest) {
         reports += digest.reports();
       }

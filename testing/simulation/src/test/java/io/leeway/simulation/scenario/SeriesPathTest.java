@@ -25,7 +25,6 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.EncodedReadings.NewNames;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValueCodec;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
@@ -157,7 +156,7 @@ class SeriesPathTest {
     assertThat(sentOf(Digest.class))
         .filteredOn(
             digest -> zoneOf(digest).equals("a") && Timetable.DEFAULT.isBeat(digest.instantUs()))
-        .flatMap(digest -> Update.decode(digest.changes().updates(), new KeyPool()))
+        .flatMap(digest -> Update.decode(digest.changes().updates()))
         .flatMap(update -> update.values().listed())
         .as("a beat sends again only the gauges, which move and add up to some 200")
         .isNotEmpty()
