@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.model.keyed.Combination;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -189,8 +190,8 @@ final class DigestProposal implements DigestChecker.Proposal {
   /** A cell that has only a ceiling has its centre one slack below that. */
   private static boolean isWorthRecentring(KeyedValue value, KeyedValue filter, Rule rule) {
     double middle = value.range().middle();
-    double slack = rule.slackOf(value.key()).halfWidth().at(middle);
-    return Math.abs(filter.hi() - slack - middle) > slack / 2;
+    double slack = rule.reachOf(value.key(), middle, Combination.SUM);
+    return Math.abs(filter.hi() - slack - middle) > slack / (rule.slackOf(value.key()).weight() > 0 ? 10 : 2);
   }
 
   /**
@@ -228,7 +229,7 @@ final class DigestProposal implements DigestChecker.Proposal {
     int bits = KeyedValueCodec.COARSEST_BITS;
     for (KeyedValue value : values) {
       double size = Math.max(-value.lo(), value.hi());
-      double slack = rule.slackOf(value.key()).halfWidth().at(size);
+      double slack = rule.reachOf(value.key(), size, Combination.MAX);
       bits = Math.max(bits, Math.getExponent(size) - Math.getExponent(slack) + SPARE_BITS);
     }
     return Math.min(bits, Math.min(rule.listing().valueBits(), KeyedValueCodec.MOST_BITS));

@@ -199,7 +199,7 @@ public final class RelaySession {
   }
 
   /** Returns a negative number if the relay's latest digest knew no such subject. */
-  int numberOf(Subject subject) {
+  public int numberOf(Subject subject) {
     return layout.numberOf(subject);
   }
 
