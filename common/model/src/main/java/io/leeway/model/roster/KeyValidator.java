@@ -11,6 +11,7 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +38,22 @@ public final class KeyValidator {
     }
   }
 
-  /** Whether one server could have reported these values. */
-  public boolean accepts(List<KeyedValue> values, Member server) {
-    return values.stream().allMatch(value -> isKeyOf(server, value.key().values()));
+  /** Returns whether a server could have reported a key. */
+  public boolean accepts(Key key, Member server) {
+    return isKeyOf(server, key.values());
+  }
+
+  /** Equal validators accept the same keys. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof KeyValidator that
+        && Objects.equals(by, that.by)
+        && replaced.equals(that.replaced);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(by, replaced);
   }
 
   /** Whether the values of these sources of a zone could have been combined into the summary. */
