@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Rule;
+import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Update.Kind;
