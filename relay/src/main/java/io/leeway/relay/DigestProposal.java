@@ -1,6 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.model.keyed.Combination;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -11,6 +10,7 @@ import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Update.Kind;
 import io.leeway.link.evidence.Updates;
+import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
@@ -40,7 +40,9 @@ final class DigestProposal implements DigestChecker.Proposal {
   /** A cell is sent along with its group once it has used this share of its slack. */
   private static final double USED = 0.5;
 
-  /** A cell that is in a budget is sent sooner, since the width that it frees is given out again. */
+  /**
+   * A cell that is in a budget is sent sooner, since the width that it frees is given out again.
+   */
   private static final double USED_IF_BUDGETED = 0.1;
 
   private final TrueTallies truth;
@@ -201,14 +203,15 @@ final class DigestProposal implements DigestChecker.Proposal {
   }
 
   /**
-   * Returns whether a value has used up enough of its slack to be sent with the others. A cell that has only a ceiling has its
-   * centre one slack below that.
+   * Returns whether a value has used up enough of its slack to be sent with the others. A cell that
+   * has only a ceiling has its centre one slack below that.
    */
   private boolean isWorthRecentring(int cell, double ceiling, Rule rule) {
     double middle = values.middle(cell);
     Slack slack = rule.slackOf(values.keyOf(cell));
     double reach = slack.reach(middle, rule.stretch(), Combination.SUM);
-    return Math.abs(ceiling - reach - middle) > reach * (slack.weight() > 0 ? USED_IF_BUDGETED : USED);
+    return Math.abs(ceiling - reach - middle)
+        > reach * (slack.weight() > 0 ? USED_IF_BUDGETED : USED);
   }
 
   /**
@@ -274,7 +277,6 @@ final class DigestProposal implements DigestChecker.Proposal {
   private Subject subject(int number) {
     return requireNonNull(tallies.subject(number));
   }
-
 
   private static boolean canList(Rows rows, int number) {
     return KeyedSummary.weightOf(rows, number) <= KeyedSummary.MAX_WEIGHT;

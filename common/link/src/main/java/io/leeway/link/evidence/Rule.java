@@ -3,12 +3,10 @@ package io.leeway.link.evidence;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -103,6 +101,7 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing, Stretch
     return new Rule(
         named.size() > 1 ? named : Map.copyOf(named),
         Slack.read(in),
-        in.shared(Listing.class, Listing::read), Stretch.read(in));
+        in.shared(Listing.class, Listing::read),
+        Stretch.read(in));
   }
 }

@@ -161,6 +161,9 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
   static Slack read(WireReader in) {
     int head = in.index();
     float weight = Stretch.expanded(head / 2);
-    return head % 2 == 0 ? weighing(weight) : new Slack(HalfWidth.read(in), in.optional(from -> from.shared(Band.class, Band::read)), weight);
+    return head % 2 == 0
+        ? weighing(weight)
+        : new Slack(
+            HalfWidth.read(in), in.optional(from -> from.shared(Band.class, Band::read)), weight);
   }
 }

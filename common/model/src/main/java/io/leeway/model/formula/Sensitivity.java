@@ -9,7 +9,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 
@@ -18,7 +17,10 @@ import java.util.function.ToDoubleFunction;
  * moves the result. It is a first-order rule that guides allocation, and no answer relies on it.
  */
 public final class Sensitivity {
-  /** The share that is given out where terms are multiplied or divided. The rest is for higher-order effects. */
+  /**
+   * The share that is given out where terms are multiplied or divided. The rest is for higher-order
+   * effects.
+   */
   private static final double MARGIN = 0.9;
 
   /**
@@ -52,7 +54,9 @@ public final class Sensitivity {
     shareBy(term -> 1);
   }
 
-  /** Shares the widths again, so that where terms meet each has a part in proportion to its claim. */
+  /**
+   * Shares the widths again, so that where terms meet each has a part in proportion to its claim.
+   */
   public void shareBy(IntToDoubleFunction claimsOfTerms) {
     claims = claimsOfTerms;
     widths.clear();
@@ -173,8 +177,10 @@ public final class Sensitivity {
     List<String> rightLabels = right.labels();
     double leftClaim = claimOf(left);
     double rightClaim = claimOf(right);
-    boolean isLinear = arithmetic.operator() == Operator.ADD || arithmetic.operator() == Operator.SUBTRACT;
-    double shareOfEach = (leftClaim > 0 && rightClaim > 0 && !isLinear ? MARGIN : 1) / (leftClaim + rightClaim);
+    boolean isLinear =
+        arithmetic.operator() == Operator.ADD || arithmetic.operator() == Operator.SUBTRACT;
+    double shareOfEach =
+        (leftClaim > 0 && rightClaim > 0 && !isLinear ? MARGIN : 1) / (leftClaim + rightClaim);
     Map<Labels, Double> forLeft = new HashMap<>();
     Map<Labels, Double> forRight = new HashMap<>();
     allowed.forEach(

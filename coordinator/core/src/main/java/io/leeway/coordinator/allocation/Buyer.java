@@ -6,7 +6,8 @@ import io.leeway.protocol.time.PlanningTimes;
 
 /**
  * One subject of a sum, as the {@link Market} sees it: how noisy it is, and how much slack it has.
- * With several keys, its move is that of the cell which has gone furthest towards its filter's edge.
+ * With several keys, its move is that of the cell which has gone furthest towards its filter's
+ * edge.
  *
  * <p>The noise is measured from the reports alone. By Wald's identity, the squared moves between a
  * random walk's reports add up to its variance times the time, whatever made it report.

@@ -10,17 +10,11 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BinaryOperator;
-import java.util.function.ToDoubleFunction;
 
 /**
  * Plans a term of histograms as if each histogram were one key of a sum. All of a histogram's cells
@@ -32,7 +26,6 @@ final class HistogramRules {
 
   /** A new window makes every group report, so one is kept until it reaches this factor too far. */
   private static final double LARGEST_MARGIN = 2;
-
 
   private final LiveTerm term;
   private final double q;
@@ -53,7 +46,9 @@ final class HistogramRules {
     Map<Key, HalfWidth> allowed = new HashMap<>();
     term.allowance()
         .byKey()
-        .forEach((cell, width) -> allowed.put(HistogramCells.histogramOf(cell, term.term().keys()), width));
+        .forEach(
+            (cell, width) ->
+                allowed.put(HistogramCells.histogramOf(cell, term.term().keys()), width));
     Range needed =
         HistogramCells.reachOfQuantiles(
             latest,
@@ -93,7 +88,11 @@ final class HistogramRules {
   private Map<Key, Slack> weightsOfCells() {
     Map<Key, HalfWidth> allowed = term.allowance().byKey();
     double least =
-        allowed.values().stream().mapToDouble(HalfWidth::amount).filter(amount -> amount > 0).min().orElse(0);
+        allowed.values().stream()
+            .mapToDouble(HalfWidth::amount)
+            .filter(amount -> amount > 0)
+            .min()
+            .orElse(0);
     Map<Key, Slack> named = new HashMap<>();
     allowed.forEach(
         (cell, width) -> {

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import java.util.Objects;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.LiveGroup;
@@ -14,6 +13,7 @@ import io.leeway.model.reduction.Extreme;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

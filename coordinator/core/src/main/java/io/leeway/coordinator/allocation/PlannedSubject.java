@@ -1,34 +1,26 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.protocol.keyed.RowIndex;
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.link.evidence.Stretch.Growth;
-import io.leeway.link.evidence.Stretch;
-import io.leeway.link.evidence.Plan;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.MovePlan;
+import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
+import io.leeway.link.evidence.Stretch;
+import io.leeway.link.evidence.Stretch.Growth;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Target;
-import io.leeway.model.formula.HistogramCells;
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.RowIndex;
+import io.leeway.protocol.keyed.Rows;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

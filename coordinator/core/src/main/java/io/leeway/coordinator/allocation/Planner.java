@@ -98,7 +98,9 @@ public final class Planner {
         TERMS_PER_TASK,
         term -> {
           boolean isDue = isFull || term.statistics().needsPlan();
-          if (isDue || term.question().combination() != Combination.SUM || term.hasUnwatchedLeader()) {
+          if (isDue
+              || term.question().combination() != Combination.SUM
+              || term.hasUnwatchedLeader()) {
             plan(term, isDue, roster, sums);
           }
         });
@@ -127,7 +129,12 @@ public final class Planner {
       Rule exact = Rule.exact(term.firstListing());
       plans.subjectsOf(term, roster).forEach(subject -> subject.require(term, exact));
     } else if (term.question().combination() == Combination.SUM) {
-      SumRules sum = new SumRules(term, plans.subjectsOf(term, roster), term.resolveMembers(roster), latest.overReported());
+      SumRules sum =
+          new SumRules(
+              term,
+              plans.subjectsOf(term, roster),
+              term.resolveMembers(roster),
+              latest.overReported());
       sum.giveShapes();
       sums.add(sum);
     } else {

@@ -1,29 +1,25 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.protocol.keyed.Rows;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import it.unimi.dsi.fastutil.doubles.DoubleList;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.model.keyed.Listing;
-import io.leeway.link.evidence.Stretch.Growth;
-import io.leeway.link.evidence.Stretch;
-import java.util.Arrays;
-import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
+import io.leeway.link.evidence.Stretch;
+import io.leeway.link.evidence.Stretch.Growth;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
-import java.util.Collection;
+import io.leeway.protocol.keyed.Rows;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,7 +44,6 @@ final class SumRules {
 
   /** A key that has no budget has no more than this share of its value as its slack. */
   private static final float MOST_FOR_OTHERS = 0.25f;
-
 
   private static final Rule OF_ONE_CELL = new Rule(Map.of(), Slack.weighing(1), Listing.ALL);
 
@@ -109,7 +104,10 @@ final class SumRules {
         Buyer buyer = subject.findOrCreateBuyer();
         if (!market.has(buyer)) {
           buyer.begin(size, nowUs, beatUs);
-          market.add(buyer, subject.group(), isFull ? Double.MAX_VALUE : mostSlackOf(subject, buyer, nowUs));
+          market.add(
+              buyer,
+              subject.group(),
+              isFull ? Double.MAX_VALUE : mostSlackOf(subject, buyer, nowUs));
         }
         if (!isRelative) {
           buyer.forbidRelativeSlack();
@@ -205,7 +203,8 @@ final class SumRules {
       double value = centres.middle(cell);
       int budget = budgets.getOrDefault(budgetKeyOf(centres.keyOf(cell)), -1);
       if (budget >= 0 && centres.possibly(cell) > 0 && Double.isFinite(value)) {
-        stakes[budget] = Math.max(stakes[budget], subject.reachPerSlack(centres.keyOf(cell), value));
+        stakes[budget] =
+            Math.max(stakes[budget], subject.reachPerSlack(centres.keyOf(cell), value));
         size = stakes[budget] > 0 ? Math.max(size, Math.abs(value)) : size;
       }
     }

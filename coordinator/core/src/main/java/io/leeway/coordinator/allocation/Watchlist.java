@@ -1,9 +1,8 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.coordinator.terms.TermStatistics.Headroom;
-import java.util.HashMap;
 import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.TermStatistics.Headroom;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
 import io.leeway.model.keyed.KeyedSummary;
@@ -16,6 +15,7 @@ import io.leeway.protocol.keyed.KeyedValueCodec;
 import io.leeway.protocol.number.Range;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,7 +35,9 @@ final class Watchlist {
    */
   private static final double AT_RELAYS = 0.35;
 
-  /** The best such key may be overstated by this share of the gap besides, and others in proportion. */
+  /**
+   * The best such key may be overstated by this share of the gap besides, and others in proportion.
+   */
   private static final double FOR_RISES = 0.2;
 
   /** No key may rise by more than this share of itself unreported. */
@@ -80,7 +82,8 @@ final class Watchlist {
         value ->
             value.range().isOpen()
                 ? value.hi()
-                : Math.max(value.range().middle(), (value.hi() - given.ceiling()) / (1 + given.rise()));
+                : Math.max(
+                    value.range().middle(), (value.hi() - given.ceiling()) / (1 + given.rise()));
     List<KeyedValue> ranked =
         latest.listed().stream().sorted(Comparator.comparingDouble(likely).reversed()).toList();
     this.keys =
@@ -98,7 +101,9 @@ final class Watchlist {
         bitsFor(ranked.subList(0, Math.min(ranked.size(), term.leadersNeeded())), term.allowance());
     this.valueBits = held.valueBits() == bits + 1 ? bits + 1 : bits;
     float rise = gap == 0 ? 0 : (float) Math.min(LARGEST_RISE, FOR_RISES * gap / Math.abs(rival));
-    boolean isKept = isNear(given.rise(), rise, TOLERANCE * TOLERANCE) && isNear(given.ceiling(), AT_RELAYS * gap, TOLERANCE);
+    boolean isKept =
+        isNear(given.rise(), rise, TOLERANCE * TOLERANCE)
+            && isNear(given.ceiling(), AT_RELAYS * gap, TOLERANCE);
     this.headroom = isKept ? given : new Headroom(rise, AT_RELAYS * gap);
     term.statistics().onHeadroomChosen(headroom);
   }

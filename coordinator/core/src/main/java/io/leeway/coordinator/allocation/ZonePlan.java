@@ -1,6 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.protocol.keyed.RowIndex;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -12,11 +11,11 @@ import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Subject;
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.seal.Sha256;
 import java.nio.ByteBuffer;
@@ -404,9 +403,7 @@ public final class ZonePlan {
   private void onRecentred(int number, Rows centres, Rows values) {
     PlannedSubject subject = number < byNumber.size() ? byNumber.get(number) : null;
     if (subject != null) {
-      subject.onRecentred(
-centres, values, index,
-          session.instantUs());
+      subject.onRecentred(centres, values, index, session.instantUs());
     }
   }
 }

@@ -140,7 +140,8 @@ final class EarlyProbes {
     TermResult last = term.statistics().latest();
     Range part = term.pivotOf(own);
     if (last != null && part != null && term.pivotOf(last.overReported()) != null) {
-      double allowed = term.allowance().widthOf(last.overReported(), term.foremostFirst(last.overReported())[0]);
+      double allowed =
+          term.allowance().widthOf(last.overReported(), term.foremostFirst(last.overReported())[0]);
       double width = term.leadersOf(own).stream().mapToDouble(Range::width).max().orElse(0);
       if (allowed > 0 && width > allowed) {
         noteTooWide(term, width / allowed);

@@ -12,7 +12,6 @@ import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
-import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Tally.UnknownSources;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Positions;
@@ -142,7 +141,6 @@ public final class ZoneEvidence {
     // A number may have gone to another subject since the instant.
     return claimed != null && claimed.equals(subject) ? number : -1;
   }
-
 
   /**
    * Returns the sources that are known to have said nothing in time. It is meaningful at a beat,

@@ -40,7 +40,10 @@ final class CellCosts {
     return group.terms().stream().map(zone::subjectOf).filter(Objects::nonNull).toList();
   }
 
-  /** One report carries all the cells. A subject that buys no slack is exact, and may always be sent. */
+  /**
+   * One report carries all the cells. A subject that buys no slack is exact, and may always be
+   * sent.
+   */
   private static double chanceOfReport(List<PlannedSubject> subjects, int factor) {
     double allStay = 1;
     for (PlannedSubject subject : subjects) {

@@ -1,19 +1,15 @@
 package io.leeway.coordinator.probe;
 
-import io.leeway.link.evidence.Subject;
-import io.leeway.link.evidence.Tallies;
-import io.leeway.protocol.keyed.Rows;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.evidence.RelaySession;
-import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.frame.ProbeTarget;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.link.evidence.Tally;
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.Combination;
-import io.leeway.model.roster.MemberSet.Slice;
-import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -27,7 +27,9 @@ public record Allowance(Map<Key, HalfWidth> byKey) {
   public double widthOf(KeyedSummary values, int cell) {
     double middle = values.middle(cell);
     return 2
-        * byKey.getOrDefault(values.key(cell), HalfWidth.NONE).at(Double.isFinite(middle) ? middle : 0);
+        * byKey
+            .getOrDefault(values.key(cell), HalfWidth.NONE)
+            .at(Double.isFinite(middle) ? middle : 0);
   }
 
   /** Returns whether each key that is allowed any width is allowed a share of its value. */
@@ -63,7 +65,9 @@ public record Allowance(Map<Key, HalfWidth> byKey) {
   /** Returns the greatest share of its width that any value uses, or NaN if none is allowed any. */
   public double shareUsedBy(KeyedSummary values) {
     int widest = widestCellOf(values);
-    return widest < 0 ? Double.NaN : (values.hi(widest) - values.lo(widest)) / widthOf(values, widest);
+    return widest < 0
+        ? Double.NaN
+        : (values.hi(widest) - values.lo(widest)) / widthOf(values, widest);
   }
 
   private int widestCellOf(KeyedSummary values) {

@@ -1,8 +1,5 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.model.keyed.Combination;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertDeciders;
@@ -10,9 +7,10 @@ import io.leeway.coordinator.answer.Operand;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.model.formula.Formula;
-import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Sensitivity;
 import io.leeway.model.formula.Vector;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
@@ -24,6 +22,7 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -149,7 +148,9 @@ public final class LiveGroup implements Certifier.Group {
     for (int index = 0; index < claims.length; index++) {
       LiveTerm term = terms.get(index);
       TermResult latest = term.statistics().latest();
-      if (latest == null || term.question().combination() != Combination.SUM || term.term().isOfHistogram()) {
+      if (latest == null
+          || term.question().combination() != Combination.SUM
+          || term.term().isOfHistogram()) {
         return;
       }
       KeyedSummary values = latest.overReported();
@@ -158,7 +159,8 @@ public final class LiveGroup implements Certifier.Group {
         width += widthOf(index, values.key(cell), latest, sensitivity) / values.size();
       }
       claims[index] =
-          (term.statistics().ownDemand() + term.statistics().othersDemand()) / Math.cbrt(width * width);
+          (term.statistics().ownDemand() + term.statistics().othersDemand())
+              / Math.cbrt(width * width);
     }
     double all = Arrays.stream(claims).sum();
     if (all > 0 && Double.isFinite(all)) {

@@ -1,8 +1,5 @@
 package io.leeway.coordinator.terms;
 
-import it.unimi.dsi.fastutil.ints.IntComparator;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.ResolvedTerm;
@@ -23,9 +20,11 @@ import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -284,7 +283,10 @@ public final class LiveTerm extends ResolvedTerm {
     statistics.onPlanned(beatUs);
   }
 
-  /** Keeps only some keys' allowances until the next plan, since the widths of the others are no measure of it. */
+  /**
+   * Keeps only some keys' allowances until the next plan, since the widths of the others are no
+   * measure of it.
+   */
   public void measureOnly(Set<Key> keys) {
     Map<Key, HalfWidth> kept = new HashMap<>(allowance().byKey());
     kept.keySet().retainAll(keys);

@@ -1,14 +1,14 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.link.evidence.Slack;
-import io.leeway.protocol.keyed.Key;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Target;
 import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.number.Range;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,6 @@ package io.leeway.coordinator.allocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

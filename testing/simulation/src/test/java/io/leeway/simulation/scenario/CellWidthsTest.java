@@ -15,7 +15,6 @@ import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
-import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Host;
@@ -153,10 +152,7 @@ class CellWidthsTest {
     @Override
     public void onSent(Host from, Host to, MessageCodec.Message message) {
       if (message instanceof Plan plan && to instanceof RelayHost relay) {
-        plan.rules()
-            .forEach(
-                rule ->
-                    slacks.put(relay.zone(), rule.stretch().at(START)));
+        plan.rules().forEach(rule -> slacks.put(relay.zone(), rule.stretch().at(START)));
       } else if (message instanceof Digest digest) {
         reports += digest.reports();
       }
