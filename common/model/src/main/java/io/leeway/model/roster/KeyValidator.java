@@ -1,5 +1,7 @@
 package io.leeway.model.roster;
 
+import io.leeway.model.keyed.Question;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Schema;
@@ -42,16 +44,24 @@ public final class KeyValidator {
     return values.stream().allMatch(value -> isKeyOf(server, value.key().values()));
   }
 
-  /** Whether the values of these sources of a zone could have been combined into the summary. */
-  public boolean accepts(
-      KeyedSummary summary, Combination combination, Zone zone, Positions sources) {
-    if (combination.keepsServersApart()) {
-      return summary.listed().stream()
-          .allMatch(value -> isKeyOfOne(zone, sources, value.key().values()));
-    }
+  /** Whether the values of these sources of a zone could have been combined into a row. */
+  public boolean accepts(Rows rows, int row, Question question, Zone zone, Positions sources) {
     // The keys of a distribution are its bins, which name nobody.
-    return combination == Combination.DISTRIBUTION
-        || (by != null && areGroupsOf(zone, sources, by, summary.listed()));
+    if (question.combination() == Combination.DISTRIBUTION) {
+      return true;
+    }
+    boolean areApart = question.combination().keepsServersApart();
+    for (int cell = rows.start(row); cell < rows.end(row); cell++) {
+      Key key = rows.keyOf(cell);
+      boolean hasItsShape =
+          areApart
+              ? isKeyOfOne(zone, sources, key.values())
+              : by != null && key.size() == by.size();
+      if (!hasItsShape || (key.edges() > 0 && question.histogramQuantile() == null)) {
+        return false;
+      }
+    }
+    return areApart || (by != null && areGroupsOf(zone, sources, by, rows, row));
   }
 
   /** Checks a key that begins with its server's id. */
@@ -62,19 +72,11 @@ public final class KeyValidator {
 
   /** A key that is listed only to say that no server has it may have any values. */
   private boolean areGroupsOf(
-      Zone zone, Positions sources, List<String> labels, List<KeyedValue> values) {
-    if (labels.isEmpty() && values.size() == 1) {
-      return values.get(0).key().equals(Key.NONE);
-    }
-    List<Predicate<String>> allowed =
-        labels.stream().map(label -> valuesOf(label, zone, sources)).toList();
-    for (KeyedValue value : values) {
-      List<String> key = value.key().values();
-      if (key.size() != labels.size()) {
-        return false;
-      }
-      for (int index = 0; index < key.size() && value.possibly() > 0; index++) {
-        if (!allowed.get(index).test(key.get(index))) {
+      Zone zone, Positions sources, List<String> labels, Rows rows, int row) {
+    for (int index = 0; index < labels.size(); index++) {
+      Set<String> allowed = valuesOf(labels.get(index), zone, sources);
+      for (int cell = rows.start(row); allowed != null && cell < rows.end(row); cell++) {
+        if (rows.possibly(cell) > 0 && !allowed.contains(rows.keyOf(cell).values().get(index))) {
           return false;
         }
       }
@@ -82,17 +84,20 @@ public final class KeyValidator {
     return true;
   }
 
-  /** Tests for the values that a label can have on at least one of these sources. */
-  private Predicate<String> valuesOf(String label, Zone zone, Positions sources) {
+  /** Returns the values that a label can have on these sources, or null if it can have any. */
+  private @Nullable Set<String> valuesOf(String label, Zone zone, Positions sources) {
+    if (!zone.labelNames().contains(label) && !label.equals(Schema.INSTANCE)) {
+      return null;
+    }
     Set<String> values = new HashSet<>(Set.of(""));
     for (int index = 0; index < sources.size(); index++) {
       String fixed = fixedValue(label, zone.member(sources.get(index)));
       if (fixed.isEmpty()) {
-        return any -> true;
+        return null;
       }
       values.add(fixed);
     }
-    return values::contains;
+    return values;
   }
 
   private boolean isKeyOf(Member server, List<String> key) {

@@ -42,6 +42,10 @@ public final class Key implements Comparable<Key> {
   private final int hash;
   private final int scatter;
   private final int length;
+
+  /** This is kept so that a check of a key need not fetch its list. */
+  private final int size;
+
   private final boolean isWellFormed;
 
   public Key(List<String> values) {
@@ -59,6 +63,7 @@ public final class Key implements Comparable<Key> {
     }
     this.scatter = scattered;
     this.length = characters;
+    this.size = this.values.size();
     this.isWellFormed = canBeSpelt;
   }
 
@@ -68,6 +73,7 @@ public final class Key implements Comparable<Key> {
     }
     this.values = labels.values;
     this.edges = edges;
+    this.size = labels.size;
     this.hash = 31 * labels.hash + Arrays.hashCode(edges);
     this.scatter = scatterWithEdges(labels.scatter, edges);
     this.length = labels.length + LENGTH_OF_AN_EDGE * edges.length;
@@ -80,6 +86,11 @@ public final class Key implements Comparable<Key> {
 
   public List<String> values() {
     return values;
+  }
+
+  /** Returns how many values it has. */
+  public int size() {
+    return size;
   }
 
   /** Returns how many edges it has. */
@@ -121,7 +132,7 @@ public final class Key implements Comparable<Key> {
 
   /** About how many bytes of memory it takes, which can be many times its bytes on the wire. */
   public int footprint() {
-    return OBJECT_BYTES * (1 + values.size()) + Character.BYTES * length;
+    return OBJECT_BYTES * (1 + size) + Character.BYTES * length;
   }
 
   /** Whether a server may report this key: it is within the limits, and UTF-8 can spell it. */

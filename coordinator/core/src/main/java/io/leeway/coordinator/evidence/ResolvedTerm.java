@@ -265,7 +265,7 @@ public class ResolvedTerm {
       return false;
     }
     return keys.accepts(
-        KeyedSummary.of(values, number), question.combination(), zone, subject.sources());
+        values, number, question, zone, subject.sources());
   }
 
   private boolean speaksOfSeriesForGauge(Tallies tallies, int number) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import static io.leeway.link.evidence.Layout.cellsOf;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -44,9 +45,6 @@ public final class ZoneEvidence {
   private static final int MAX_KEY_LENGTH = 5_000_000;
 
   private static final int ORDINARY_KEY_LENGTH = 200;
-
-  /** A key counts as one more cell for each so many bytes of memory that it takes. */
-  private static final int BYTES_PER_CELL = 256;
 
   private final RelaySession relaySession;
   private final Zone zone;
@@ -321,14 +319,6 @@ public final class ZoneEvidence {
       keyLength += moreLength;
     }
     return fits;
-  }
-
-  private static long cellsOf(Rows values, int row) {
-    long cells = 0;
-    for (int cell = values.start(row); cell < values.end(row); cell++) {
-      cells += 1 + values.keyOf(cell).footprint() / BYTES_PER_CELL;
-    }
-    return cells;
   }
 
   private static long keyLengthOf(Rows values, int row) {

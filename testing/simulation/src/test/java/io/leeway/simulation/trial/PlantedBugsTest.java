@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.simulation.evidence.RenewedKeys;
 import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -127,6 +128,27 @@ class PlantedBugsTest {
     A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_TALLY(
         "AnyProposal",
         new Patch("coordinator.evidence.ZoneEvidence", "&& claimed.equals(subject)", "")),
+    /** A session numbers its keys afresh in the table to which an earlier instant still refers. */
+    A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT(
+        "RenewedKeys",
+        new Patch(
+            "link.evidence.Layout",
+            "centres = kept;",
+            """
+            for (var field : KeyTable.class.getDeclaredFields()) {
+              try {
+                field.setAccessible(true);
+                field.set(centres.keys(), field.get(keys));
+              } catch (IllegalAccessException constant) {
+                continue;
+              }
+            }
+            centres = kept;
+            """)),
+    /** A key is given the number that it had in another instant's table. */
+    A_KEY_KEEPS_ITS_NUMBER_FROM_ANOTHER_TABLE(
+        "AnyProposal",
+        new Patch("protocol.keyed.KeyTable", "keys[hint] == other.keys[number]", "hint != NONE")),
     /** A term goes on reading the number that its subject had at an earlier instant. */
     A_REMEMBERED_NUMBER_IS_NOT_CHECKED(
         "AnyProposal",
@@ -492,7 +514,8 @@ reports[source] = new SourceReport(
               entry(
                   Bug.A_GAUGE_HIDES_THE_SERIES_OF_OTHER_SOURCES,
                   new RareCases.SeriesBesideAGauge()),
-              entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
+entry(Bug.A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT, new RenewedKeys()),
+ entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
               entry(
                   Bug.A_SHARE_IS_NOT_HELD_AGAINST_EACH_SUM_OF_A_RATIO,
                   new RareCases.HalfANumerator()),
