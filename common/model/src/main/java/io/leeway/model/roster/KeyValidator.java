@@ -1,21 +1,18 @@
 package io.leeway.model.roster;
 
-import io.leeway.model.keyed.Question;
-import io.leeway.protocol.keyed.Rows;
 import io.leeway.model.keyed.Combination;
-import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Question;
 import io.leeway.model.query.Schema;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

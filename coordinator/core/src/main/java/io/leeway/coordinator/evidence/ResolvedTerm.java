@@ -8,7 +8,6 @@ import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Tally.UnknownSources;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.ExpressionRange;
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Selector;
@@ -264,8 +263,7 @@ public class ResolvedTerm {
             > (long) subject.sources().size() + tallies.extraSeries(number)) {
       return false;
     }
-    return keys.accepts(
-        values, number, question, zone, subject.sources());
+    return keys.accepts(values, number, question, zone, subject.sources());
   }
 
   private boolean speaksOfSeriesForGauge(Tallies tallies, int number) {

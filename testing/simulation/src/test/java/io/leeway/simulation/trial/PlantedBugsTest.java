@@ -1,11 +1,11 @@
 package io.leeway.simulation.trial;
 
-import io.leeway.simulation.evidence.RenewedKeys;
 import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.simulation.evidence.AnyProposal;
+import io.leeway.simulation.evidence.RenewedKeys;
 import io.leeway.simulation.scenario.LateReports;
 import io.leeway.simulation.scenario.RareCases;
 import io.leeway.simulation.scenario.SteppedClocks;
@@ -518,8 +518,8 @@ reports[source] = new SourceReport(
               entry(
                   Bug.A_GAUGE_HIDES_THE_SERIES_OF_OTHER_SOURCES,
                   new RareCases.SeriesBesideAGauge()),
-entry(Bug.A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT, new RenewedKeys()),
- entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
+              entry(Bug.A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT, new RenewedKeys()),
+              entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
               entry(
                   Bug.A_SHARE_IS_NOT_HELD_AGAINST_EACH_SUM_OF_A_RATIO,
                   new RareCases.HalfANumerator()),
