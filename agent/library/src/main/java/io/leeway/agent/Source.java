@@ -80,6 +80,7 @@ public final class Source implements StateMachine {
   private long orderId;
   private long nextBeatUs = NEVER;
   private long lastBeatUs = Long.MIN_VALUE;
+  private long lastBeatPassedAtUs;
   private long askedForUs = NEVER;
   private long reportedForUs = NEVER;
   private long reportedAtUs;
@@ -375,6 +376,7 @@ public final class Source implements StateMachine {
     if (now.monotonicUs() >= reportDueAtUs(now)) {
       lastBeatUs = timetable.beatAtOrBefore(earliestUs);
       nextBeatUs = timetable.beatAfter(lastBeatUs);
+      lastBeatPassedAtUs = Math.min(now.monotonicAfter(lastBeatUs), now.monotonicUs());
       beatPhase =
           new BeatPhase(timetable, now.monotonicBefore(lastBeatUs), now.monotonicAfter(lastBeatUs));
       ready = enrolled;
@@ -436,15 +438,18 @@ public final class Source implements StateMachine {
     long coverUs = coverUs();
     long beforeUs = time.beforeInstantUs(instantUs, now);
     long fromUs = beforeUs - coverUs;
-    // If the host has slept since the instant, that was at a later reading than it now seems.
+    // If the host has slept or stood still since the instant, that was at a later reading than it now seems.
     long untilUs =
-        Math.max(Math.min(then.monotonicAfter(instantUs), now.monotonicUs()), time.awakeSinceUs());
+        Math.max(Math.min(then.monotonicAfter(instantUs), now.monotonicUs()), time.knownSinceUs());
+    if (instantUs == lastBeatUs) {
+      untilUs = Math.max(untilUs, lastBeatPassedAtUs);
+    }
     // A clock that was corrected since the previous beat may have stood still meanwhile.
     long previousInstantUs = instantUs - timetable.beatUs();
     long previousBeatUs =
         Math.max(
             time.forInstant(previousInstantUs, now).monotonicAfter(previousInstantUs),
-            time.awakeSinceUs());
+            time.knownSinceUs());
     long spikesSinceUs = instantUs == lastBeatUs ? previousBeatUs : NEVER;
     List<Reading> readings = new ArrayList<>(filters.size());
     long steadyUs = timetable.beatUs();

@@ -76,6 +76,8 @@ public final class ClockSync {
   /** Round trips begun before this may have spanned a halt of the monotonic clock. */
   private long awakeSinceUs;
 
+  private long knownSinceUs;
+
   public ClockSync(Clock clock, ClockError error) {
     this.clock = clock;
     this.wall = new WallClock(clock, error);
@@ -108,6 +110,14 @@ public final class ClockSync {
    */
   public long awakeSinceUs() {
     return awakeSinceUs;
+  }
+
+  /**
+   * Returns the reading of the monotonic clock since which the time has been known. No round trip
+   * can show that both clocks stood still before it.
+   */
+  public long knownSinceUs() {
+    return knownSinceUs;
   }
 
   /** The reading of the monotonic clock by which {@link #read} is to be called again. */
@@ -208,6 +218,7 @@ public final class ClockSync {
     }
     TimeInterval fresh = echo.arrivingAt(nowUs).time();
     TimeInterval known = measured == null ? fresh : measured.at(nowUs);
+    knownSinceUs = measured == null ? nowUs : knownSinceUs;
     latestEcho = new TimeFix(nowUs, fresh);
     latestAskedAtUs = echo.askedAtUs();
     earliestOfTeller = echo.time().earliestUs() + fresh.latestUs() - echo.time().latestUs();

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.membership;
 
+import java.util.Iterator;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
@@ -13,8 +14,13 @@ import java.util.TreeMap;
  * from the partials. A zone's last list stays in force for as long as it gives no other.
  */
 public final class ZoneLists {
+  /** A list as its zone gave it, and with the earlier lists that stay in force beside it. */
+  private record Listed(UndescribedRuns given, UndescribedRuns inForce) {
+    static final Listed NONE = new Listed(UndescribedRuns.NONE, UndescribedRuns.NONE);
+  }
+
   /** By the zone's number, and then by instant. A zone with nothing to list is left out. */
-  private final Map<Integer, NavigableMap<Long, UndescribedRuns>> byZone = new TreeMap<>();
+  private final Map<Integer, NavigableMap<Long, Listed>> byZone = new TreeMap<>();
 
   /** By the zone's number, the latest instant of which it has given a list. */
   private final Map<Integer, Long> latestUs = new HashMap<>();
@@ -29,22 +35,35 @@ public final class ZoneLists {
         instantUs < emptyAtUs - timetable.answerLifetimeUs()
             ? instantUs
             : Math.max(instantUs, emptyAtUs));
-    NavigableMap<Long, UndescribedRuns> lists = byZone.get(zone);
+    NavigableMap<Long, Listed> lists = byZone.get(zone);
     if (lists == null && list.isEmpty() && !list.hasWrongTokens()) {
       return;
     } else if (lists == null) {
-      lists = new TreeMap<>(Map.of(emptyAtUs, UndescribedRuns.NONE));
+      lists = new TreeMap<>(Map.of(emptyAtUs, Listed.NONE));
       byZone.put(zone, lists);
     }
-    UndescribedRuns inForce =
-        list.extent() == UndescribedRuns.Extent.WHOLE
-            ? list
-            : list.and(inForceAt(instantUs - 1, lists));
-    changes += inForce.equals(lists.put(instantUs, inForce)) ? 0 : 1;
+    Listed listed = new Listed(list, withEarlier(list, lists.headMap(instantUs, false)));
+    changes += listed.equals(lists.put(instantUs, listed)) ? 0 : 1;
     forgetUnneeded(lists, instantUs, timetable);
-    if (lists.values().stream().allMatch(UndescribedRuns.NONE::equals)) {
+    if (lists.values().stream().allMatch(Listed.NONE::equals)) {
       byZone.remove(zone);
     }
+  }
+
+  /**
+   * Adds the lists back to the last whole one. That one may have come after those that follow it,
+   * and what they took over from before it must not be handed on for ever.
+   */
+  private static UndescribedRuns withEarlier(UndescribedRuns list, NavigableMap<Long, Listed> earlier) {
+    UndescribedRuns all = list;
+    UndescribedRuns last = list;
+    Iterator<Listed> newest = earlier.descendingMap().values().iterator();
+    while (last.extent() != UndescribedRuns.Extent.WHOLE && newest.hasNext()) {
+      Listed one = newest.next();
+      last = newest.hasNext() ? one.given() : one.inForce();
+      all = all.and(last);
+    }
+    return all;
   }
 
   /**
@@ -63,7 +82,7 @@ public final class ZoneLists {
    * after it.
    */
   private static void forgetUnneeded(
-      NavigableMap<Long, UndescribedRuns> lists, long instantUs, Timetable timetable) {
+      NavigableMap<Long, Listed> lists, long instantUs, Timetable timetable) {
     Long oldestUs = lists.floorKey(instantUs - 2 * timetable.answerLifetimeUs());
     if (oldestUs != null) {
       lists.headMap(oldestUs).clear();
@@ -90,8 +109,8 @@ public final class ZoneLists {
   }
 
   private static UndescribedRuns inForceAt(
-      long instantUs, NavigableMap<Long, UndescribedRuns> lists) {
-    Map.Entry<Long, UndescribedRuns> last = lists.floorEntry(instantUs);
-    return last == null ? UndescribedRuns.NONE : last.getValue();
+      long instantUs, NavigableMap<Long, Listed> lists) {
+    Map.Entry<Long, Listed> last = lists.floorEntry(instantUs);
+    return last == null ? UndescribedRuns.NONE : last.getValue().inForce();
   }
 }

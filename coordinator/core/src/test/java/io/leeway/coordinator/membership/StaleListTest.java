@@ -1,5 +1,6 @@
 package io.leeway.coordinator.membership;
 
+import io.leeway.protocol.time.Timetable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.model.membership.RunState;
@@ -27,5 +28,22 @@ class StaleListTest {
         UndescribedMembers.of(Map.of(0, UndescribedRuns.of(List.of(refused))), roster, id -> false);
 
     assertThat(members.areMissedBy(Query.parse("sum(load) within 1").expression())).isFalse();
+  }
+
+  @Test
+  void aRunIsNotHandedOnByListsBetweenBeatsThatOvertakeEachBeatsOwn() {
+    Timetable timetable = Timetable.DEFAULT;
+    Member server = new Member("s", new TreeMap<>());
+    UndescribedRun run = new UndescribedRun(server, RunState.JOINING);
+    ZoneLists lists = new ZoneLists();
+    lists.learn(0, 0, UndescribedRuns.of(List.of(run)), timetable);
+    long beatUs = timetable.beatUs();
+
+    lists.learn(0, beatUs + 225_000, UndescribedRuns.NONE.asAddition(), timetable);
+    lists.learn(0, beatUs, UndescribedRuns.NONE, timetable);
+    lists.learn(0, beatUs + 450_000, UndescribedRuns.NONE.asAddition(), timetable);
+
+    assertThat(lists.at(beatUs + 225_000)).containsOnlyKeys(0);
+    assertThat(lists.at(beatUs + 450_000)).isEmpty();
   }
 }

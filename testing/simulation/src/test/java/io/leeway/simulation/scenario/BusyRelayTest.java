@@ -160,6 +160,29 @@ class BusyRelayTest {
     assertAllAreBounded();
   }
 
+  /** By its clocks it held the first of its values at the beat, which fell within its pause. */
+  @Test
+  void aServerThatStoodStillBeforeItKnewTheTimeReportsNoEarlierValue() {
+    scene.runPastBeat(300_000);
+    server.kill();
+    Runnable mend = scene.world.network().impair((from, to) -> to == server, Conditions.CUT);
+    server.start();
+    scene.set("a1", 900);
+    run(550_000);
+    scene.set("a1", 100);
+    run(100_000);
+    Runnable resume = server.pause();
+    Runnable thaw = server.clock().freeze();
+    scene.runPastBeat(400_000);
+    thaw.run();
+    resume.run();
+    mend.run();
+
+    assertThat(answersTo("a", scene.run(500_000)))
+        .anyMatch(answer -> answer.missing() == 0)
+        .allMatch(answer -> answer.range() != null && answer.range().lo() < 200);
+  }
+
   private Runnable pauseRelaysBeforeABeat() {
     told.addAll(scene.runPastBeat(BEAT_US - 10_000));
     return pauseRelays();
