@@ -1,5 +1,7 @@
 package io.leeway.agent;
 
+import java.util.ArrayList;
+import io.leeway.protocol.keyed.Readings;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.protocol.datagram.ExpressionOrder;
@@ -19,7 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the server expressions that relays have ordered, and reads them for reports. */
 final class ExpressionReporter {
-  private final SeriesStore store;
+  private record Ordered(long id, int token, Reader reader) {}
+
+/** Agents that share a thread make one report at a time, and so need only one set of rows. */
+private static final ThreadLocal<Readings> READINGS = ThreadLocal.withInitial(Readings::new);
+
+private final SeriesStore store;
   private final GaugeSeries gauges;
   private final ReadingsEncoder encoder = new ReadingsEncoder();
 
@@ -29,7 +36,7 @@ final class ExpressionReporter {
   /** By id, the number of the token that each is charged to. */
   private final Map<Long, Integer> tokens = new HashMap<>();
 
-  private final Map<Long, Reader> readers = new LinkedHashMap<>();
+  private final List<Ordered> readers = new ArrayList<>();
 
   private final DroppedWindows droppedWindows = new DroppedWindows();
 
@@ -73,7 +80,7 @@ final class ExpressionReporter {
     readers.clear();
     expressions.forEach(
         (id, expression) ->
-            readers.put(id, expression.map(gauges::readerOf).orElse(Reader.NOT_EVALUATED)));
+            readers.add(new Ordered(id, tokens.getOrDefault(id, 0), expression.map(gauges::readerOf).orElse(Reader.NOT_EVALUATED))));
   }
 
   /** The relay lacks names that earlier reports spelt out. */
@@ -91,9 +98,12 @@ final class ExpressionReporter {
     }
     store.beginReport();
     gauges.atInstant().evaluate(fromUs, untilUs);
-    Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
-    readers.forEach((id, reader) -> readings.put(id, reader.between(fromUs, untilUs)));
-    return encoder.encode(readings, tokens);
+    Readings readings = READINGS.get();
+readings.clear(encoder.keys());
+for (Ordered one : readers) {
+readings.close(one.id(), one.token(), one.reader().read(fromUs, untilUs, readings.values()));
+}
+return encoder.encode(readings);
   }
 
   private static Optional<ServerExpression> decode(EncodedExpression encoded) {

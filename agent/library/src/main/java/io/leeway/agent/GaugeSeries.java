@@ -88,10 +88,10 @@ final class GaugeSeries {
       return sampled;
     }
     List<String> metrics = metricsThatSeriesHide(expression).distinct().toList();
-    return (fromUs, untilUs) ->
+    return (fromUs, untilUs, into) ->
         metrics.stream().anyMatch(store::mayHide)
-            ? sampled.between(fromUs, untilUs)
-            : atInstant.read(expression);
+            ? sampled.read(fromUs, untilUs, into)
+            : atInstant.read(expression, into);
   }
 
   private Stream<String> metricsThatSeriesHide(ServerExpression part) {

@@ -1,5 +1,7 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.keyed.Rows;
+import org.jspecify.annotations.Nullable;
 import io.leeway.agent.History.Hull;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
@@ -70,10 +72,10 @@ final class GaugesAtInstant implements GaugeValues {
         : Family.within(Gauge.valueOf(hull.lo()), Gauge.valueOf(hull.hi()));
   }
 
-  /** Returns the result of the last evaluation. */
-  ExpressionReading read(ServerExpression expression) {
-    return store.read(expression, clock.nowUs + 1, clock.nowUs + 1);
-  }
+  /** Adds the result of the last evaluation to a row, or returns why it is unknown. */
+@Nullable Unknown read(ServerExpression expression, Rows into) {
+return store.readerOf(expression).read(clock.nowUs + 1, clock.nowUs + 1, into);
+}
 
   /** It is asked of every expression at every order, so it stops at the first part that fails. */
   private boolean readsOnlyPresentGauges(ServerExpression part) {

@@ -35,8 +35,8 @@ final class Operands {
     add(expression, top, nowUs);
   }
 
-  /** Returns the result for an instant, or null if the gauges then had their sampled values. */
-  @Nullable ExpressionReading evaluate(Reading reading, long fromUs, long untilUs) {
+  /** Logs the result for an instant, or returns null if the gauges had their sampled values. */
+@Nullable ResultLog evaluate(Reading reading, long fromUs, long untilUs) {
     Map<ServerExpression, Node> given = new IdentityHashMap<>();
     boolean hasChanged = false;
     for (Map.Entry<ServerExpression, Part> entry : parts.entrySet()) {
@@ -46,7 +46,7 @@ final class Operands {
       if (gauge != null) {
         Family held = reading.gauges().between(gauge.name(), fromUs, untilUs);
         if (held.problem() != null) {
-          return ExpressionReading.unknown(held.problem());
+          return logOf(held.problem(), reading);
         }
         values = copyOf(values);
         held.copyValue(0, values, gauge.index());
@@ -58,7 +58,13 @@ final class Operands {
     return hasChanged ? evaluate(given, reading) : null;
   }
 
-  private ExpressionReading evaluate(Map<ServerExpression, Node> given, Reading reading) {
+  private ResultLog logOf(Unknown problem, Reading reading) {
+ResultLog log = new ResultLog(expression, reading.clock());
+log.addUnknown(problem);
+return log;
+}
+
+private ResultLog evaluate(Map<ServerExpression, Node> given, Reading reading) {
     WorkBudget budget = reading.budget();
     ResultLog log = new ResultLog(expression, reading.clock());
     Graph graph = new Graph(reading.clock(), reading.server(), budget);
@@ -67,10 +73,10 @@ final class Operands {
     try {
       compute(expression, given, graph, budget, nodes);
     } catch (WorkBudget.Overrun e) {
-      return ExpressionReading.unknown(Unknown.TOO_MUCH_WORK);
+      return logOf(Unknown.TOO_MUCH_WORK, reading);
     }
     new Root(expression, nodes, reading.server(), log).logResult(graph);
-    return log.between(Long.MAX_VALUE, Long.MAX_VALUE, null);
+    return log;
   }
 
   /** Computes a part from those that are given, and lists each node after its operands. */

@@ -1,5 +1,8 @@
 package io.leeway.agent.series;
 
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.ServerExpression;
@@ -32,10 +35,14 @@ final class Root {
   /** Whether an evaluation that no report waits for may resume it before then. */
   private boolean awaitsInput;
 
-  /** The series that were present in the last result, and their keys. */
-  private Labels[] present = Node.NO_SERIES;
+  /** The series of the last result, the indexes of those that were present, and their keys. */
+  private Labels[] series = Node.NO_SERIES;
 
+  private int[] present = {};
   private Key[] keys = NO_KEYS;
+
+  /** Why those keys cannot be reported, if they cannot. */
+  private @Nullable Unknown problemWithKeys;
   private boolean logged;
   private boolean hasHadAValue;
 
@@ -61,8 +68,10 @@ final class Root {
 
   void suspend(Unknown reason, long untilUs, boolean orUntilInput) {
     nodes = List.of();
-    present = Node.NO_SERIES;
-    keys = NO_KEYS;
+    series = Node.NO_SERIES;
+present = new int[0];
+keys = NO_KEYS;
+problemWithKeys = null;
     logged = false;
     hasHadAValue = false;
     suspendedUntilUs = untilUs;
@@ -95,54 +104,40 @@ final class Root {
 
   /** Logs only the series that are present, so that the log holds no more than a report can. */
   private void logValues(Node top, Graph graph) {
-    int count = 0;
-    for (int i = 0; i < top.series.length; i++) {
-      count += top.values.isPresent(i) ? 1 : 0;
+    if (top.series != series || !top.values.arePresentJustAt(present)) {
+      int[] indexes = IntStream.range(0, top.series.length).filter(top.values::isPresent).toArray();
+      if (indexes.length > ExpressionReading.MAX_KEYS) {
+        log.addUnknown(Unknown.TOO_MANY_KEYS);
+        return;
+      }
+      findKeys(top.series, indexes);
     }
-    if (count > ExpressionReading.MAX_KEYS) {
-      log.addUnknown(Unknown.TOO_MANY_KEYS);
-    } else if (!findKeys(top, count)) {
-      log.addUnknown(Unknown.AMBIGUOUS);
+    if (problemWithKeys != null) {
+      log.addUnknown(problemWithKeys);
     } else {
       Operands operands = top.readsGauge() ? new Operands(expression, top, graph.nowUs()) : null;
-      log.add(keys, top.values, top.freshUntilUs, operands);
+      log.add(keys, present, top.values, top.freshUntilUs, operands);
       hasHadAValue = true;
     }
   }
 
-  /** Brings the keys up to date, and returns false if two series have the same. */
-  private boolean findKeys(Node top, int count) {
-    Labels[] labels = count == top.series.length ? top.series : presentSeries(top, count);
-    if (!Arrays.equals(labels, present)) {
-      Key[] next = keysOf(labels);
-      if (new HashSet<>(Arrays.asList(next)).size() < labels.length) {
-        return false;
-      }
-      keys = next;
-    }
-    present = labels;
-    return true;
-  }
-
-  private static Labels[] presentSeries(Node top, int count) {
-    Labels[] labels = new Labels[count];
-    for (int i = 0, at = 0; at < count; i++) {
-      if (top.values.isPresent(i)) {
-        labels[at++] = top.series[i];
-      }
-    }
-    return labels;
-  }
-
   /** A series that stays keeps its key, which the log and the reports' dictionary also hold. */
-  private Key[] keysOf(Labels[] labels) {
-    Map<Labels, Key> known = new HashMap<>();
-    for (int i = 0; i < present.length; i++) {
-      known.put(present[i], keys[i]);
-    }
-    return Arrays.stream(labels)
-        .map(it -> known.computeIfAbsent(it, this::keyOf))
-        .toArray(Key[]::new);
+  private void findKeys(Labels[] next, int[] indexes) {
+    List<Labels> labels = at(indexes, next);
+    int[] origins = Origins.of(labels, at(present, series));
+    Key[] found = new Key[indexes.length];
+    Arrays.setAll(found, i -> origins[i] < 0 ? keyOf(labels.get(i)) : keys[origins[i]]);
+    series = next;
+    present = indexes;
+    keys = found;
+    boolean areDistinct = new HashSet<>(Arrays.asList(keys)).size() == keys.length;
+    problemWithKeys = areDistinct ? Readings.problemWith(Arrays.asList(keys)) : Unknown.AMBIGUOUS;
+  }
+
+  private static List<Labels> at(int[] indexes, Labels[] all) {
+    Labels[] some = new Labels[indexes.length];
+    Arrays.setAll(some, i -> all[indexes[i]]);
+    return Arrays.asList(some);
   }
 
   private Key keyOf(Labels labels) {

@@ -1,5 +1,10 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.keyed.KeyedValue;
+import java.util.ArrayList;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.datagram.Reading;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -22,9 +27,22 @@ import org.jspecify.annotations.Nullable;
 public final class SeriesStore {
   /** Reads one expression, as {@link #read} does. */
   public interface Reader {
-    Reader NOT_EVALUATED = (fromUs, untilUs) -> ExpressionReading.unknown(Unknown.NOT_EVALUATED);
+    Reader NOT_EVALUATED = (fromUs, untilUs, into) -> Unknown.NOT_EVALUATED;
 
-    ExpressionReading between(long fromUs, long untilUs);
+    /** Adds cells to a row. If it returns why they are unknown, they must be discarded. */
+    @Nullable Unknown read(long fromUs, long untilUs, Rows into);
+
+    /** Returns the same as objects, for a caller that reads seldom. */
+    default ExpressionReading between(long fromUs, long untilUs) {
+      Rows rows = new Rows(new KeyTable());
+      int start = rows.nextCell();
+      Unknown reason = read(fromUs, untilUs, rows);
+      List<KeyedValue> values = new ArrayList<>();
+      for (int cell = start; reason == null && cell < rows.nextCell(); cell++) {
+        values.add(new KeyedValue(rows.keyOf(cell), rows.lo(cell), rows.hi(cell), rows.surely(cell), 1));
+      }
+      return new ExpressionReading(reason, values);
+    }
   }
 
   private final Clock clock;
@@ -184,7 +202,7 @@ public final class SeriesStore {
     ResultLog log = logs.get(expression);
     return log == null
         ? Reader.NOT_EVALUATED
-        : (fromUs, untilUs) -> log.between(fromUs, untilUs, reading);
+        : (fromUs, untilUs, into) -> log.read(fromUs, untilUs, reading, into);
   }
 
   private Feed add(Feed feed) {

@@ -49,7 +49,26 @@ final class Values {
     return Double.doubleToRawLongBits(lows[index]) != ABSENT_BITS;
   }
 
-  /** Returns a value that is present. */
+  /** Returns whether the values at these rising indexes are present, and no others. */
+boolean arePresentJustAt(int[] indexes) {
+int found = 0;
+for (int i = 0; i < size(); i++) {
+if (isPresent(i) && (found == indexes.length || indexes[found++] != i)) {
+return false;
+}
+}
+return found == indexes.length;
+}
+
+double lo(int index) {
+return lows[index];
+}
+
+double hi(int index) {
+return highs[index];
+}
+
+/** Returns a value that is present. */
   Range get(int index) {
     return new Range(lows[index], highs[index]);
   }
@@ -164,15 +183,7 @@ final class Values {
     }
   }
 
-  /** Fills this array with the values that are present in another, in their order. */
-  void copyPresent(Values source) {
-    int at = 0;
-    for (int from = 0; from < source.size(); from++) {
-      if (source.isPresent(from)) {
-        set(at++, source.lows[from], source.highs[from]);
-      }
-    }
-  }
+  
 
   /** Adds a value of another array to one of this. An absent value adds nothing. */
   void add(int at, Values other, int from) {

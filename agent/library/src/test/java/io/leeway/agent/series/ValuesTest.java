@@ -18,8 +18,7 @@ class ValuesTest {
         List.of(
             values -> values.set(0, INEXACT),
             values -> values.add(0, 1e-30, 1e-30),
-            values -> values.copy(0, inexact, 0, 1),
-            values -> values.copyPresent(inexact));
+            values -> values.copy(0, inexact, 0, 1));
 
     for (Consumer<Values> write : writes) {
       Values values = new Values(3);

@@ -16,16 +16,16 @@ public record ExpressionReading(@Nullable Unknown reason, List<KeyedValue> value
 
   /** Agents and relays both make readings here, so a reading over a limit is unknown to both. */
   public static ExpressionReading of(List<KeyedValue> values) {
-    int length = 0;
-    for (KeyedValue value : values) {
-      if (!value.key().isReportable()) {
-        return unknown(Unknown.KEY_TOO_LARGE);
-      }
-      length += value.key().length();
+    Unknown problem = Readings.problemWith(values.stream().map(KeyedValue::key).toList());
+    return problem == null ? new ExpressionReading(null, values) : unknown(problem);
+  }
+
+  /** Adds the values to a row, and returns the reason. */
+  @Nullable Unknown addTo(Rows rows) {
+    for (KeyedValue it : values) {
+      rows.add(rows.keys().numberOf(it.key()), it.lo(), it.hi(), it.surely(), it.possibly());
     }
-    return values.size() > MAX_KEYS || length > EncodedReadings.MAX_BYTES
-        ? unknown(Unknown.TOO_MANY_KEYS)
-        : new ExpressionReading(null, values);
+    return reason;
   }
 
   public static ExpressionReading unknown(Unknown why) {

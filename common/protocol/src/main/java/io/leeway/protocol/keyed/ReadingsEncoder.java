@@ -1,5 +1,10 @@
 package io.leeway.protocol.keyed;
 
+import java.util.function.IntUnaryOperator;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings.NewNames;
 import io.leeway.protocol.wire.Bytes;
@@ -23,22 +28,40 @@ public final class ReadingsEncoder {
   private static final int FEW_SINGLE_VALUES = 16;
 
   /** For an expression with one value, among many values. It takes one more byte. */
-  private static final int SINGLE_VALUE_BITS = KeyedValueCodec.COARSEST_BITS + 7;
+  private static final int SINGLE_VALUE_BITS = RowCodec.COARSEST_BITS + 7;
 
   /** The dictionaries are emptied when this many keys, and most of them, are out of use. */
   private static final int SPARE_KEYS = 100;
 
+  private static final long[] NO_IDS = {};
+
   private Dictionary<Long> expressions = new Dictionary<>();
-  private Dictionary<Key> keys = new Dictionary<>();
+
+  /** A key's number here is its number on the wire. */
+  private KeyTable keys = new KeyTable();
+
+  private int sentKeys;
   private int edition;
   private int bytesOfNames;
+
+  /** The last report's expressions, and their numbers as it wrote them. */
+  private long[] lastIds = NO_IDS;
+
+  private final WireWriter lastNumbers = new WireWriter();
 
   /** Empties the dictionaries, so that the next report depends on no earlier one. */
   public void startAgain() {
     expressions = new Dictionary<>();
-    keys = new Dictionary<>();
+    keys = new KeyTable();
+    sentKeys = 0;
     edition++;
     bytesOfNames = 0;
+    lastIds = NO_IDS;
+  }
+
+  /** Returns the table in which the next readings are best numbered. */
+  public KeyTable keys() {
+    return keys;
   }
 
   /** Takes the readings of one token's expressions. */
@@ -48,16 +71,22 @@ public final class ReadingsEncoder {
 
   /** Takes the readings, and the numbers of the tokens that need them, by expressions' ids. */
   public EncodedReadings encode(Map<Long, ExpressionReading> readings, Map<Long, Integer> tokens) {
-    if (keys.size() > 2 * countValues(readings) + SPARE_KEYS
+    Readings flat = new Readings();
+    readings.forEach((id, one) -> flat.close(id, tokens.getOrDefault(id, 0), one.addTo(flat.values())));
+    return encode(flat);
+  }
+
+  public EncodedReadings encode(Readings readings) {
+    int values = readings.values().cells();
+    if (sentKeys > 2 * values + SPARE_KEYS
         || bytesOfNames > EncodedReadings.MAX_BYTES_OF_NAMES - EncodedReadings.MAX_BYTES) {
       startAgain();
     }
     // A value takes a byte or more, so some reports are not worth trying.
-    EncodedReadings encoded =
-        countValues(readings) > EncodedReadings.MAX_BYTES ? null : write(readings);
+    EncodedReadings encoded = values > EncodedReadings.MAX_BYTES ? null : write(readings, row -> true);
     if (encoded == null || encoded.size() > EncodedReadings.MAX_BYTES) {
       startAgain();
-      encoded = write(cutDown(readings, inOrderOfClaim(readings, tokens)));
+      encoded = write(readings, cutDown(readings, inOrderOfClaim(readings)));
     }
     bytesOfNames += encoded.bytesOfNames();
     return encoded;
@@ -67,89 +96,95 @@ public final class ReadingsEncoder {
    * Orders expressions by the room that their token takes with them and its smaller ones. So a
    * token loses its largest first, and none while another token takes more.
    */
-  private static List<Long> inOrderOfClaim(
-      Map<Long, ExpressionReading> readings, Map<Long, Integer> tokens) {
-    Map<Long, Integer> sizes = new HashMap<>();
-    readings.forEach((id, reading) -> sizes.put(id, sizeOf(reading)));
-    List<Long> smallestFirst =
-        readings.keySet().stream().sorted(Comparator.comparing(sizes::get)).toList();
+  private static List<Integer> inOrderOfClaim(Readings readings) {
+    int[] sizes = IntStream.range(0, readings.size()).map(row -> sizeOf(readings.values(), row)).toArray();
+    List<Integer> smallestFirst =
+        IntStream.range(0, sizes.length).boxed().sorted(Comparator.comparing(row -> sizes[row])).toList();
     Map<Integer, Integer> byToken = new HashMap<>();
-    Map<Long, Integer> claims = new HashMap<>();
-    for (Long id : smallestFirst) {
-      claims.put(id, byToken.merge(tokens.getOrDefault(id, 0), sizes.get(id), Integer::sum));
+    int[] claims = new int[sizes.length];
+    for (int row : smallestFirst) {
+      claims[row] = byToken.merge(readings.token(row), sizes[row], Integer::sum);
     }
-    return smallestFirst.stream().sorted(Comparator.comparing(claims::get)).toList();
+    return smallestFirst.stream().sorted(Comparator.comparing(row -> claims[row])).toList();
   }
 
   /** Keeps as many of the first expressions as fit, which it finds by bisection. */
-  private static Map<Long, ExpressionReading> cutDown(
-      Map<Long, ExpressionReading> readings, List<Long> inOrder) {
+  private static IntPredicate cutDown(Readings readings, List<Integer> inOrder) {
     int fitting = 0;
     int tooMany = inOrder.size() + 1;
     while (tooMany - fitting > 1) {
       int tried = (fitting + tooMany) / 2;
-      if (fitsAlone(keeping(tried, inOrder, readings))) {
+      if (fitsAlone(readings, Set.copyOf(inOrder.subList(0, tried))::contains)) {
         fitting = tried;
       } else {
         tooMany = tried;
       }
     }
-    return keeping(fitting, inOrder, readings);
+    return Set.copyOf(inOrder.subList(0, fitting))::contains;
   }
 
-  private static Map<Long, ExpressionReading> keeping(
-      int count, List<Long> inOrder, Map<Long, ExpressionReading> readings) {
-    Map<Long, ExpressionReading> kept = new LinkedHashMap<>(readings);
-    inOrder.stream()
-        .skip(count)
-        .forEach(id -> kept.put(id, ExpressionReading.unknown(Unknown.TOO_MANY_KEYS)));
-    return kept;
+  private static boolean fitsAlone(Readings readings, IntPredicate kept) {
+    return countValues(readings, kept) <= EncodedReadings.MAX_BYTES
+        && new ReadingsEncoder().write(readings, kept).size() <= EncodedReadings.MAX_BYTES;
   }
 
-  private static boolean fitsAlone(Map<Long, ExpressionReading> readings) {
-    return countValues(readings) <= EncodedReadings.MAX_BYTES
-        && new ReadingsEncoder().write(readings).size() <= EncodedReadings.MAX_BYTES;
-  }
-
-  private EncodedReadings write(Map<Long, ExpressionReading> readings) {
+  private EncodedReadings write(Readings readings, IntPredicate kept) {
+    Rows rows = readings.values();
     int firstExpression = expressions.size();
-    int firstKey = keys.size();
-    int values = countValues(readings);
-    long singles = readings.values().stream().filter(one -> one.values().size() == 1).count();
-    WireWriter body = new WireWriter();
-    expressions.write(new ArrayList<>(readings.keySet()), body);
-    for (ExpressionReading reading : readings.values()) {
-      Unknown unknown = reading.reason();
+    int values = countValues(readings, kept);
+    int singles = countValues(readings, row -> rows.size(row) == 1 && kept.test(row));
+    IntUnaryOperator toWire = key -> keys.numberOf(rows.keys(), key);
+    WireWriter body = readings.scratch().append(numbersOf(readings));
+    for (int row = 0; row < readings.size(); row++) {
+      Unknown unknown = kept.test(row) ? readings.reason(row) : Unknown.TOO_MANY_KEYS;
       body.octet(unknown == null ? 0 : 1 + unknown.ordinal());
       if (unknown == null) {
-        KeyedValueCodec.write(
-            reading.values(),
-            KeyedValueCodec.COARSEST_BITS,
-            bitsFor(reading.values(), values, singles),
-            keys,
-            body);
+        int bits = bitsFor(rows.size(row), values, singles);
+        RowCodec.write(rows, row, RowCodec.COARSEST_BITS, bits, toWire, body);
       }
     }
     return new EncodedReadings(
         edition,
         new NewNames<>(firstExpression, expressions.from(firstExpression)),
-        new NewNames<>(firstKey, keys.from(firstKey)),
+        takeUnsentKeys(),
         Bytes.of(body.toBytes()));
   }
 
-  private static int countValues(Map<Long, ExpressionReading> readings) {
-    return readings.values().stream().mapToInt(reading -> reading.values().size()).sum();
-  }
-
-  private static int bitsFor(List<KeyedValue> values, int inAll, long singles) {
-    if (inAll <= FEW_VALUES || (values.size() == 1 && singles <= FEW_SINGLE_VALUES)) {
-      return KeyedValueCodec.FINEST_BITS;
+  private WireWriter numbersOf(Readings readings) {
+    if (lastIds == NO_IDS || !readings.hasIds(lastIds)) {
+      lastIds = readings.ids();
+      lastNumbers.clear();
+      expressions.write(Arrays.stream(lastIds).boxed().toList(), lastNumbers);
     }
-    return values.size() == 1 ? SINGLE_VALUE_BITS : KeyedValueCodec.COARSEST_BITS;
+    return lastNumbers;
   }
 
-  /** Roughly, with its keys spelt out. */
-  private static int sizeOf(ExpressionReading reading) {
-    return reading.values().stream().mapToInt(value -> Integer.BYTES + value.key().length()).sum();
+  private NewNames<Key> takeUnsentKeys() {
+    int first = sentKeys;
+    sentKeys = keys.size();
+    return new NewNames<>(
+        first, first == sentKeys ? List.of() : IntStream.range(first, sentKeys).mapToObj(keys::key).toList());
+  }
+
+  private static int countValues(Readings readings, IntPredicate kept) {
+    int count = 0;
+    for (int row = 0; row < readings.size(); row++) {
+      count += kept.test(row) ? readings.values().size(row) : 0;
+    }
+    return count;
+  }
+
+  private static int bitsFor(int values, int inAll, int singles) {
+    if (inAll <= FEW_VALUES || (values == 1 && singles <= FEW_SINGLE_VALUES)) {
+      return RowCodec.FINEST_BITS;
+    }
+    return values == 1 ? SINGLE_VALUE_BITS : RowCodec.COARSEST_BITS;
+  }
+
+  /** Returns about how many bytes a row takes with its keys spelt out. */
+  private static int sizeOf(Rows rows, int row) {
+    return IntStream.range(rows.start(row), rows.end(row))
+        .map(cell -> Integer.BYTES + rows.keyOf(cell).length())
+        .sum();
   }
 }

@@ -31,8 +31,13 @@ public enum ReportedNaN {
     if (Double.isNaN(value.lo())) {
       return downwards(SENT);
     }
-    return value.isOpen() || value.lo() < -LARGEST_ADDED ? Range.ALL : value;
-  }
+    return isSentAsItIs(value.lo(), value.hi()) ? value : Range.ALL;
+}
+
+/** Returns whether {@link #encode} leaves the range with these ends alone. */
+public static boolean isSentAsItIs(double lo, double hi) {
+return lo >= -LARGEST_ADDED && hi <= Double.MAX_VALUE;
+}
 
   /** Returns whether a value that was combined over servers is certainly NaN. */
   public boolean isIn(Range value) {
