@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.function.BinaryOperator;
 import static io.leeway.protocol.expression.NumericLabels.EDGE;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -17,30 +18,36 @@ import java.util.List;
 final class AggregationNode extends Node {
   private static final LabelChoice HISTOGRAM = LabelChoice.allBut(List.of(EDGE));
 
-  private final Aggregation aggregation;
+  private static final int[] NO_HISTOGRAMS = {};
+
+private final Aggregation.Function function;
+private final LabelChoice by;
+private final boolean keepsEachApart;
   private final Node operand;
   private int[] groupOf = {};
   private int[] counts = {};
 
   /** For each group, the histogram of which it is a bucket. It is empty if none is a bucket. */
-  private int[] histogramOf = {};
+  private int[] histogramOf = NO_HISTOGRAMS;
 
   AggregationNode(Aggregation aggregation, Node operand) {
     super(List.of(operand));
-    this.aggregation = aggregation;
+    this.function = aggregation.function();
+this.by = aggregation.by();
+this.keepsEachApart = by.equals(LabelChoice.ALL);
     this.operand = operand;
   }
 
   @Override
   void bind() {
-    Groups groups = new Groups(aggregation.by());
+    Groups groups = new Groups(by);
     groupOf = groups.assign(operand.series);
     counts = new int[groups.count()];
     Labels[] labels = groups.labels();
     if (!Arrays.equals(labels, series)) {
       setSeries(labels);
       boolean hasBuckets = Arrays.stream(labels).anyMatch(it -> !it.get(EDGE).isEmpty());
-      histogramOf = hasBuckets ? new Groups(HISTOGRAM).assign(labels) : new int[0];
+      histogramOf = hasBuckets ? new Groups(HISTOGRAM).assign(labels) : NO_HISTOGRAMS;
     }
   }
 
@@ -48,44 +55,42 @@ final class AggregationNode extends Node {
   void compute() {
     Arrays.fill(counts, 0);
     values.clear();
-    for (int i = 0; i < groupOf.length; i++) {
-      if (operand.values.isPresent(i)) {
-        add(groupOf[i], i);
-      }
-    }
-    if (aggregation.function() == Aggregation.Function.STDDEV
-        || aggregation.function() == Aggregation.Function.STDVAR) {
+    switch (function) {
+case SUM, AVG, STDDEV, STDVAR -> values.addByGroup(operand.values, groupOf, counts);
+case MIN -> fold(Arithmetic::min);
+case MAX -> fold(Arithmetic::max);
+case COUNT, GROUP -> fold((first, next) -> Arithmetic.isUnknown(next) ? next : first);
+}
+    if (function == Aggregation.Function.STDDEV
+        || function == Aggregation.Function.STDVAR) {
       replaceSumsWithSquaredDeviations();
     }
-    if (aggregation.function() == Aggregation.Function.SUM && histogramOf.length > 0) {
+    if (function == Aggregation.Function.SUM && histogramOf.length > 0) {
       doubtIncompleteBuckets();
     }
     for (int group = 0; group < counts.length; group++) {
-      if (counts[group] > 0 && !Arithmetic.isUnknown(values.get(group))) {
+      boolean isDone = function == Aggregation.Function.SUM && values.spanOf(group) == null;
+if (!isDone && counts[group] > 0 && !Arithmetic.isUnknown(values.get(group))) {
         finish(group);
       }
     }
-    if (aggregation.by().equals(LabelChoice.ALL) && Arrays.stream(counts).anyMatch(n -> n > 1)) {
+    if (keepsEachApart && Arrays.stream(counts).anyMatch(n -> n > 1)) {
       problem = Unknown.AMBIGUOUS;
     }
   }
 
-  private void add(int group, int index) {
-    if (counts[group]++ == 0) {
-      values.add(group, operand.values, index);
-      return;
-    }
-    switch (aggregation.function()) {
-      case SUM, AVG, STDDEV, STDVAR -> values.add(group, operand.values, index);
-      case MIN -> values.set(group, Arithmetic.min(values.get(group), operand.values.get(index)));
-      case MAX -> values.set(group, Arithmetic.max(values.get(group), operand.values.get(index)));
-      case COUNT, GROUP -> {
-        if (Arithmetic.isUnknown(operand.values.get(index))) {
-          values.set(group, Arithmetic.UNKNOWN);
-        }
-      }
-    }
-  }
+  private void fold(BinaryOperator<Range> combine) {
+for (int i = 0; i < groupOf.length; i++) {
+int group = groupOf[i];
+if (!operand.values.isPresent(i)) {
+continue;
+} else if (counts[group]++ == 0) {
+values.add(group, operand.values, i);
+} else {
+values.set(group, combine.apply(values.get(group), operand.values.get(i)));
+}
+}
+}
 
   /** A bucket that only some of the added histograms have lacks the others' observations. */
   private void doubtIncompleteBuckets() {
@@ -116,7 +121,7 @@ final class AggregationNode extends Node {
   }
 
   private void finish(int group) {
-    switch (aggregation.function()) {
+    switch (function) {
       case MIN, MAX -> {}
       case SUM -> cancelDoubts(group);
       case COUNT -> values.set(group, Range.exactly(counts[group]));

@@ -18,10 +18,9 @@ final class Checkpoints {
   private final long spanUs;
   private final int fields;
 
-  /** Three rings. The rows are in one array, since thousands of agents may share a heap. */
-  private long[] timesUs = {};
+  /** These are two rings: one of each row's time and doubt, and one of the rows. */
+private long[] timesUs = {};
 
-  private long[] doubtsUs = {};
   private Values cells = Values.NONE;
   private int width;
   private int first;
@@ -70,11 +69,11 @@ final class Checkpoints {
   }
 
   private void append(Values row) {
-    if (size == timesUs.length) {
+    if (size == capacity()) {
       grow();
     }
-    timesUs[slot(size)] = nowUs;
-    doubtsUs[slot(size)] = nowDoubtUs;
+    timesUs[2 * slot(size)] = nowUs;
+timesUs[2 * slot(size) + 1] = nowDoubtUs;
     cells.copy(indexOf(size, 0), row, 0, width);
     size++;
   }
@@ -100,8 +99,8 @@ final class Checkpoints {
       if (row == size) {
         append(one);
       }
-      timesUs[slot(row)] = state.of(timeUs(row));
-      doubtsUs[slot(row)] = state.of(doubtUs(row));
+      timesUs[2 * slot(row)] = state.of(timeUs(row));
+timesUs[2 * slot(row) + 1] = state.of(doubtUs(row));
       one.copy(0, cells, indexOf(row, 0), width);
       one.transfer(state);
       cells.copy(indexOf(row, 0), one, 0, width);
@@ -110,7 +109,7 @@ final class Checkpoints {
 
   /** Returns the rows that it has room for. */
   int capacity() {
-    return timesUs.length;
+    return timesUs.length / 2;
   }
 
   int size() {
@@ -128,12 +127,12 @@ final class Checkpoints {
   }
 
   long timeUs(int row) {
-    return timesUs[slot(row)];
+    return timesUs[2 * slot(row)];
   }
 
   /** Returns how much later than its time a row may have been sampled. */
   long doubtUs(int row) {
-    return doubtsUs[slot(row)];
+    return timesUs[2 * slot(row) + 1];
   }
 
   /** Returns the usual time between two rows, if samples come more often than that. */
@@ -147,20 +146,19 @@ final class Checkpoints {
 
   private int slot(int row) {
     int slot = first + row;
-    return slot < timesUs.length ? slot : slot - timesUs.length;
+    return slot < capacity() ? slot : slot - capacity();
   }
 
   private void grow() {
-    long[] nextTimesUs = new long[size + GROWTH];
-    long[] nextDoubtsUs = new long[nextTimesUs.length];
-    Values nextCells = new Values(nextTimesUs.length * width);
+    long[] nextTimesUs = new long[2 * (size + GROWTH)];
+Values nextCells = new Values((size + GROWTH) * width);
     for (int row = 0; row < size; row++) {
-      nextTimesUs[row] = timeUs(row);
-      nextDoubtsUs[row] = doubtUs(row);
+      nextTimesUs[2 * row] = timeUs(row);
+      nextTimesUs[2 * row + 1] = doubtUs(row);
       nextCells.copy(row * width, cells, indexOf(row, 0), width);
     }
     timesUs = nextTimesUs;
-    doubtsUs = nextDoubtsUs;
+    
     cells = nextCells;
     first = 0;
   }

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.stream.Collectors;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings;
@@ -34,7 +35,7 @@ final class Evaluator {
   private final WorkBudget budget;
   private final Graph graph;
   private final Lock lock = new ReentrantLock();
-  private final Map<ResultLog, Root> roots = new LinkedHashMap<>();
+  private final List<Root> roots = new ArrayList<>();
   private volatile Request requested = new Request(Map.of(), Set.of());
   private @Nullable Request adopted = requested;
 
@@ -83,7 +84,7 @@ final class Evaluator {
         () -> {
           server = next;
           graph.relabel(next);
-          roots.keySet().forEach(log -> log.addUnknown(Unknown.NOT_EVALUATED));
+          roots.forEach(root -> root.log().addUnknown(Unknown.NOT_EVALUATED));
           roots.clear();
           adopted = null;
         });
@@ -173,7 +174,7 @@ final class Evaluator {
     adoptRequest();
     budget.beginEvaluation(feed.isOfGauges());
     long nowUs = clock.monotonicUs();
-    for (Root root : roots.values()) {
+    for (Root root : roots) {
       root.resumeIfDue(graph, nowUs, feed.isOfGauges());
       budget.beginTurn(root.hasHadAValue(), nowUs);
       try {
@@ -187,7 +188,11 @@ final class Evaluator {
         suspend(root, Unknown.TOO_MUCH_WORK, nowUs + waitUs, budget.isCutToAllowance());
       }
     }
-    graph.nodes().forEach(Node::endEvaluation);
+    for (Root root : roots) {
+for (Node node : root.nodes()) {
+node.endEvaluation();
+}
+}
   }
 
   private void update(Root root, Node node, Consumer<SelectorNode> change, long nowUs) {
@@ -214,8 +219,8 @@ final class Evaluator {
     cells = Node.cellsOf(graph.nodes());
     while (cells > SeriesLimits.CELLS) {
       Root newest =
-          roots.values().stream()
-              .filter(root -> Node.cellsOf(root.nodes()) > SeriesLimits.CELLS / roots.size())
+          roots.stream()
+              .filter(root -> Node.cellsOf(List.of(root.nodes())) > SeriesLimits.CELLS / roots.size())
               .reduce((older, newer) -> newer)
               .orElseThrow();
       suspend(newest, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
@@ -237,7 +242,7 @@ final class Evaluator {
 
   private void suspend(Root root, Unknown reason, long untilUs, boolean orUntilInput) {
     root.suspend(reason, untilUs, orUntilInput);
-    graph.keepOnly(roots.values());
+    graph.keepOnly(roots);
   }
 
   private void adoptRequest() {
@@ -246,13 +251,14 @@ final class Evaluator {
       return;
     }
     adopted = request;
-    request
-        .logs()
-        .forEach(
-            (expression, log) ->
-                roots.computeIfAbsent(
-                    log, first -> new Root(expression, graph.nodesOf(expression), server, log)));
-    roots.keySet().retainAll(new HashSet<>(request.logs().values()));
-    graph.keepOnly(roots.values());
+    Set<ResultLog> running = roots.stream().map(Root::log).collect(Collectors.toSet());
+request.logs().forEach((expression, log) -> {
+if (!running.contains(log)) {
+roots.add(new Root(expression, graph.nodesOf(expression), server, log));
+}
+});
+Set<ResultLog> wanted = new HashSet<>(request.logs().values());
+roots.removeIf(root -> !wanted.contains(root.log()));
+    graph.keepOnly(roots);
   }
 }

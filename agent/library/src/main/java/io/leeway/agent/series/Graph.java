@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -134,7 +135,7 @@ final class Graph {
   /** Frees every node that none of these expressions uses, and its history with it. */
   void keepOnly(Collection<Root> roots) {
     Set<Node> used = new HashSet<>();
-    roots.forEach(root -> used.addAll(root.nodes()));
+    roots.forEach(root -> Collections.addAll(used, root.nodes()));
     nodes.values().retainAll(used);
   }
 

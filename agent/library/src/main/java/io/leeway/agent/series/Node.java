@@ -17,10 +17,15 @@ abstract class Node {
   static final Labels[] NO_SERIES = {};
   static final Labels[] ONE_SERIES = {Labels.NONE};
 
-  private final Node[] operands;
+  private static final Node[] NO_OPERANDS = {};
 
-  /** The operands' series when {@link #bind} was last called. */
-  private final Labels[][] bound;
+private final Node[] operands;
+
+/** This rises whenever its series are replaced. */
+private long edition;
+
+/** The sum of the operands' editions when {@link #bind} was last called. */
+private long boundEditions = -1;
 
   Labels[] series = NO_SERIES;
   Values values = Values.NONE;
@@ -48,8 +53,7 @@ abstract class Node {
   private @Nullable Deque<Long> copiedAtUs;
 
   Node(List<Node> operands) {
-    this.operands = operands.toArray(Node[]::new);
-    this.bound = new Labels[this.operands.length][];
+    this.operands = operands.toArray(NO_OPERANDS);
   }
 
   /** Works out the series from those of the operands, which are new. */
@@ -141,7 +145,8 @@ abstract class Node {
   }
 
   final void setSeries(Labels[] next) {
-    series = next;
+    edition += next == series ? 0 : 1;
+series = next;
     seriesCells = (long) next.length * SeriesLimits.CELLS_PER_PART;
     if (Arrays.stream(operands).noneMatch(operand -> operand.series == next)) {
       seriesCells += Arrays.stream(next).mapToLong(Labels::cells).sum();
@@ -168,13 +173,13 @@ abstract class Node {
 
   /** Binding may overrun the budget, so the operands' series are noted only once it is done. */
   private void bindIfNew() {
-    boolean same = true;
-    for (int i = 0; i < operands.length; i++) {
-      same &= bound[i] == operands[i].series;
-    }
-    if (!same) {
-      bind();
-      Arrays.setAll(bound, i -> operands[i].series);
-    }
+    long editions = 0;
+for (Node operand : operands) {
+editions += operand.edition;
+}
+if (editions != boundEditions) {
+bind();
+boundEditions = editions;
+}
   }
 }

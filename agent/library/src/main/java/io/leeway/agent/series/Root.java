@@ -28,7 +28,7 @@ final class Root {
   private final ResultLog log;
 
   /** The expression's nodes, with its own last. There are none while it is suspended. */
-  private List<Node> nodes;
+  private Node[] nodes;
 
   private long suspendedUntilUs;
 
@@ -48,17 +48,21 @@ final class Root {
 
   Root(ServerExpression expression, List<Node> nodes, Labels server, ResultLog log) {
     this.expression = expression;
-    this.nodes = nodes;
+    this.nodes = nodes.toArray(Node[]::new);
     this.server = server;
     this.log = log;
   }
 
-  List<Node> nodes() {
+  Node[] nodes() {
     return nodes;
   }
 
-  boolean isSuspended() {
-    return nodes.isEmpty();
+  ResultLog log() {
+return log;
+}
+
+boolean isSuspended() {
+    return nodes.length == 0;
   }
 
   /** Whether it has had a value since it was made or last suspended. */
@@ -67,7 +71,7 @@ final class Root {
   }
 
   void suspend(Unknown reason, long untilUs, boolean orUntilInput) {
-    nodes = List.of();
+    nodes = new Node[0];
     series = Node.NO_SERIES;
 present = new int[0];
 keys = NO_KEYS;
@@ -81,7 +85,7 @@ problemWithKeys = null;
 
   void resumeIfDue(Graph graph, long nowUs, boolean isOfGauges) {
     if (isSuspended() && (nowUs >= suspendedUntilUs || (awaitsInput && !isOfGauges))) {
-      nodes = graph.nodesOf(expression);
+      nodes = graph.nodesOf(expression).toArray(Node[]::new);
     }
   }
 
@@ -90,7 +94,7 @@ problemWithKeys = null;
     if (isSuspended()) {
       return;
     }
-    Node top = nodes.get(nodes.size() - 1);
+    Node top = nodes[nodes.length - 1];
     if (logged && !top.changed) {
       return;
     }

@@ -44,7 +44,8 @@ final class SelectedSeries {
   private static final long UP_TO_DATE = Long.MAX_VALUE;
 
   private Selection selection;
-  private final Feed feed;
+  private final String metric;
+private final Feed feed;
   private final long reachUs;
   private Stage[] stages;
 
@@ -60,7 +61,8 @@ final class SelectedSeries {
   /** For each that has gone, when it was last seen. */
   private long[] lastSeenUs = NO_TIMES;
 
-  private Values values = Values.NONE;
+  private long firstGoneUs;
+private Values values = Values.NONE;
   private @Nullable Unknown problem = Unknown.NOT_EVALUATED;
   private boolean sampled;
   private long sampledAtUs;
@@ -70,7 +72,8 @@ final class SelectedSeries {
 
   SelectedSeries(Selection selection, Feed feed) {
     this.selection = selection;
-    this.feed = feed;
+    this.metric = selection.metric().intern();
+this.feed = feed;
     this.reachUs = selection.reachUs();
     this.stages = selection.newStages(feed.maxAgeUs());
   }
@@ -108,25 +111,25 @@ final class SelectedSeries {
     if (recording == null || !budget.mayFill()) {
       return;
     }
-    if (needed < recording.knownFrom(selection.metric())) {
+    if (needed < recording.knownFrom(metric)) {
       giveUp(Unknown.NOT_EVALUATED);
       SavedWindow saved = recording.takeWindow(selection.expression());
       needed =
           saved != null && restore(saved)
               ? saved.needed()
               : recording.startFor(
-                  selection.metric(),
+                  metric,
                   lookBackUs(),
                   Math.max(MEMORY_US, reachUs * 3 / 2),
                   feed,
                   budget);
     }
     recording.play(
-        selection.metric(),
+        metric,
         needed,
         feed,
         (samples, scrape) -> {
-          int count = Math.max(series.length, samples.family(selection.metric()).series().size());
+          int count = Math.max(series.length, samples.family(metric).series().size());
           boolean isRearranged = takeNext(samples, scrape, keepsSpans) == Change.SERIES;
           needed++;
           budget.spendOnFilling(
@@ -139,7 +142,7 @@ final class SelectedSeries {
   /** Adds the window's state to a list, unless the recording could fill it again. */
   void saveIfLong(List<SavedWindow> windows) {
     Recording recording = feed.outlastsRestarts() && sampled ? feed.recording() : null;
-    String metric = selection.metric();
+    
     if (recording == null || reachUs == 0 || recording.reaches(metric, lookBackUs(), feed)) {
       return;
     }
@@ -184,7 +187,7 @@ final class SelectedSeries {
   /** Returns the feed's recording, if that has what the newest scrape said of the metric. */
   private @Nullable Recording recordingOfMetric() {
     Recording recording = feed.recording();
-    return recording != null && recording.knownFrom(selection.metric()) < recording.next()
+    return recording != null && recording.knownFrom(metric) < recording.next()
         ? recording
         : null;
   }
@@ -196,7 +199,7 @@ final class SelectedSeries {
 
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
   private Change takeNext(Scrape samples, ScrapeContext scrape, boolean keepsSpans) {
-    Family family = samples.family(selection.metric());
+    Family family = samples.family(metric);
     if (family.isWithheld()) {
       problem = family.problem();
       return Change.VALUES;
@@ -220,7 +223,7 @@ final class SelectedSeries {
     if (keepsSpans && stages.length > 0) {
       values.keepSpans();
     }
-    sample(family, scrape, new SampleNotes(samples, selection.metric(), indexes));
+    sample(family, scrape, new SampleNotes(samples, metric, indexes));
     if (series != before) {
       return Change.SERIES;
     }
@@ -247,7 +250,7 @@ final class SelectedSeries {
 
   /** Whether the input may have the metric. If it does not, it has no bearing on the selection. */
   boolean isRelevant() {
-    return feed.mayHave(selection.metric());
+    return series.length > 0 || feed.mayHave(metric);
   }
 
   /** A declared gauge is often made from the metric of its name, and must not count twice. */
@@ -268,7 +271,7 @@ final class SelectedSeries {
         feed.isOfEarlierRun()
             ? nowUs - feed.readAtUs() < reachUs
             : isWithinReach(feed.readAtUs(), nowUs);
-    return !(isSeen && feed.hasHad(selection.metric()));
+    return !(isSeen && feed.hasHad(metric));
   }
 
   @Nullable Unknown problem() {
@@ -361,12 +364,7 @@ final class SelectedSeries {
   }
 
   private boolean hasExpired(long atUs) {
-    for (long seenUs : lastSeenUs) {
-      if (!isWithinReach(seenUs, atUs) && !isRecent(seenUs, atUs)) {
-        return true;
-      }
-    }
-    return false;
+    return series.length > indexes.length && !isWithinReach(firstGoneUs, atUs) && !isRecent(firstGoneUs, atUs);
   }
 
   /** A window may be up to half as long again as was asked for. */
@@ -394,7 +392,8 @@ final class SelectedSeries {
     }
     indexes = selected.values().stream().mapToInt(Integer::intValue).toArray();
     lastSeenUs = seen.stream().mapToLong(Long::longValue).toArray();
-    if (!next.equals(Arrays.asList(series))) {
+    firstGoneUs = Arrays.stream(lastSeenUs).min().orElse(0);
+if (!next.equals(Arrays.asList(series))) {
       int[] origins = next.stream().mapToInt(labels -> places.getOrDefault(labels, -1)).toArray();
       Arrays.stream(stages).forEach(stage -> stage.rearrange(origins));
       series = next.toArray(Labels[]::new);

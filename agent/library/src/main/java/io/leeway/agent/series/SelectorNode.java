@@ -16,8 +16,12 @@ final class SelectorNode extends Node {
   record Gauge(String name, int index) {}
 
   private Selection selection;
-  private final List<SelectedSeries> byFeed = new ArrayList<>(1);
-  private boolean seriesChanged;
+  private SelectedSeries[] byFeed = {};
+  
+/** If one input has all the series, the node shows its arrays and copies nothing. */
+private @Nullable SelectedSeries sole;
+
+private boolean seriesChanged;
   private boolean keepsSpans;
   private @Nullable Gauge gauge;
 
@@ -28,7 +32,9 @@ final class SelectorNode extends Node {
 
   void follow(Feed feed) {
     if (selection.mayFindAnyIn(feed.config())) {
-      byFeed.add(new SelectedSeries(selection, feed));
+      byFeed = Arrays.copyOf(byFeed, byFeed.length + 1);
+byFeed[byFeed.length - 1] = new SelectedSeries(selection, feed);
+seriesChanged = true;
       changed = true;
     }
   }
@@ -39,7 +45,7 @@ final class SelectorNode extends Node {
       return false;
     }
     selection = selection.withServer(server);
-    byFeed.forEach(selected -> selected.relabel(selection));
+    Arrays.stream(byFeed).forEach(selected -> selected.relabel(selection));
     note(SelectedSeries.Change.SERIES);
     return true;
   }
@@ -72,13 +78,17 @@ final class SelectorNode extends Node {
   }
 
   void onFailure(Feed feed) {
-    changed |= byFeed.stream().anyMatch(selected -> selected.feed() == feed);
+    changed |= Arrays.stream(byFeed).anyMatch(selected -> selected.feed() == feed);
   }
 
   void forgetClosedFeeds(long nowUs) {
-    if (byFeed.removeIf(selected -> selected.isOver(nowUs))) {
-      note(SelectedSeries.Change.SERIES);
-    }
+    for (SelectedSeries selected : byFeed) {
+if (selected.isOver(nowUs)) {
+byFeed = Arrays.stream(byFeed).filter(it -> !it.isOver(nowUs)).toArray(SelectedSeries[]::new);
+note(SelectedSeries.Change.SERIES);
+return;
+}
+}
   }
 
   @Nullable Gauge gauge() {
@@ -106,7 +116,10 @@ final class SelectorNode extends Node {
 
   @Override
   void bind() {
-    setSeries(byFeed.stream().flatMap(it -> Arrays.stream(it.series())).toArray(Labels[]::new));
+    List<SelectedSeries> having = Arrays.stream(byFeed).filter(it -> it.series().length > 0).toList();
+sole = having.size() == 1 && !having.get(0).feed().isOfGauges() ? having.get(0) : null;
+values = sole == null ? Values.NONE : sole.values();
+setSeries(sole == null ? having.stream().flatMap(it -> Arrays.stream(it.series())).toArray(Labels[]::new) : sole.series());
   }
 
   @Override
@@ -115,15 +128,17 @@ final class SelectorNode extends Node {
       seriesChanged = false;
       bind();
     }
-    boolean gaugeIsHidden =
-        byFeed.size() > 1 && byFeed.stream().anyMatch(SelectedSeries::hidesGauge);
-    values.clear();
+    if (sole == null) {
+values.clear();
+}
     gauge = null;
     int at = 0;
     for (SelectedSeries selected : byFeed) {
-      if (selected.isRelevant() && !(gaugeIsHidden && selected.feed().isOfGauges())) {
+      if (selected.isRelevant() && !(selected.feed().isOfGauges() && isGaugeHidden())) {
         dependOn(selected.problem(), selected.feed().freshUntilUs());
-        values.copy(at, selected.values(), 0, selected.series().length);
+        if (sole == null) {
+values.copy(at, selected.values(), 0, selected.series().length);
+}
         if (selected.isPresentValueOfGauge()) {
           gauge = new Gauge(selection.metric(), at);
         }
@@ -136,7 +151,11 @@ final class SelectorNode extends Node {
     }
   }
 
-  private void note(SelectedSeries.Change change) {
+  private boolean isGaugeHidden() {
+return Arrays.stream(byFeed).anyMatch(SelectedSeries::hidesGauge);
+}
+
+private void note(SelectedSeries.Change change) {
     changed |= change != SelectedSeries.Change.NONE;
     seriesChanged |= change == SelectedSeries.Change.SERIES;
   }

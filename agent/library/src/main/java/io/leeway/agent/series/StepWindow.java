@@ -88,9 +88,12 @@ final class StepWindow implements Stage {
     if (isOfCounters && notes.hasResiduals() && lastResiduals == null) {
       lastResiduals = new Values(values.size());
     }
+    boolean isPlain = isOfCounters && lastResiduals == null && !notes.hasStamps();
     for (int i = 0; i < values.size(); i++) {
       if (values.isPresent(i)) {
-        take(i, values.get(i).lo(), scrape, notes);
+        if (!(isPlain && takeUsualRise(i, values.lo(i)))) {
+          take(i, values.lo(i), scrape, notes);
+        }
         lastSeenUs[i] = scrape.atUs();
       }
     }
@@ -167,6 +170,21 @@ final class StepWindow implements Stage {
       }
       leads.forgetBefore(past.timeUs(0));
     }
+  }
+
+  /**
+   * Takes the usual sample of a counter, and returns false for any other. By Sterbenz's lemma, the
+   * rise of a value that has at most doubled needs no rounding.
+   */
+  private boolean takeUsualRise(int series, double value) {
+    double last = lastValues[series];
+    boolean isUsual =
+        lastSeenUs[series] == lastAtUs && last <= value && value <= 2 * last && value < Arithmetic.WHOLE_NUMBERS_END;
+    if (isUsual) {
+      add(series, value - last, value - last);
+      lastValues[series] = value;
+    }
+    return isUsual;
   }
 
   private void take(int series, double value, ScrapeContext scrape, SampleNotes notes) {
@@ -269,12 +287,12 @@ final class StepWindow implements Stage {
   }
 
   private void add(int series, double lo, double hi) {
-    double size = Math.max(-lo, hi);
-    if (size > 0 && totals.magnitude(series) > DWARFED * size) {
+    double size = lo >= 0 ? hi : Math.max(-lo, hi);
+if (totals.exceeds(series, size > 0 ? DWARFED * size : Double.POSITIVE_INFINITY)) {
       restartTotal(series);
     }
     totals.add(series, lo, hi);
-    if (Double.isInfinite(totals.magnitude(series))) {
+    if (totals.exceeds(series, Double.MAX_VALUE)) {
       restartTotal(series);
     }
   }
@@ -348,9 +366,8 @@ final class StepWindow implements Stage {
 
   /** Adds up the steps since a checkpoint. A counter that has slipped back has not risen. */
   private void writeSumSince(int row, int series, Values results) {
-    results.set(series, totals.get(series));
-    results.add(series, past.cells(), past.indexOf(row, series));
-    if (isOfCounters && results.get(series).lo() < 0 && Arithmetic.isFinite(results.get(series))) {
+    results.setSum(series, totals, past.cells(), past.indexOf(row, series));
+if (isOfCounters && results.lo(series) < 0 && Arithmetic.isFinite(results.get(series))) {
       results.set(series, results.get(series).max(ZERO));
     }
   }

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.stream.IntStream;
 import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import java.util.Objects;
@@ -24,10 +25,13 @@ final class Values {
 
   private static final double ABSENT = Double.longBitsToDouble(ABSENT_BITS);
 
-  private final double[] lows;
+  private final int size;
 
-  /** This is the same array as the lower ends until a value is inexact. Most counts never are. */
-  private double[] highs;
+  /** Each value has one number here until some value is inexact, which most counts never are. */
+  private double[] ends;
+
+  /** This is 1 once each value has a lower and an upper end, and 0 until then. */
+  private int shift;
 
   /** These are null until some value is a quotient. The span of any other value is null. */
   private @Nullable Values amounts;
@@ -36,17 +40,19 @@ final class Values {
 
   /** Makes an array in which every value is absent. */
   Values(int size) {
-    lows = new double[size];
-    highs = lows;
+    this.size = size;
+// A single value has room for both ends from the start, beside this object in memory.
+shift = size == 1 ? 1 : 0;
+ends = new double[size << shift];
     clear();
   }
 
   int size() {
-    return lows.length;
+    return size;
   }
 
   boolean isPresent(int index) {
-    return Double.doubleToRawLongBits(lows[index]) != ABSENT_BITS;
+    return Double.doubleToRawLongBits(lo(index)) != ABSENT_BITS;
   }
 
   /** Returns whether the values at these rising indexes are present, and no others. */
@@ -61,16 +67,16 @@ return found == indexes.length;
 }
 
 double lo(int index) {
-return lows[index];
+return ends[index << shift];
 }
 
 double hi(int index) {
-return highs[index];
+return ends[(index << shift) + shift];
 }
 
 /** Returns a value that is present. */
   Range get(int index) {
-    return new Range(lows[index], highs[index]);
+    return new Range(lo(index), hi(index));
   }
 
   /** Returns a value, or null if it is absent. */
@@ -81,26 +87,45 @@ return highs[index];
   /** Sets a value, or makes it absent if the range is null. */
   void set(int index, @Nullable Range value) {
     if (value == null) {
-      lows[index] = ABSENT;
+      ends[index << shift] = ABSENT;
     } else {
       set(index, value.lo(), value.hi());
     }
   }
 
   void set(int index, double lo, double hi) {
-    if (highs == lows && Double.compare(lo, hi) != 0) {
-      highs = lows.clone();
+    // A NaN from outside could have any bits, and must not be taken for the marker.
+    if (Double.isNaN(lo)) {
+      store(index, Double.NaN, Double.NaN);
+    } else {
+      setNumber(index, lo, hi);
     }
+  }
+
+  private void setNumber(int index, double lo, double hi) {
+    if (shift == 0 && lo != hi) {
+      widen();
+    }
+    store(index, lo, hi);
+  }
+
+  private void store(int index, double lo, double hi) {
     if (spans != null) {
       spans[index] = null;
     }
-    highs[index] = hi;
-    // A NaN from outside could have any bits, and must not be taken for the marker.
-    lows[index] = Double.isNaN(lo) ? Double.NaN : lo;
+    ends[(index << shift) + shift] = hi;
+    ends[index << shift] = lo;
+  }
+
+  private void widen() {
+    double[] single = ends;
+    ends = new double[2 * size];
+    shift = 1;
+    Arrays.setAll(ends, i -> single[i / 2]);
   }
 
   void clear() {
-    Arrays.fill(lows, ABSENT);
+    Arrays.fill(ends, ABSENT);
   }
 
   /** Lets the quotients that are made from now on remember their spans. */
@@ -123,8 +148,8 @@ return highs[index];
    * may}.
    */
   void divide(int index, Span span) {
-    double lo = lows[index];
-    double hi = highs[index];
+    double lo = lo(index);
+    double hi = hi(index);
     Range divisor = span.divisor();
     double least = Range.quotientAtMost(lo, lo < 0 ? divisor.lo() : divisor.hi());
     double most = 0 - Range.quotientAtMost(-hi, hi < 0 ? divisor.hi() : divisor.lo());
@@ -148,16 +173,22 @@ return highs[index];
   void narrow(int index, double lo, double hi) {
     Span span = spanOf(index);
     if (span != null) {
-      set(index, Math.max(lows[index], lo), Math.min(highs[index], hi));
+      set(index, Math.max(lo(index), lo), Math.min(hi(index), hi));
       spans()[index] = span;
     }
   }
 
   /** Saves or restores the values. A restored quotient has lost its span, which only widens it. */
   void transfer(Transfer state) {
-    state.of(lows);
-    if (state.of(highs != lows)) {
-      highs = state.of(highs == lows ? lows.clone() : highs);
+    double[] lows = state.of(IntStream.range(0, size).mapToDouble(this::lo).toArray());
+    double[] highs =
+        state.of(shift == 1) ? state.of(IntStream.range(0, size).mapToDouble(this::hi).toArray()) : lows;
+    if (highs != lows && shift == 0) {
+      widen();
+    }
+    for (int i = 0; i < size; i++) {
+      ends[(i << shift) + shift] = highs[i];
+      ends[i << shift] = lows[i];
     }
   }
 
@@ -168,12 +199,15 @@ return highs[index];
 
   /** Copies some values of another array into this one. */
   void copy(int at, Values source, int from, int count) {
-    if (highs == lows && source.highs != source.lows) {
-      highs = lows.clone();
+    if (shift < source.shift) {
+      widen();
     }
-    System.arraycopy(source.lows, from, lows, at, count);
-    if (highs != lows) {
-      System.arraycopy(source.highs, from, highs, at, count);
+    if (shift == source.shift) {
+      System.arraycopy(source.ends, from << shift, ends, at << shift, count << shift);
+    } else {
+      for (int i = 0; i < 2 * count; i++) {
+        ends[2 * at + i] = source.ends[from + i / 2];
+      }
     }
     if (source.amounts != null) {
       amounts().copy(at, source.amounts, from, count);
@@ -195,10 +229,24 @@ return highs[index];
     if (keepsSpan && !isPresent(at)) {
       amounts().set(at, null);
     }
-    add(at, other.lows[from], other.highs[from]);
+    add(at, other.lo(from), other.hi(from));
     if (keepsSpan) {
       amounts().add(at, other.amounts(), from);
       spans()[at] = span;
+    }
+  }
+
+  /** Adds each value of another array to the value of its group, and counts those. */
+  void addByGroup(Values other, int[] groupOf, int[] counts) {
+    for (int i = 0; i < groupOf.length; i++) {
+      if (!other.isPresent(i)) {
+        continue;
+      } else if (other.spans == null) {
+        add(groupOf[i], other.lo(i), other.hi(i));
+      } else {
+        add(groupOf[i], other, i);
+      }
+      counts[groupOf[i]]++;
     }
   }
 
@@ -207,22 +255,29 @@ return highs[index];
     if (!isPresent(index)) {
       set(index, lo, hi);
     } else if (!setIfFinite(
-        index, Range.sumAtMost(lows[index], lo), 0 - Range.sumAtMost(-highs[index], -hi))) {
+        index, Range.sumAtMost(lo(index), lo), 0 - Range.sumAtMost(-hi(index), -hi))) {
       set(index, Arithmetic.plus(get(index), new Range(lo, hi)));
     }
   }
 
-  /** Returns how far from zero a value may be, or zero if it is absent. */
-  double magnitude(int index) {
-    return isPresent(index) ? Math.max(Math.abs(lows[index]), Math.abs(highs[index])) : 0;
+  /** Returns whether a value may be further from zero than this. An absent one is not. */
+  boolean exceeds(int index, double magnitude) {
+    return Math.abs(lo(index)) > magnitude || Math.abs(hi(index)) > magnitude;
+  }
+
+  /** Sets a value to the one that is present at its index in an array, plus one of another. */
+  void setSum(int index, Values first, Values second, int from) {
+    double lo = Range.sumAtMost(first.lo(index), second.lo(from));
+    if (!setIfFinite(index, lo, 0 - Range.sumAtMost(-first.hi(index), -second.hi(from)))) {
+      set(index, first.get(index));
+      add(index, second, from);
+    }
   }
 
   /** Changes the sign of each end of some values, without swapping the ends. */
   void negateEnds(int from, int count) {
-    for (int i = from; i < from + count; i++) {
-      if (isPresent(i)) {
-        set(i, 0 - lows[i], 0 - highs[i]);
-      }
+    for (int i = from << shift; i < (from + count) << shift; i++) {
+      ends[i] = Double.isNaN(ends[i]) ? ends[i] : 0 - ends[i];
     }
   }
 
@@ -265,7 +320,7 @@ return highs[index];
   private boolean setIfFinite(int index, double lo, double hi) {
     boolean isFinite = Double.isFinite(lo) && Double.isFinite(hi);
     if (isFinite) {
-      set(index, lo, hi);
+setNumber(index, lo, hi);
     }
     return isFinite;
   }

@@ -126,9 +126,13 @@ public record Range(double lo, double hi) {
    * after an overflow.
    */
   private static double atMost(double rounded, double error) {
-    if (Double.isNaN(rounded)) {
-      return Double.NEGATIVE_INFINITY;
+    if (Double.isNaN(error)) {
+      return Double.isNaN(rounded) ? Double.NEGATIVE_INFINITY : Math.nextDown(rounded);
     }
-    return error >= 0 ? rounded : Math.nextDown(rounded);
+    // The error's sign is as good as random, so this steps down without a branch. A result of zero
+    // never has an error here.
+    long bits = Double.doubleToRawLongBits(rounded);
+    long isTooHigh = Double.doubleToRawLongBits(error + 0.0) >> (Long.SIZE - 1);
+    return Double.longBitsToDouble(bits - (isTooHigh & (bits >> (Long.SIZE - 1) | 1)));
   }
 }
