@@ -27,7 +27,7 @@ public final class Feed implements AutoCloseable {
   // Only the evaluator changes these, under its lock.
   private boolean failed;
   private boolean closed;
-  private boolean hasBeenRead;
+  private long scrapes;
   private volatile boolean listsAllItsMetrics;
   private volatile boolean hasHadTooManyMetrics;
   private long readAtUs;
@@ -146,8 +146,9 @@ public final class Feed implements AutoCloseable {
     return isOfEarlierRun;
   }
 
-  boolean hasBeenRead() {
-    return hasBeenRead;
+  /** Counts the scrapes that it has published. */
+long scrapes() {
+return scrapes;
   }
 
   void onRead(Scrape scrape, ScrapeContext context, long nowUs) {
@@ -159,7 +160,7 @@ public final class Feed implements AutoCloseable {
     kept.add(scrape, hasLostScrapes ? context.afterLoss() : context);
     hasLostScrapes = false;
     failed = false;
-    hasBeenRead = true;
+    scrapes++;
     readAtUs = nowUs;
     listsAllItsMetrics = scrape.others().problem() == null;
     if (!hasHadTooManyMetrics && !metrics.containsAll(scrape.metrics().keySet())) {

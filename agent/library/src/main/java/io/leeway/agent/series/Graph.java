@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.stream.Stream;
 import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -61,11 +62,8 @@ final class Graph {
 
   void add(Feed feed) {
     feeds.add(feed);
-    for (Node node : nodes.values()) {
-      if (node instanceof SelectorNode leaf) {
-        leaf.follow(feed);
-      }
-    }
+    leaves().forEach(leaf -> leaf.follow(feed));
+offerLoans();
   }
 
   /** Takes a feed out of use. A window that lacks its samples is unknown, even a later one. */
@@ -91,7 +89,7 @@ final class Graph {
     if (!closed.isEmpty()) {
       long nowUs = nowUs();
       closed.values().removeIf(untilUs -> untilUs < nowUs);
-      if (!feed.hasBeenRead()) {
+      if (feed.scrapes() == 0) {
         closed.keySet().forEach(feed::inheritFrom);
       }
     }
@@ -102,11 +100,7 @@ final class Graph {
     Map<Feed, List<SavedWindow>> windows = new LinkedHashMap<>();
     feeds.forEach(feed -> windows.put(feed, new ArrayList<>()));
     closed.keySet().forEach(feed -> windows.put(feed, new ArrayList<>()));
-    for (Node node : nodes.values()) {
-      if (node instanceof SelectorNode leaf) {
-        leaf.saveLongWindows(windows);
-      }
-    }
+    leaves().forEach(leaf -> leaf.saveLongWindows(windows));
     long oldestUs = nowUs() - MICROSECONDS.convert(SeriesSelector.LONGEST_HISTORY);
     windows.keySet().removeIf(feed -> feed.readAtUs() < oldestUs);
     windows.keySet().removeIf(feed -> feed.metrics().isEmpty() && feed.recording() == null);
@@ -127,6 +121,7 @@ final class Graph {
   /** Takes new labels of the server. Only leaves have history, so no other node is kept. */
   void relabel(Labels next) {
     server = next;
+leaves().forEach(SelectorNode::stopBorrowing);
     nodes
         .values()
         .removeIf(node -> !(node instanceof SelectorNode leaf && leaf.tryToRelabel(next)));
@@ -137,7 +132,16 @@ final class Graph {
     Set<Node> used = new HashSet<>();
     roots.forEach(root -> Collections.addAll(used, root.nodes()));
     nodes.values().retainAll(used);
-  }
+offerLoans();
+}
+
+private void offerLoans() {
+leaves().forEach(leaf -> leaf.borrowFrom((SelectorNode) nodes.get(leaf.withoutMatchers())));
+}
+
+private Stream<SelectorNode> leaves() {
+return nodes.values().stream().filter(SelectorNode.class::isInstance).map(SelectorNode.class::cast);
+}
 
   private Node nodeOf(ServerExpression expression, Set<Node> parts) {
     List<Node> operands =

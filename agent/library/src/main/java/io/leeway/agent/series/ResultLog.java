@@ -59,6 +59,7 @@ final class ResultLog {
     this.nan = ReportedNaN.of(expression);
     this.clock = clock;
     oldest.problem = Unknown.NOT_EVALUATED;
+oldest.freshUntilUs = Long.MAX_VALUE;
   }
 
   /** Adds a result, in which the keys are those of the values at these indexes. */

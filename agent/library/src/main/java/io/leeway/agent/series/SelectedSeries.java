@@ -19,12 +19,7 @@ import org.jspecify.annotations.Nullable;
  * one which comes back is not taken to be new.
  */
 final class SelectedSeries {
-  /** What a scrape changed. */
-  enum Change {
-    NONE,
-    VALUES,
-    SERIES
-  }
+  
 
   /** A gap between scrapes is bridged if it is no more than the window divided by this. */
   private static final int LONGEST_GAP_DIVISOR = 5;
@@ -66,9 +61,24 @@ private Values values = Values.NONE;
   private @Nullable Unknown problem = Unknown.NOT_EVALUATED;
   private boolean sampled;
   private long sampledAtUs;
+private long beganAtUs = Long.MIN_VALUE;
+
+/** When it last remembered a series that had gone. */
+private long lastAbsenceUs = Long.MIN_VALUE;
 
   /** The number of the recorded scrape that it needs next, while it is being filled. */
   private long needed = UNBEGUN;
+
+  /** Several leaves may hand it one scrape, so it notes which it took last, and to what effect. */
+  private long taken;
+
+  private boolean hasChanged;
+  private boolean keepsSpans;
+
+  /** Its history until the last scrape, if that ended it for a fault of only some of its series. */
+  private @Nullable SelectedSeries abandoned;
+
+private boolean hasAbandonedOne;
 
   SelectedSeries(Selection selection, Feed feed) {
     this.selection = selection;
@@ -78,18 +88,80 @@ this.feed = feed;
     this.stages = selection.newStages(feed.maxAgeUs());
   }
 
-  /** Takes the feed's newest scrape, unless that must wait its turn in {@link #catchUp}. */
-  Change take(Scrape samples, ScrapeContext scrape, boolean keepsSpans) {
+  /** Takes the feed's newest scrape, unless that must wait its turn in {@link #catchUp}. Returns whether its leaf may have changed. */
+  boolean take(Scrape samples, ScrapeContext scrape) {
+    if (taken != feed.scrapes()) {
+      abandoned = null;
+      hasChanged = takeNewest(samples, scrape);
+      taken = feed.scrapes();
+    }
+    return hasChanged;
+  }
+
+  /** Has its rates remember their {@link Span}s, and returns whether they already did. */
+  boolean keepSpans() {
+    boolean did = keepsSpans;
+    keepsSpans = true;
+    return did;
+  }
+
+  @Nullable SelectedSeries abandoned() {
+    return abandoned;
+  }
+
+  /** Returns whether it knows all that a window over fewer series does, even of those that left. */
+boolean canStandFor(SelectedSeries part) {
+long ageUs = sampledAtUs - beganAtUs;
+if (problem() != null) {
+return false;
+} else if (ageUs > 3 * reachUs + MEMORY_US) {
+return true;
+}
+return part.sampled ? beganAtUs <= part.beganAtUs || (ageUs >= lookBackUs() && part.lastAbsenceUs < beganAtUs) : !hasAbandonedOne;
+}
+
+/** Begins with a copy of what an equal window holds of some of its series. */
+  void copyFrom(SelectedSeries other, int[] places) {
+    WireWriter out = new WireWriter();
+    other.transfer(Transfer.to(out));
+    restore(other.series, WireReader.ofTrusted(out.toBytes()));
+    Arrays.stream(stages).forEach(stage -> stage.rearrange(places));
+    series = Arrays.stream(places).mapToObj(place -> other.series[place]).toArray(Labels[]::new);
+    values = other.values.rearranged(places, 1);
+    lastSeenUs = Origins.rearranged(lastSeenUs, places);
+    sampled = other.sampled;
+beganAtUs = other.beganAtUs;
+lastAbsenceUs = sampledAtUs;
+    problem = other.problem;
+    taken = other.taken;
+    needed = UP_TO_DATE;
+  }
+
+  /** Hands its history, which it is about to forget, to the leaves that read part of it. */
+  private void abandon() {
+    hasAbandonedOne = true;
+abandoned = new SelectedSeries(selection, feed);
+abandoned.beganAtUs = beganAtUs;
+    abandoned.stages = stages;
+    abandoned.series = series;
+    abandoned.indexes = indexes;
+    abandoned.lastSeenUs = lastSeenUs;
+    abandoned.values = values;
+    abandoned.sampled = sampled;
+    abandoned.sampledAtUs = sampledAtUs;
+  }
+
+  private boolean takeNewest(Scrape samples, ScrapeContext scrape) {
     if (isBehind()) {
       if (stages.length > 0 && recordingOfMetric() != null) {
-        return Change.NONE;
+        return false;
       }
       giveUp(Unknown.NOT_EVALUATED);
-      takeNext(samples, scrape, keepsSpans);
+      takeNext(samples, scrape);
       needed = UP_TO_DATE;
-      return Change.SERIES;
+      return true;
     }
-    return takeNext(samples, scrape, keepsSpans);
+    return takeNext(samples, scrape);
   }
 
   /** An older recording might reach back to a feed that has closed and been forgotten. */
@@ -100,12 +172,12 @@ this.feed = feed;
         && recordingOfMetric() != null;
   }
 
-  private boolean isBehind() {
+  boolean isBehind() {
     return needed != UP_TO_DATE;
   }
 
   /** Takes as many of the recorded scrapes that it lacks as the budget allows. */
-  void catchUp(boolean keepsSpans) {
+  void catchUp() {
     Recording recording = recordingOfMetric();
     WorkBudget budget = selection.budget();
     if (recording == null || !budget.mayFill()) {
@@ -130,29 +202,30 @@ this.feed = feed;
         feed,
         (samples, scrape) -> {
           int count = Math.max(series.length, samples.family(metric).series().size());
-          boolean isRearranged = takeNext(samples, scrape, keepsSpans) == Change.SERIES;
+          Labels[] before = series;
+takeNext(samples, scrape);
+boolean isRearranged = series != before;
           needed++;
           budget.spendOnFilling(
               SAMPLES_PER_SCRAPE + count * (isRearranged ? SAMPLES_PER_SCRAPE : 1));
           return budget.mayFill();
         });
     needed = needed == recording.next() ? UP_TO_DATE : needed;
+taken = feed.scrapes();
   }
 
-  /** Adds the window's state to a list, unless the recording could fill it again. */
-  void saveIfLong(List<SavedWindow> windows) {
-    Recording recording = feed.outlastsRestarts() && sampled ? feed.recording() : null;
-    
-    if (recording == null || reachUs == 0 || recording.reaches(metric, lookBackUs(), feed)) {
-      return;
-    }
-    WireWriter out = new WireWriter().list(Arrays.asList(series), Labels::write);
-    transfer(Transfer.to(out));
-    long next = Math.min(needed, recording.next());
-    windows.add(
-        new SavedWindow(
-            selection.expression().text(), metric, next, selection.server(), out.toBytes()));
-  }
+  /** Returns whether it should outlast a restart, and the recording could not fill it again. */
+boolean isLong() {
+Recording recording = feed.outlastsRestarts() && sampled ? feed.recording() : null;
+return recording != null && reachUs > 0 && !recording.reaches(metric, lookBackUs(), feed);
+}
+
+SavedWindow save() {
+WireWriter out = new WireWriter().list(Arrays.asList(series), Labels::write);
+transfer(Transfer.to(out));
+long next = Math.min(needed, Objects.requireNonNull(feed.recording()).next());
+return new SavedWindow(selection.expression().text(), metric, next, selection.server(), out.toBytes());
+}
 
   /** Takes up a saved state, and returns false if the server's labels have changed too much. */
   private boolean restore(SavedWindow saved) {
@@ -161,16 +234,21 @@ this.feed = feed;
       return false;
     }
     WireReader in = WireReader.ofTrusted(saved.state());
-    series = in.list(Labels::read).toArray(Labels[]::new);
+    restore(in.list(Labels::read).toArray(Labels[]::new), in);
+    selection = present.withServer(saved.server());
+    relabel(present);
+    return sampled;
+  }
+
+  /** Takes up a history, all of whose series count as gone until the next scrape. */
+  private void restore(Labels[] saved, WireReader in) {
+    series = saved;
     values = new Values(series.length);
     lastSeenUs = new long[series.length];
     int[] origins = Origins.of(Arrays.asList(series), List.of());
     Arrays.stream(stages).forEach(stage -> stage.rearrange(origins));
     lastSeenUs = transfer(Transfer.from(in));
     sampled = true;
-    selection = present.withServer(saved.server());
-    relabel(present);
-    return sampled;
   }
 
   /** Saves or restores the history, and returns when each series was last seen. */
@@ -198,22 +276,27 @@ this.feed = feed;
   }
 
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
-  private Change takeNext(Scrape samples, ScrapeContext scrape, boolean keepsSpans) {
+  private boolean takeNext(Scrape samples, ScrapeContext scrape) {
     Family family = samples.family(metric);
     if (family.isWithheld()) {
       problem = family.problem();
-      return Change.VALUES;
+      return true;
     } else if (family.problem() != null) {
-      return giveUp(family.problem());
+      giveUp(family.problem());
+return true;
     }
     long atUs = scrape.atUs();
-    Labels[] before = series;
-    boolean restarts = sampled && (!continuesAt(scrape) || wouldBeMisledBy(family));
+    boolean isMisled = sampled && wouldBeMisledBy(family);
+boolean restarts = isMisled || (sampled && !continuesAt(scrape));
     boolean same = !restarts && family.series().equals(offered) && !hasExpired(atUs);
     if (!same) {
       Map<Labels, Integer> selected = select(family.series());
-      if (selected == null) {
-        return giveUp(Unknown.AMBIGUOUS);
+      if (selected == null || isMisled) {
+abandon();
+}
+if (selected == null) {
+giveUp(Unknown.AMBIGUOUS);
+return true;
       } else if (restarts) {
         forgetHistory();
       }
@@ -224,12 +307,7 @@ this.feed = feed;
       values.keepSpans();
     }
     sample(family, scrape, new SampleNotes(samples, metric, indexes));
-    if (series != before) {
-      return Change.SERIES;
-    }
-    return same && !isRelevant() && !feed.config().gainsMetricsUnread()
-        ? Change.NONE
-        : Change.VALUES;
+    return !same || isRelevant() || feed.config().gainsMetricsUnread();
   }
 
   /** Gives its series the labels of a selection on a relabelled server, and keeps their history. */
@@ -250,7 +328,7 @@ this.feed = feed;
 
   /** Whether the input may have the metric. If it does not, it has no bearing on the selection. */
   boolean isRelevant() {
-    return series.length > 0 || feed.mayHave(metric);
+    return feed.mayHave(metric);
   }
 
   /** A declared gauge is often made from the metric of its name, and must not count twice. */
@@ -333,11 +411,9 @@ this.feed = feed;
     return selection.select(some, feed.config(), Origins.of(some, tested), outcomes);
   }
 
-  private Change giveUp(Unknown reason) {
-    Change change = series.length > 0 ? Change.SERIES : Change.VALUES;
-    forgetHistory();
-    problem = reason;
-    return change;
+  private void giveUp(Unknown reason) {
+forgetHistory();
+problem = reason;
   }
 
   private void forgetHistory() {
@@ -359,8 +435,10 @@ this.feed = feed;
     for (int i = 0; i < stages.length && problem == null; i++) {
       problem = stages[i].apply(values, scrape, notes);
     }
-    sampled = true;
-    sampledAtUs = scrape.atUs();
+    beganAtUs = sampled ? beganAtUs : scrape.atUs();
+lastAbsenceUs = series.length > indexes.length ? scrape.atUs() : lastAbsenceUs;
+sampled = true;
+sampledAtUs = scrape.atUs();
   }
 
   private boolean hasExpired(long atUs) {

@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.LabelMatcher;
@@ -95,7 +97,7 @@ record Selection(
       List<Labels> offered, FeedConfig feed, int[] origins, @Nullable Labels[] outcomes) {
     Labels origin = feed.labels().from(server).inOneArray();
     Predicate<Labels> matches = compile();
-    boolean testsBucket = selector.matchers().stream().anyMatch(it -> it.label().equals(BUCKET));
+    boolean testsBucket = testsBucket();
     Map<Labels, Integer> selected = new LinkedHashMap<>();
     for (int i = 0; i < offered.size(); i++) {
       if (origins[i] >= 0) {
@@ -114,6 +116,36 @@ record Selection(
       }
     }
     return selected;
+  }
+
+  /**
+   * Returns the same window over all the metric's series, or null if this one cannot be read off
+   * that. A test of {@code bucket} must see even the series that fail it.
+   */
+  @Nullable ServerExpression withoutMatchers() {
+    if (!(expression instanceof WindowCall call) || selector.matchers().isEmpty() || testsBucket()) {
+      return null;
+    }
+    SeriesSelector all = new SeriesSelector(metric(), List.of(), selector.offset());
+    return new WindowCall(call.function(), all, call.window(), call.horizonS());
+  }
+
+  /**
+   * Returns the indexes of those series that match, among some that have all their labels.
+   *
+   * @param passed the indexes that it returned for the list that was tested before
+   */
+  int[] indexesAmong(Labels[] series, Labels[] tested, int[] passed) {
+    int[] origins = Origins.of(Arrays.asList(series), Arrays.asList(tested));
+    Predicate<Labels> matches = compile();
+    budget.spend(series.length);
+    return IntStream.range(0, series.length)
+        .filter(i -> origins[i] < 0 ? matches.test(series[i]) : Arrays.binarySearch(passed, origins[i]) >= 0)
+        .toArray();
+  }
+
+  private boolean testsBucket() {
+    return selector.matchers().stream().anyMatch(it -> it.label().equals(BUCKET));
   }
 
   /** The window and then the offset, as far as there are any, with nothing in them yet. */

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,19 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A leaf of the graph: a selector, or a function of its window. It has each feed's {@link
- * SelectedSeries} in turn.
+ * FeedPart} in turn.
  */
 final class SelectorNode extends Node {
   /** A gauge whose present value is one of the node's series, which has this index. */
   record Gauge(String name, int index) {}
 
   private Selection selection;
-  private SelectedSeries[] byFeed = {};
+  private FeedPart[] byFeed = {};
   
 /** If one input has all the series, the node shows its arrays and copies nothing. */
-private @Nullable SelectedSeries sole;
+private @Nullable FeedPart sole;
 
-private boolean seriesChanged;
+
   private boolean keepsSpans;
   private @Nullable Gauge gauge;
 
@@ -33,8 +34,11 @@ private boolean seriesChanged;
   void follow(Feed feed) {
     if (selection.mayFindAnyIn(feed.config())) {
       byFeed = Arrays.copyOf(byFeed, byFeed.length + 1);
-byFeed[byFeed.length - 1] = new SelectedSeries(selection, feed);
-seriesChanged = true;
+byFeed[byFeed.length - 1] = new FeedPart(selection, feed);
+if (keepsSpans) {
+keepSpans();
+}
+
       changed = true;
     }
   }
@@ -46,46 +50,63 @@ seriesChanged = true;
     }
     selection = selection.withServer(server);
     Arrays.stream(byFeed).forEach(selected -> selected.relabel(selection));
-    note(SelectedSeries.Change.SERIES);
+    changed = true;
     return true;
   }
 
   void take(Feed feed, Scrape scrape, ScrapeContext context) {
-    for (SelectedSeries selected : byFeed) {
+    for (FeedPart selected : byFeed) {
       if (selected.feed() == feed) {
         // An input that was in doubt may turn out to have no bearing, which is a change too.
         changed |= problem != null;
-        note(selected.take(scrape, context, keepsSpans));
+        changed |= selected.take(scrape, context);
       }
     }
   }
 
   /** Fills what is new from the feeds' recordings, without waiting for their next scrapes. */
   void catchUp(long nowUs) {
-    for (SelectedSeries selected : byFeed) {
-      if (selected.canCatchUp(nowUs)) {
-        note(SelectedSeries.Change.SERIES);
-        selected.catchUp(keepsSpans);
+    for (FeedPart selected : byFeed) {
+      if (selected.window().canCatchUp(nowUs)) {
+        changed = true;
+        selected.window().catchUp();
       }
     }
   }
 
   /** Adds each feed that it follows, with its window if a recording could not fill that again. */
   void saveLongWindows(Map<Feed, List<SavedWindow>> windows) {
-    for (SelectedSeries selected : byFeed) {
+    for (FeedPart selected : byFeed) {
       selected.saveIfLong(windows.computeIfAbsent(selected.feed(), feed -> new ArrayList<>()));
     }
   }
 
-  void onFailure(Feed feed) {
+  @Nullable ServerExpression withoutMatchers() {
+return selection.withoutMatchers();
+}
+
+/** Names the leaf that has the same window over all the metric's series, if there is one. */
+void borrowFrom(@Nullable SelectorNode whole) {
+for (FeedPart part : byFeed) {
+part.borrowFrom(whole == null ? List.of() : Arrays.asList(whole.byFeed));
+}
+}
+
+void stopBorrowing() {
+Arrays.stream(byFeed).forEach(FeedPart::stopBorrowing);
+changed = true;
+}
+
+void onFailure(Feed feed) {
     changed |= Arrays.stream(byFeed).anyMatch(selected -> selected.feed() == feed);
   }
 
   void forgetClosedFeeds(long nowUs) {
-    for (SelectedSeries selected : byFeed) {
-if (selected.isOver(nowUs)) {
-byFeed = Arrays.stream(byFeed).filter(it -> !it.isOver(nowUs)).toArray(SelectedSeries[]::new);
-note(SelectedSeries.Change.SERIES);
+    for (FeedPart selected : byFeed) {
+if (selected.window().isOver(nowUs)) {
+byFeed = Arrays.stream(byFeed).filter(it -> !it.window().isOver(nowUs)).toArray(FeedPart[]::new);
+bind();
+changed = true;
 return;
 }
 }
@@ -98,6 +119,7 @@ return;
   @Override
   void keepSpans() {
     keepsSpans = true;
+Arrays.stream(byFeed).forEach(FeedPart::keepSpans);
   }
 
   @Override
@@ -108,7 +130,7 @@ return;
   @Override
   long cells() {
     long cells = super.cells();
-    for (SelectedSeries selected : byFeed) {
+    for (FeedPart selected : byFeed) {
       cells += selected.cells();
     }
     return cells;
@@ -116,7 +138,7 @@ return;
 
   @Override
   void bind() {
-    List<SelectedSeries> having = Arrays.stream(byFeed).filter(it -> it.series().length > 0).toList();
+    List<FeedPart> having = Arrays.stream(byFeed).filter(it -> it.series().length > 0).toList();
 sole = having.size() == 1 && !having.get(0).feed().isOfGauges() ? having.get(0) : null;
 values = sole == null ? Values.NONE : sole.values();
 setSeries(sole == null ? having.stream().flatMap(it -> Arrays.stream(it.series())).toArray(Labels[]::new) : sole.series());
@@ -124,8 +146,11 @@ setSeries(sole == null ? having.stream().flatMap(it -> Arrays.stream(it.series()
 
   @Override
   void compute() {
-    if (seriesChanged) {
-      seriesChanged = false;
+    boolean hasNewSeries = false;
+for (FeedPart part : byFeed) {
+hasNewSeries |= part.hasNewSeries();
+}
+if (hasNewSeries) {
       bind();
     }
     if (sole == null) {
@@ -133,13 +158,13 @@ values.clear();
 }
     gauge = null;
     int at = 0;
-    for (SelectedSeries selected : byFeed) {
-      if (selected.isRelevant() && !(selected.feed().isOfGauges() && isGaugeHidden())) {
+    for (FeedPart selected : byFeed) {
+      if (selected.window().isRelevant() && !(selected.feed().isOfGauges() && isGaugeHidden())) {
         dependOn(selected.problem(), selected.feed().freshUntilUs());
         if (sole == null) {
 values.copy(at, selected.values(), 0, selected.series().length);
 }
-        if (selected.isPresentValueOfGauge()) {
+        if (selected.window().isPresentValueOfGauge()) {
           gauge = new Gauge(selection.metric(), at);
         }
       } else if (selected.feed().config().gainsMetricsUnread()) {
@@ -152,11 +177,8 @@ values.copy(at, selected.values(), 0, selected.series().length);
   }
 
   private boolean isGaugeHidden() {
-return Arrays.stream(byFeed).anyMatch(SelectedSeries::hidesGauge);
+return Arrays.stream(byFeed).anyMatch(it -> it.window().hidesGauge());
 }
 
-private void note(SelectedSeries.Change change) {
-    changed |= change != SelectedSeries.Change.NONE;
-    seriesChanged |= change == SelectedSeries.Change.SERIES;
-  }
+
 }
