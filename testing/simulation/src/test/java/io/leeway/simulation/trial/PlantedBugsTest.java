@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.simulation.evidence.AnyProposal;
+import io.leeway.simulation.evidence.RenewedKeys;
 import io.leeway.simulation.scenario.LateReports;
 import io.leeway.simulation.scenario.RareCases;
 import io.leeway.simulation.scenario.SteppedClocks;
@@ -40,16 +41,21 @@ class PlantedBugsTest {
         new Patch(
             "protocol.keyed.ReadingsDecoder",
             "edition = new Edition(encoded.edition());",
-            "var old = edition.keys; (edition = new Edition(encoded.edition())).keys.addAll(old.decodedIn(pool));")),
+            "var old = edition.keys; (edition = new Edition(encoded.edition())).keys.addAll(java.util.stream.IntStream.range(0, old.size()).mapToObj(name -> { var table = new KeyTable(); return table.key(old.numberOf(name, table)); }).toList());")),
+
+    /** An agent's keys keep the numbers that they had in the table of an earlier session. */
+    A_KEYS_NUMBER_OUTLASTS_ITS_TABLE(
+        "TrueSeries",
+        new Patch(
+            "protocol.keyed.SpeltKeys",
+            "Arrays.fill(numbers, -1);",
+            "for (int name = 0; name < size(); name++) { int right = table.numberOf(decode(name)); if (numbers[name] < 0 || numbers[name] >= table.size() || table.key(numbers[name]).length() != table.key(right).length()) numbers[name] = right; }")),
 
     /** A server that has no value of an expression is taken to have no such series. */
     UNKNOWN_IS_TAKEN_AS_NO_SERIES(
         "TrueSeries",
         new Patch(
-            "relay.evidence.TrueTallies",
-            "long extraBefore = running.extraSeries;",
-            "long extraBefore = running.extraSeries;"
-                + " if (columns.all().get(column).isEvaluatedByAgents()) reason = null;")),
+            "relay.evidence.Folder", "return ZoneReadings.reasonOf(reading);", "return null;")),
 
     /** A missing server is taken to add nothing to any key. */
     A_SILENT_SERVER_HOLDS_NO_KEY(
@@ -127,6 +133,27 @@ class PlantedBugsTest {
     A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_TALLY(
         "AnyProposal",
         new Patch("coordinator.evidence.ZoneEvidence", "&& claimed.equals(subject)", "")),
+    /** A session numbers its keys afresh in the table to which an earlier instant still refers. */
+    A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT(
+        "RenewedKeys",
+        new Patch(
+            "link.evidence.Layout",
+            "centres = kept;",
+            """
+            for (var field : KeyTable.class.getDeclaredFields()) {
+              try {
+                field.setAccessible(true);
+                field.set(centres.keys(), field.get(keys));
+              } catch (IllegalAccessException constant) {
+                continue;
+              }
+            }
+            centres = kept;
+            """)),
+    /** A key is given the number that it had in another instant's table. */
+    A_KEY_KEEPS_ITS_NUMBER_FROM_ANOTHER_TABLE(
+        "AnyProposal",
+        new Patch("protocol.keyed.KeyTable", "keys[hint] == other.keys[number]", "hint != NONE")),
     /** A term goes on reading the number that its subject had at an earlier instant. */
     A_REMEMBERED_NUMBER_IS_NOT_CHECKED(
         "AnyProposal",
@@ -171,11 +198,10 @@ while (layout.plans() < digest.changes().plans()) {
         "AnyProposal",
         new Patch(
             "relay.evidence.DigestChecker",
-            "requireNonNull(claims.get(number)).contains(truth.of(number))",
+            "space.claims.contains(number, truth.all(), space.index)",
             "true")),
     A_KEY_THAT_IS_LISTED_TWICE_PASSES_THE_CHECK(
-        "AnyProposal",
-        new Patch("model.keyed.KeyedSummary", "unmatched.size() < listed().size()", "false")),
+        "AnyProposal", new Patch("protocol.keyed.RowIndex", "return areDistinct;", "return true;")),
     ONLY_THE_RELAY_APPLIES_A_SCALE_FACTOR(
         "AnyProposal",
         new Patch(
@@ -211,9 +237,9 @@ layout.apply(
     A_TALLY_LEAVES_OUT_A_MEMBER(
         "Containment",
         new Patch(
-            "relay.evidence.SubjectsBySource",
-            "block[sources.get(member) - blockStart].add(numbers[subject]);",
-            "if (member > 0 || sources.size() <= 2) block[sources.get(member) - blockStart].add(numbers[subject]);")),
+            "relay.evidence.Folder",
+            "reports.isPresent(source) ? add(",
+            "reports.isPresent(source) && (member > 0 || members.size() <= 2) ? add(")),
 
     A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING(
         "Containment",
@@ -492,6 +518,7 @@ reports[source] = new SourceReport(
               entry(
                   Bug.A_GAUGE_HIDES_THE_SERIES_OF_OTHER_SOURCES,
                   new RareCases.SeriesBesideAGauge()),
+              entry(Bug.A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT, new RenewedKeys()),
               entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
               entry(
                   Bug.A_SHARE_IS_NOT_HELD_AGAINST_EACH_SUM_OF_A_RATIO,
