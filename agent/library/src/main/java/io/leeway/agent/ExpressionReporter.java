@@ -1,16 +1,15 @@
 package io.leeway.agent;
 
-import java.util.ArrayList;
-import io.leeway.protocol.keyed.Readings;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
-import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.keyed.ReadingsEncoder;
 import io.leeway.protocol.wire.MalformedMessageException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionReporter {
   private record Ordered(long id, int token, Reader reader) {}
 
-/** Agents that share a thread make one report at a time, and so need only one set of rows. */
-private static final ThreadLocal<Readings> READINGS = ThreadLocal.withInitial(Readings::new);
+  /** Agents that share a thread make one report at a time, and so need only one set of rows. */
+  private static final ThreadLocal<Readings> READINGS = ThreadLocal.withInitial(Readings::new);
 
-private final SeriesStore store;
+  private final SeriesStore store;
   private final GaugeSeries gauges;
   private final ReadingsEncoder encoder = new ReadingsEncoder();
 
@@ -80,7 +79,11 @@ private final SeriesStore store;
     readers.clear();
     expressions.forEach(
         (id, expression) ->
-            readers.add(new Ordered(id, tokens.getOrDefault(id, 0), expression.map(gauges::readerOf).orElse(Reader.NOT_EVALUATED))));
+            readers.add(
+                new Ordered(
+                    id,
+                    tokens.getOrDefault(id, 0),
+                    expression.map(gauges::readerOf).orElse(Reader.NOT_EVALUATED))));
   }
 
   /** The relay lacks names that earlier reports spelt out. */
@@ -99,11 +102,11 @@ private final SeriesStore store;
     store.beginReport();
     gauges.atInstant().evaluate(fromUs, untilUs);
     Readings readings = READINGS.get();
-readings.clear(encoder.keys());
-for (Ordered one : readers) {
-readings.close(one.id(), one.token(), one.reader().read(fromUs, untilUs, readings.values()));
-}
-return encoder.encode(readings);
+    readings.clear(encoder.keys());
+    for (Ordered one : readers) {
+      readings.close(one.id(), one.token(), one.reader().read(fromUs, untilUs, readings.values()));
+    }
+    return encoder.encode(readings);
   }
 
   private static Optional<ServerExpression> decode(EncodedExpression encoded) {

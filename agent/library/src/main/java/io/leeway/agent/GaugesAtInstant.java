@@ -1,7 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.keyed.Rows;
-import org.jspecify.annotations.Nullable;
 import io.leeway.agent.History.Hull;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
@@ -14,12 +12,13 @@ import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.expression.WindowCall;
-import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.time.Clock;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates the expressions that read only the present values of gauges, over the values that those
@@ -73,9 +72,9 @@ final class GaugesAtInstant implements GaugeValues {
   }
 
   /** Adds the result of the last evaluation to a row, or returns why it is unknown. */
-@Nullable Unknown read(ServerExpression expression, Rows into) {
-return store.readerOf(expression).read(clock.nowUs + 1, clock.nowUs + 1, into);
-}
+  @Nullable Unknown read(ServerExpression expression, Rows into) {
+    return store.readerOf(expression).read(clock.nowUs + 1, clock.nowUs + 1, into);
+  }
 
   /** It is asked of every expression at every order, so it stops at the first part that fails. */
   private boolean readsOnlyPresentGauges(ServerExpression part) {

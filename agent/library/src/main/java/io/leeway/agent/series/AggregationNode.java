@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import java.util.function.BinaryOperator;
 import static io.leeway.protocol.expression.NumericLabels.EDGE;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -9,6 +8,7 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BinaryOperator;
 
 /**
  * {@code sum by (...)} and its like. A group in which no series is present is absent, and one with
@@ -20,9 +20,9 @@ final class AggregationNode extends Node {
 
   private static final int[] NO_HISTOGRAMS = {};
 
-private final Aggregation.Function function;
-private final LabelChoice by;
-private final boolean keepsEachApart;
+  private final Aggregation.Function function;
+  private final LabelChoice by;
+  private final boolean keepsEachApart;
   private final Node operand;
   private int[] groupOf = {};
   private int[] counts = {};
@@ -33,8 +33,8 @@ private final boolean keepsEachApart;
   AggregationNode(Aggregation aggregation, Node operand) {
     super(List.of(operand));
     this.function = aggregation.function();
-this.by = aggregation.by();
-this.keepsEachApart = by.equals(LabelChoice.ALL);
+    this.by = aggregation.by();
+    this.keepsEachApart = by.equals(LabelChoice.ALL);
     this.operand = operand;
   }
 
@@ -56,13 +56,12 @@ this.keepsEachApart = by.equals(LabelChoice.ALL);
     Arrays.fill(counts, 0);
     values.clear();
     switch (function) {
-case SUM, AVG, STDDEV, STDVAR -> values.addByGroup(operand.values, groupOf, counts);
-case MIN -> fold(Arithmetic::min);
-case MAX -> fold(Arithmetic::max);
-case COUNT, GROUP -> fold((first, next) -> Arithmetic.isUnknown(next) ? next : first);
-}
-    if (function == Aggregation.Function.STDDEV
-        || function == Aggregation.Function.STDVAR) {
+      case SUM, AVG, STDDEV, STDVAR -> values.addByGroup(operand.values, groupOf, counts);
+      case MIN -> fold(Arithmetic::min);
+      case MAX -> fold(Arithmetic::max);
+      case COUNT, GROUP -> fold((first, next) -> Arithmetic.isUnknown(next) ? next : first);
+    }
+    if (function == Aggregation.Function.STDDEV || function == Aggregation.Function.STDVAR) {
       replaceSumsWithSquaredDeviations();
     }
     if (function == Aggregation.Function.SUM && histogramOf.length > 0) {
@@ -70,7 +69,7 @@ case COUNT, GROUP -> fold((first, next) -> Arithmetic.isUnknown(next) ? next : f
     }
     for (int group = 0; group < counts.length; group++) {
       boolean isDone = function == Aggregation.Function.SUM && values.spanOf(group) == null;
-if (!isDone && counts[group] > 0 && !Arithmetic.isUnknown(values.get(group))) {
+      if (!isDone && counts[group] > 0 && !Arithmetic.isUnknown(values.get(group))) {
         finish(group);
       }
     }
@@ -80,17 +79,17 @@ if (!isDone && counts[group] > 0 && !Arithmetic.isUnknown(values.get(group))) {
   }
 
   private void fold(BinaryOperator<Range> combine) {
-for (int i = 0; i < groupOf.length; i++) {
-int group = groupOf[i];
-if (!operand.values.isPresent(i)) {
-continue;
-} else if (counts[group]++ == 0) {
-values.add(group, operand.values, i);
-} else {
-values.set(group, combine.apply(values.get(group), operand.values.get(i)));
-}
-}
-}
+    for (int i = 0; i < groupOf.length; i++) {
+      int group = groupOf[i];
+      if (!operand.values.isPresent(i)) {
+        continue;
+      } else if (counts[group]++ == 0) {
+        values.add(group, operand.values, i);
+      } else {
+        values.set(group, combine.apply(values.get(group), operand.values.get(i)));
+      }
+    }
+  }
 
   /** A bucket that only some of the added histograms have lacks the others' observations. */
   private void doubtIncompleteBuckets() {

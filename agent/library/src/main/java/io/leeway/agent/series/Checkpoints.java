@@ -19,7 +19,7 @@ final class Checkpoints {
   private final int fields;
 
   /** These are two rings: one of each row's time and doubt, and one of the rows. */
-private long[] timesUs = {};
+  private long[] timesUs = {};
 
   private Values cells = Values.NONE;
   private int width;
@@ -73,7 +73,7 @@ private long[] timesUs = {};
       grow();
     }
     timesUs[2 * slot(size)] = nowUs;
-timesUs[2 * slot(size) + 1] = nowDoubtUs;
+    timesUs[2 * slot(size) + 1] = nowDoubtUs;
     cells.copy(indexOf(size, 0), row, 0, width);
     size++;
   }
@@ -100,7 +100,7 @@ timesUs[2 * slot(size) + 1] = nowDoubtUs;
         append(one);
       }
       timesUs[2 * slot(row)] = state.of(timeUs(row));
-timesUs[2 * slot(row) + 1] = state.of(doubtUs(row));
+      timesUs[2 * slot(row) + 1] = state.of(doubtUs(row));
       one.copy(0, cells, indexOf(row, 0), width);
       one.transfer(state);
       cells.copy(indexOf(row, 0), one, 0, width);
@@ -151,14 +151,14 @@ timesUs[2 * slot(row) + 1] = state.of(doubtUs(row));
 
   private void grow() {
     long[] nextTimesUs = new long[2 * (size + GROWTH)];
-Values nextCells = new Values((size + GROWTH) * width);
+    Values nextCells = new Values((size + GROWTH) * width);
     for (int row = 0; row < size; row++) {
       nextTimesUs[2 * row] = timeUs(row);
       nextTimesUs[2 * row + 1] = doubtUs(row);
       nextCells.copy(row * width, cells, indexOf(row, 0), width);
     }
     timesUs = nextTimesUs;
-    
+
     cells = nextCells;
     first = 0;
   }

@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import java.util.stream.Collectors;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings;
@@ -9,13 +8,13 @@ import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,10 +188,10 @@ final class Evaluator {
       }
     }
     for (Root root : roots) {
-for (Node node : root.nodes()) {
-node.endEvaluation();
-}
-}
+      for (Node node : root.nodes()) {
+        node.endEvaluation();
+      }
+    }
   }
 
   private void update(Root root, Node node, Consumer<SelectorNode> change, long nowUs) {
@@ -220,7 +219,8 @@ node.endEvaluation();
     while (cells > SeriesLimits.CELLS) {
       Root newest =
           roots.stream()
-              .filter(root -> Node.cellsOf(List.of(root.nodes())) > SeriesLimits.CELLS / roots.size())
+              .filter(
+                  root -> Node.cellsOf(List.of(root.nodes())) > SeriesLimits.CELLS / roots.size())
               .reduce((older, newer) -> newer)
               .orElseThrow();
       suspend(newest, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
@@ -252,13 +252,16 @@ node.endEvaluation();
     }
     adopted = request;
     Set<ResultLog> running = roots.stream().map(Root::log).collect(Collectors.toSet());
-request.logs().forEach((expression, log) -> {
-if (!running.contains(log)) {
-roots.add(new Root(expression, graph.nodesOf(expression), server, log));
-}
-});
-Set<ResultLog> wanted = new HashSet<>(request.logs().values());
-roots.removeIf(root -> !wanted.contains(root.log()));
+    request
+        .logs()
+        .forEach(
+            (expression, log) -> {
+              if (!running.contains(log)) {
+                roots.add(new Root(expression, graph.nodesOf(expression), server, log));
+              }
+            });
+    Set<ResultLog> wanted = new HashSet<>(request.logs().values());
+    roots.removeIf(root -> !wanted.contains(root.log()));
     graph.keepOnly(roots);
   }
 }

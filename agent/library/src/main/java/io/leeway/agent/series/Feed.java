@@ -147,8 +147,8 @@ public final class Feed implements AutoCloseable {
   }
 
   /** Counts the scrapes that it has published. */
-long scrapes() {
-return scrapes;
+  long scrapes() {
+    return scrapes;
   }
 
   void onRead(Scrape scrape, ScrapeContext context, long nowUs) {

@@ -1,13 +1,14 @@
 package io.leeway.agent.series;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.protocol.expression.Unknown;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
- * What one feed gives to a leaf. While another leaf has the same window over all the metric's series,
- * this one borrows results from that and keeps no history. It goes on alone, from a copy, when that
- * leaf is dropped or is upset by series which this one may not select.
+ * What one feed gives to a leaf. While another leaf has the same window over all the metric's
+ * series, this one borrows results from that and keeps no history. It goes on alone, from a copy,
+ * when that leaf is dropped or is upset by series which this one may not select.
  */
 final class FeedPart {
   /** A copy costs as much as the whole window, which may have so many series for each of these. */
@@ -31,7 +32,7 @@ final class FeedPart {
 
   private Labels[] shown = Node.NO_SERIES;
 
-FeedPart(Selection selection, Feed feed) {
+  FeedPart(Selection selection, Feed feed) {
     this.feed = feed;
     this.selection = selection;
     this.window = new SelectedSeries(selection, feed);
@@ -39,10 +40,14 @@ FeedPart(Selection selection, Feed feed) {
 
   /** Takes the parts of the leaf that it may borrow from, from the next scrape on. */
   void borrowFrom(List<FeedPart> whole) {
-    offer = whole.stream().filter(it -> it.feed == feed).map(it -> it.window).findAny().orElse(null);
+    offer =
+        whole.stream().filter(it -> it.feed == feed).map(it -> it.window).findAny().orElse(null);
   }
 
-  /** Takes a scrape, and returns whether the leaf may have changed. If the selection overruns its budget, this may be called again. */
+  /**
+   * Takes a scrape, and returns whether the leaf may have changed. If the selection overruns its
+   * budget, this may be called again.
+   */
   boolean take(Scrape samples, ScrapeContext scrape) {
     if (!isBorrowing && offer != null && isWorthTaking(offer, samples, scrape)) {
       findPlacesIn(offer);
@@ -109,13 +114,13 @@ FeedPart(Selection selection, Feed feed) {
   }
 
   /** Returns whether its series, and with them its array of values, are new since it last said. */
-boolean hasNewSeries() {
-Labels[] before = shown;
-shown = series();
-return shown != before;
-}
+  boolean hasNewSeries() {
+    Labels[] before = shown;
+    shown = series();
+    return shown != before;
+  }
 
-Values values() {
+  Values values() {
     return isBorrowing ? values : window.values();
   }
 

@@ -1,7 +1,5 @@
 package io.leeway.agent.series;
 
-import java.util.stream.Stream;
-import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -18,6 +16,7 @@ import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /** The nodes of all the expressions that are evaluated, with one node for equal parts. */
 final class Graph {
@@ -63,7 +63,7 @@ final class Graph {
   void add(Feed feed) {
     feeds.add(feed);
     leaves().forEach(leaf -> leaf.follow(feed));
-offerLoans();
+    offerLoans();
   }
 
   /** Takes a feed out of use. A window that lacks its samples is unknown, even a later one. */
@@ -121,7 +121,7 @@ offerLoans();
   /** Takes new labels of the server. Only leaves have history, so no other node is kept. */
   void relabel(Labels next) {
     server = next;
-leaves().forEach(SelectorNode::stopBorrowing);
+    leaves().forEach(SelectorNode::stopBorrowing);
     nodes
         .values()
         .removeIf(node -> !(node instanceof SelectorNode leaf && leaf.tryToRelabel(next)));
@@ -132,16 +132,18 @@ leaves().forEach(SelectorNode::stopBorrowing);
     Set<Node> used = new HashSet<>();
     roots.forEach(root -> Collections.addAll(used, root.nodes()));
     nodes.values().retainAll(used);
-offerLoans();
-}
+    offerLoans();
+  }
 
-private void offerLoans() {
-leaves().forEach(leaf -> leaf.borrowFrom((SelectorNode) nodes.get(leaf.withoutMatchers())));
-}
+  private void offerLoans() {
+    leaves().forEach(leaf -> leaf.borrowFrom((SelectorNode) nodes.get(leaf.withoutMatchers())));
+  }
 
-private Stream<SelectorNode> leaves() {
-return nodes.values().stream().filter(SelectorNode.class::isInstance).map(SelectorNode.class::cast);
-}
+  private Stream<SelectorNode> leaves() {
+    return nodes.values().stream()
+        .filter(SelectorNode.class::isInstance)
+        .map(SelectorNode.class::cast);
+  }
 
   private Node nodeOf(ServerExpression expression, Set<Node> parts) {
     List<Node> operands =

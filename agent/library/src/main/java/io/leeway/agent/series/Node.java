@@ -19,13 +19,13 @@ abstract class Node {
 
   private static final Node[] NO_OPERANDS = {};
 
-private final Node[] operands;
+  private final Node[] operands;
 
-/** This rises whenever its series are replaced. */
-private long edition;
+  /** This rises whenever its series are replaced. */
+  private long edition;
 
-/** The sum of the operands' editions when {@link #bind} was last called. */
-private long boundEditions = -1;
+  /** The sum of the operands' editions when {@link #bind} was last called. */
+  private long boundEditions = -1;
 
   Labels[] series = NO_SERIES;
   Values values = Values.NONE;
@@ -146,7 +146,7 @@ private long boundEditions = -1;
 
   final void setSeries(Labels[] next) {
     edition += next == series ? 0 : 1;
-series = next;
+    series = next;
     seriesCells = (long) next.length * SeriesLimits.CELLS_PER_PART;
     if (Arrays.stream(operands).noneMatch(operand -> operand.series == next)) {
       seriesCells += Arrays.stream(next).mapToLong(Labels::cells).sum();
@@ -174,12 +174,12 @@ series = next;
   /** Binding may overrun the budget, so the operands' series are noted only once it is done. */
   private void bindIfNew() {
     long editions = 0;
-for (Node operand : operands) {
-editions += operand.edition;
-}
-if (editions != boundEditions) {
-bind();
-boundEditions = editions;
-}
+    for (Node operand : operands) {
+      editions += operand.edition;
+    }
+    if (editions != boundEditions) {
+      bind();
+      boundEditions = editions;
+    }
   }
 }

@@ -3,7 +3,6 @@ package io.leeway.agent.series;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
-import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -36,7 +35,7 @@ final class Operands {
   }
 
   /** Logs the result for an instant, or returns null if the gauges had their sampled values. */
-@Nullable ResultLog evaluate(Reading reading, long fromUs, long untilUs) {
+  @Nullable ResultLog evaluate(Reading reading, long fromUs, long untilUs) {
     Map<ServerExpression, Node> given = new IdentityHashMap<>();
     boolean hasChanged = false;
     for (Map.Entry<ServerExpression, Part> entry : parts.entrySet()) {
@@ -59,12 +58,12 @@ final class Operands {
   }
 
   private ResultLog logOf(Unknown problem, Reading reading) {
-ResultLog log = new ResultLog(expression, reading.clock());
-log.addUnknown(problem);
-return log;
-}
+    ResultLog log = new ResultLog(expression, reading.clock());
+    log.addUnknown(problem);
+    return log;
+  }
 
-private ResultLog evaluate(Map<ServerExpression, Node> given, Reading reading) {
+  private ResultLog evaluate(Map<ServerExpression, Node> given, Reading reading) {
     WorkBudget budget = reading.budget();
     ResultLog log = new ResultLog(expression, reading.clock());
     Graph graph = new Graph(reading.clock(), reading.server(), budget);

@@ -1,20 +1,20 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.number.Range;
-import io.leeway.protocol.keyed.ReportedNaN;
-import io.leeway.protocol.keyed.KeyTable;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import io.leeway.protocol.time.Clock;
-import java.util.LinkedHashMap;
-import io.leeway.protocol.datagram.Reading;
-import io.leeway.protocol.keyed.Readings;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Readings;
+import io.leeway.protocol.keyed.ReportedNaN;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.Clock;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * An expression's results over the last few seconds. Each stands from when it is added until the
  * next is, or until its scrapes are too old. The time is read under the lock, so nothing is ever
@@ -59,7 +59,7 @@ final class ResultLog {
     this.nan = ReportedNaN.of(expression);
     this.clock = clock;
     oldest.problem = Unknown.NOT_EVALUATED;
-oldest.freshUntilUs = Long.MAX_VALUE;
+    oldest.freshUntilUs = Long.MAX_VALUE;
   }
 
   /** Adds a result, in which the keys are those of the values at these indexes. */
@@ -120,7 +120,8 @@ oldest.freshUntilUs = Long.MAX_VALUE;
   private Result append(@Nullable Unknown problem, long freshUntilUs) {
     long nowUs = clock.monotonicUs();
     Result spent = null;
-    while (oldest.later != null && (size == MAX_RESULTS || nowUs - oldest.replacedAtUs > HORIZON_US)) {
+    while (oldest.later != null
+        && (size == MAX_RESULTS || nowUs - oldest.replacedAtUs > HORIZON_US)) {
       spent = oldest;
       oldest = oldest.later;
       oldest.earlier = null;
@@ -182,6 +183,7 @@ oldest.freshUntilUs = Long.MAX_VALUE;
   }
 
   private static @Nullable Unknown problemWithKeys(Rows rows, int start) {
-    return Readings.problemWith(IntStream.range(start, rows.nextCell()).mapToObj(rows::keyOf).toList());
+    return Readings.problemWith(
+        IntStream.range(start, rows.nextCell()).mapToObj(rows::keyOf).toList());
   }
 }

@@ -1,19 +1,17 @@
 package io.leeway.agent.series;
 
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.Readings;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The top of one expression, which gives each series its key and logs the result. The key of an
@@ -43,6 +41,7 @@ final class Root {
 
   /** Why those keys cannot be reported, if they cannot. */
   private @Nullable Unknown problemWithKeys;
+
   private boolean logged;
   private boolean hasHadAValue;
 
@@ -58,10 +57,10 @@ final class Root {
   }
 
   ResultLog log() {
-return log;
-}
+    return log;
+  }
 
-boolean isSuspended() {
+  boolean isSuspended() {
     return nodes.length == 0;
   }
 
@@ -73,9 +72,9 @@ boolean isSuspended() {
   void suspend(Unknown reason, long untilUs, boolean orUntilInput) {
     nodes = new Node[0];
     series = Node.NO_SERIES;
-present = new int[0];
-keys = NO_KEYS;
-problemWithKeys = null;
+    present = new int[0];
+    keys = NO_KEYS;
+    problemWithKeys = null;
     logged = false;
     hasHadAValue = false;
     suspendedUntilUs = untilUs;

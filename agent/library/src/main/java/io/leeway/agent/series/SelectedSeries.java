@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * one which comes back is not taken to be new.
  */
 final class SelectedSeries {
-  
 
   /** A gap between scrapes is bridged if it is no more than the window divided by this. */
   private static final int LONGEST_GAP_DIVISOR = 5;
@@ -40,7 +39,7 @@ final class SelectedSeries {
 
   private Selection selection;
   private final String metric;
-private final Feed feed;
+  private final Feed feed;
   private final long reachUs;
   private Stage[] stages;
 
@@ -57,14 +56,14 @@ private final Feed feed;
   private long[] lastSeenUs = NO_TIMES;
 
   private long firstGoneUs;
-private Values values = Values.NONE;
+  private Values values = Values.NONE;
   private @Nullable Unknown problem = Unknown.NOT_EVALUATED;
   private boolean sampled;
   private long sampledAtUs;
-private long beganAtUs = Long.MIN_VALUE;
+  private long beganAtUs = Long.MIN_VALUE;
 
-/** When it last remembered a series that had gone. */
-private long lastAbsenceUs = Long.MIN_VALUE;
+  /** When it last remembered a series that had gone. */
+  private long lastAbsenceUs = Long.MIN_VALUE;
 
   /** The number of the recorded scrape that it needs next, while it is being filled. */
   private long needed = UNBEGUN;
@@ -78,17 +77,20 @@ private long lastAbsenceUs = Long.MIN_VALUE;
   /** Its history until the last scrape, if that ended it for a fault of only some of its series. */
   private @Nullable SelectedSeries abandoned;
 
-private boolean hasAbandonedOne;
+  private boolean hasAbandonedOne;
 
   SelectedSeries(Selection selection, Feed feed) {
     this.selection = selection;
     this.metric = selection.metric().intern();
-this.feed = feed;
+    this.feed = feed;
     this.reachUs = selection.reachUs();
     this.stages = selection.newStages(feed.maxAgeUs());
   }
 
-  /** Takes the feed's newest scrape, unless that must wait its turn in {@link #catchUp}. Returns whether its leaf may have changed. */
+  /**
+   * Takes the feed's newest scrape, unless that must wait its turn in {@link #catchUp}. Returns
+   * whether its leaf may have changed.
+   */
   boolean take(Scrape samples, ScrapeContext scrape) {
     if (taken != feed.scrapes()) {
       abandoned = null;
@@ -110,17 +112,19 @@ this.feed = feed;
   }
 
   /** Returns whether it knows all that a window over fewer series does, even of those that left. */
-boolean canStandFor(SelectedSeries part) {
-long ageUs = sampledAtUs - beganAtUs;
-if (problem() != null) {
-return false;
-} else if (ageUs > 3 * reachUs + MEMORY_US) {
-return true;
-}
-return part.sampled ? beganAtUs <= part.beganAtUs || (ageUs >= lookBackUs() && part.lastAbsenceUs < beganAtUs) : !hasAbandonedOne;
-}
+  boolean canStandFor(SelectedSeries part) {
+    long ageUs = sampledAtUs - beganAtUs;
+    if (problem() != null) {
+      return false;
+    } else if (ageUs > 3 * reachUs + MEMORY_US) {
+      return true;
+    }
+    return part.sampled
+        ? beganAtUs <= part.beganAtUs || (ageUs >= lookBackUs() && part.lastAbsenceUs < beganAtUs)
+        : !hasAbandonedOne;
+  }
 
-/** Begins with a copy of what an equal window holds of some of its series. */
+  /** Begins with a copy of what an equal window holds of some of its series. */
   void copyFrom(SelectedSeries other, int[] places) {
     WireWriter out = new WireWriter();
     other.transfer(Transfer.to(out));
@@ -130,8 +134,8 @@ return part.sampled ? beganAtUs <= part.beganAtUs || (ageUs >= lookBackUs() && p
     values = other.values.rearranged(places, 1);
     lastSeenUs = Origins.rearranged(lastSeenUs, places);
     sampled = other.sampled;
-beganAtUs = other.beganAtUs;
-lastAbsenceUs = sampledAtUs;
+    beganAtUs = other.beganAtUs;
+    lastAbsenceUs = sampledAtUs;
     problem = other.problem;
     taken = other.taken;
     needed = UP_TO_DATE;
@@ -140,8 +144,8 @@ lastAbsenceUs = sampledAtUs;
   /** Hands its history, which it is about to forget, to the leaves that read part of it. */
   private void abandon() {
     hasAbandonedOne = true;
-abandoned = new SelectedSeries(selection, feed);
-abandoned.beganAtUs = beganAtUs;
+    abandoned = new SelectedSeries(selection, feed);
+    abandoned.beganAtUs = beganAtUs;
     abandoned.stages = stages;
     abandoned.series = series;
     abandoned.indexes = indexes;
@@ -190,11 +194,7 @@ abandoned.beganAtUs = beganAtUs;
           saved != null && restore(saved)
               ? saved.needed()
               : recording.startFor(
-                  metric,
-                  lookBackUs(),
-                  Math.max(MEMORY_US, reachUs * 3 / 2),
-                  feed,
-                  budget);
+                  metric, lookBackUs(), Math.max(MEMORY_US, reachUs * 3 / 2), feed, budget);
     }
     recording.play(
         metric,
@@ -203,29 +203,30 @@ abandoned.beganAtUs = beganAtUs;
         (samples, scrape) -> {
           int count = Math.max(series.length, samples.family(metric).series().size());
           Labels[] before = series;
-takeNext(samples, scrape);
-boolean isRearranged = series != before;
+          takeNext(samples, scrape);
+          boolean isRearranged = series != before;
           needed++;
           budget.spendOnFilling(
               SAMPLES_PER_SCRAPE + count * (isRearranged ? SAMPLES_PER_SCRAPE : 1));
           return budget.mayFill();
         });
     needed = needed == recording.next() ? UP_TO_DATE : needed;
-taken = feed.scrapes();
+    taken = feed.scrapes();
   }
 
   /** Returns whether it should outlast a restart, and the recording could not fill it again. */
-boolean isLong() {
-Recording recording = feed.outlastsRestarts() && sampled ? feed.recording() : null;
-return recording != null && reachUs > 0 && !recording.reaches(metric, lookBackUs(), feed);
-}
+  boolean isLong() {
+    Recording recording = feed.outlastsRestarts() && sampled ? feed.recording() : null;
+    return recording != null && reachUs > 0 && !recording.reaches(metric, lookBackUs(), feed);
+  }
 
-SavedWindow save() {
-WireWriter out = new WireWriter().list(Arrays.asList(series), Labels::write);
-transfer(Transfer.to(out));
-long next = Math.min(needed, Objects.requireNonNull(feed.recording()).next());
-return new SavedWindow(selection.expression().text(), metric, next, selection.server(), out.toBytes());
-}
+  SavedWindow save() {
+    WireWriter out = new WireWriter().list(Arrays.asList(series), Labels::write);
+    transfer(Transfer.to(out));
+    long next = Math.min(needed, Objects.requireNonNull(feed.recording()).next());
+    return new SavedWindow(
+        selection.expression().text(), metric, next, selection.server(), out.toBytes());
+  }
 
   /** Takes up a saved state, and returns false if the server's labels have changed too much. */
   private boolean restore(SavedWindow saved) {
@@ -265,9 +266,7 @@ return new SavedWindow(selection.expression().text(), metric, next, selection.se
   /** Returns the feed's recording, if that has what the newest scrape said of the metric. */
   private @Nullable Recording recordingOfMetric() {
     Recording recording = feed.recording();
-    return recording != null && recording.knownFrom(metric) < recording.next()
-        ? recording
-        : null;
+    return recording != null && recording.knownFrom(metric) < recording.next() ? recording : null;
   }
 
   /** A window and an offset each begin at a kept sample, which may be a little further back. */
@@ -283,20 +282,20 @@ return new SavedWindow(selection.expression().text(), metric, next, selection.se
       return true;
     } else if (family.problem() != null) {
       giveUp(family.problem());
-return true;
+      return true;
     }
     long atUs = scrape.atUs();
     boolean isMisled = sampled && wouldBeMisledBy(family);
-boolean restarts = isMisled || (sampled && !continuesAt(scrape));
+    boolean restarts = isMisled || (sampled && !continuesAt(scrape));
     boolean same = !restarts && family.series().equals(offered) && !hasExpired(atUs);
     if (!same) {
       Map<Labels, Integer> selected = select(family.series());
       if (selected == null || isMisled) {
-abandon();
-}
-if (selected == null) {
-giveUp(Unknown.AMBIGUOUS);
-return true;
+        abandon();
+      }
+      if (selected == null) {
+        giveUp(Unknown.AMBIGUOUS);
+        return true;
       } else if (restarts) {
         forgetHistory();
       }
@@ -412,8 +411,8 @@ return true;
   }
 
   private void giveUp(Unknown reason) {
-forgetHistory();
-problem = reason;
+    forgetHistory();
+    problem = reason;
   }
 
   private void forgetHistory() {
@@ -436,13 +435,15 @@ problem = reason;
       problem = stages[i].apply(values, scrape, notes);
     }
     beganAtUs = sampled ? beganAtUs : scrape.atUs();
-lastAbsenceUs = series.length > indexes.length ? scrape.atUs() : lastAbsenceUs;
-sampled = true;
-sampledAtUs = scrape.atUs();
+    lastAbsenceUs = series.length > indexes.length ? scrape.atUs() : lastAbsenceUs;
+    sampled = true;
+    sampledAtUs = scrape.atUs();
   }
 
   private boolean hasExpired(long atUs) {
-    return series.length > indexes.length && !isWithinReach(firstGoneUs, atUs) && !isRecent(firstGoneUs, atUs);
+    return series.length > indexes.length
+        && !isWithinReach(firstGoneUs, atUs)
+        && !isRecent(firstGoneUs, atUs);
   }
 
   /** A window may be up to half as long again as was asked for. */
@@ -471,7 +472,7 @@ sampledAtUs = scrape.atUs();
     indexes = selected.values().stream().mapToInt(Integer::intValue).toArray();
     lastSeenUs = seen.stream().mapToLong(Long::longValue).toArray();
     firstGoneUs = Arrays.stream(lastSeenUs).min().orElse(0);
-if (!next.equals(Arrays.asList(series))) {
+    if (!next.equals(Arrays.asList(series))) {
       int[] origins = next.stream().mapToInt(labels -> places.getOrDefault(labels, -1)).toArray();
       Arrays.stream(stages).forEach(stage -> stage.rearrange(origins));
       series = next.toArray(Labels[]::new);

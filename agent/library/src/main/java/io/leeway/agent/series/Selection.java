@@ -1,7 +1,5 @@
 package io.leeway.agent.series;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.LabelMatcher;
@@ -9,11 +7,13 @@ import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,7 +123,9 @@ record Selection(
    * that. A test of {@code bucket} must see even the series that fail it.
    */
   @Nullable ServerExpression withoutMatchers() {
-    if (!(expression instanceof WindowCall call) || selector.matchers().isEmpty() || testsBucket()) {
+    if (!(expression instanceof WindowCall call)
+        || selector.matchers().isEmpty()
+        || testsBucket()) {
       return null;
     }
     SeriesSelector all = new SeriesSelector(metric(), List.of(), selector.offset());
@@ -140,7 +142,11 @@ record Selection(
     Predicate<Labels> matches = compile();
     budget.spend(series.length);
     return IntStream.range(0, series.length)
-        .filter(i -> origins[i] < 0 ? matches.test(series[i]) : Arrays.binarySearch(passed, origins[i]) >= 0)
+        .filter(
+            i ->
+                origins[i] < 0
+                    ? matches.test(series[i])
+                    : Arrays.binarySearch(passed, origins[i]) >= 0)
         .toArray();
   }
 

@@ -9,8 +9,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leaf of the graph: a selector, or a function of its window. It has each feed's {@link
- * FeedPart} in turn.
+ * A leaf of the graph: a selector, or a function of its window. It has each feed's {@link FeedPart}
+ * in turn.
  */
 final class SelectorNode extends Node {
   /** A gauge whose present value is one of the node's series, which has this index. */
@@ -18,10 +18,9 @@ final class SelectorNode extends Node {
 
   private Selection selection;
   private FeedPart[] byFeed = {};
-  
-/** If one input has all the series, the node shows its arrays and copies nothing. */
-private @Nullable FeedPart sole;
 
+  /** If one input has all the series, the node shows its arrays and copies nothing. */
+  private @Nullable FeedPart sole;
 
   private boolean keepsSpans;
   private @Nullable Gauge gauge;
@@ -34,10 +33,10 @@ private @Nullable FeedPart sole;
   void follow(Feed feed) {
     if (selection.mayFindAnyIn(feed.config())) {
       byFeed = Arrays.copyOf(byFeed, byFeed.length + 1);
-byFeed[byFeed.length - 1] = new FeedPart(selection, feed);
-if (keepsSpans) {
-keepSpans();
-}
+      byFeed[byFeed.length - 1] = new FeedPart(selection, feed);
+      if (keepsSpans) {
+        keepSpans();
+      }
 
       changed = true;
     }
@@ -82,34 +81,35 @@ keepSpans();
   }
 
   @Nullable ServerExpression withoutMatchers() {
-return selection.withoutMatchers();
-}
+    return selection.withoutMatchers();
+  }
 
-/** Names the leaf that has the same window over all the metric's series, if there is one. */
-void borrowFrom(@Nullable SelectorNode whole) {
-for (FeedPart part : byFeed) {
-part.borrowFrom(whole == null ? List.of() : Arrays.asList(whole.byFeed));
-}
-}
+  /** Names the leaf that has the same window over all the metric's series, if there is one. */
+  void borrowFrom(@Nullable SelectorNode whole) {
+    for (FeedPart part : byFeed) {
+      part.borrowFrom(whole == null ? List.of() : Arrays.asList(whole.byFeed));
+    }
+  }
 
-void stopBorrowing() {
-Arrays.stream(byFeed).forEach(FeedPart::stopBorrowing);
-changed = true;
-}
+  void stopBorrowing() {
+    Arrays.stream(byFeed).forEach(FeedPart::stopBorrowing);
+    changed = true;
+  }
 
-void onFailure(Feed feed) {
+  void onFailure(Feed feed) {
     changed |= Arrays.stream(byFeed).anyMatch(selected -> selected.feed() == feed);
   }
 
   void forgetClosedFeeds(long nowUs) {
     for (FeedPart selected : byFeed) {
-if (selected.window().isOver(nowUs)) {
-byFeed = Arrays.stream(byFeed).filter(it -> !it.window().isOver(nowUs)).toArray(FeedPart[]::new);
-bind();
-changed = true;
-return;
-}
-}
+      if (selected.window().isOver(nowUs)) {
+        byFeed =
+            Arrays.stream(byFeed).filter(it -> !it.window().isOver(nowUs)).toArray(FeedPart[]::new);
+        bind();
+        changed = true;
+        return;
+      }
+    }
   }
 
   @Nullable Gauge gauge() {
@@ -119,7 +119,7 @@ return;
   @Override
   void keepSpans() {
     keepsSpans = true;
-Arrays.stream(byFeed).forEach(FeedPart::keepSpans);
+    Arrays.stream(byFeed).forEach(FeedPart::keepSpans);
   }
 
   @Override
@@ -139,31 +139,34 @@ Arrays.stream(byFeed).forEach(FeedPart::keepSpans);
   @Override
   void bind() {
     List<FeedPart> having = Arrays.stream(byFeed).filter(it -> it.series().length > 0).toList();
-sole = having.size() == 1 && !having.get(0).feed().isOfGauges() ? having.get(0) : null;
-values = sole == null ? Values.NONE : sole.values();
-setSeries(sole == null ? having.stream().flatMap(it -> Arrays.stream(it.series())).toArray(Labels[]::new) : sole.series());
+    sole = having.size() == 1 && !having.get(0).feed().isOfGauges() ? having.get(0) : null;
+    values = sole == null ? Values.NONE : sole.values();
+    setSeries(
+        sole == null
+            ? having.stream().flatMap(it -> Arrays.stream(it.series())).toArray(Labels[]::new)
+            : sole.series());
   }
 
   @Override
   void compute() {
     boolean hasNewSeries = false;
-for (FeedPart part : byFeed) {
-hasNewSeries |= part.hasNewSeries();
-}
-if (hasNewSeries) {
+    for (FeedPart part : byFeed) {
+      hasNewSeries |= part.hasNewSeries();
+    }
+    if (hasNewSeries) {
       bind();
     }
     if (sole == null) {
-values.clear();
-}
+      values.clear();
+    }
     gauge = null;
     int at = 0;
     for (FeedPart selected : byFeed) {
       if (selected.window().isRelevant() && !(selected.feed().isOfGauges() && isGaugeHidden())) {
         dependOn(selected.problem(), selected.feed().freshUntilUs());
         if (sole == null) {
-values.copy(at, selected.values(), 0, selected.series().length);
-}
+          values.copy(at, selected.values(), 0, selected.series().length);
+        }
         if (selected.window().isPresentValueOfGauge()) {
           gauge = new Gauge(selection.metric(), at);
         }
@@ -177,8 +180,6 @@ values.copy(at, selected.values(), 0, selected.series().length);
   }
 
   private boolean isGaugeHidden() {
-return Arrays.stream(byFeed).anyMatch(it -> it.window().hidesGauge());
-}
-
-
+    return Arrays.stream(byFeed).anyMatch(it -> it.window().hidesGauge());
+  }
 }

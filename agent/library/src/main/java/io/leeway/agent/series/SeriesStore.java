@@ -1,14 +1,13 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.keyed.KeyedValue;
-import java.util.ArrayList;
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.protocol.datagram.Reading;
-import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.time.Clock;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -39,7 +38,8 @@ public final class SeriesStore {
       Unknown reason = read(fromUs, untilUs, rows);
       List<KeyedValue> values = new ArrayList<>();
       for (int cell = start; reason == null && cell < rows.nextCell(); cell++) {
-        values.add(new KeyedValue(rows.keyOf(cell), rows.lo(cell), rows.hi(cell), rows.surely(cell), 1));
+        values.add(
+            new KeyedValue(rows.keyOf(cell), rows.lo(cell), rows.hi(cell), rows.surely(cell), 1));
       }
       return new ExpressionReading(reason, values);
     }

@@ -179,7 +179,10 @@ final class StepWindow implements Stage {
   private boolean takeUsualRise(int series, double value) {
     double last = lastValues[series];
     boolean isUsual =
-        lastSeenUs[series] == lastAtUs && last <= value && value <= 2 * last && value < Arithmetic.WHOLE_NUMBERS_END;
+        lastSeenUs[series] == lastAtUs
+            && last <= value
+            && value <= 2 * last
+            && value < Arithmetic.WHOLE_NUMBERS_END;
     if (isUsual) {
       add(series, value - last, value - last);
       lastValues[series] = value;
@@ -288,7 +291,7 @@ final class StepWindow implements Stage {
 
   private void add(int series, double lo, double hi) {
     double size = lo >= 0 ? hi : Math.max(-lo, hi);
-if (totals.exceeds(series, size > 0 ? DWARFED * size : Double.POSITIVE_INFINITY)) {
+    if (totals.exceeds(series, size > 0 ? DWARFED * size : Double.POSITIVE_INFINITY)) {
       restartTotal(series);
     }
     totals.add(series, lo, hi);
@@ -367,7 +370,7 @@ if (totals.exceeds(series, size > 0 ? DWARFED * size : Double.POSITIVE_INFINITY)
   /** Adds up the steps since a checkpoint. A counter that has slipped back has not risen. */
   private void writeSumSince(int row, int series, Values results) {
     results.setSum(series, totals, past.cells(), past.indexOf(row, series));
-if (isOfCounters && results.lo(series) < 0 && Arithmetic.isFinite(results.get(series))) {
+    if (isOfCounters && results.lo(series) < 0 && Arithmetic.isFinite(results.get(series))) {
       results.set(series, results.get(series).max(ZERO));
     }
   }

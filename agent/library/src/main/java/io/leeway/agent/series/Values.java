@@ -1,9 +1,9 @@
 package io.leeway.agent.series;
 
-import java.util.stream.IntStream;
 import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +41,9 @@ final class Values {
   /** Makes an array in which every value is absent. */
   Values(int size) {
     this.size = size;
-// A single value has room for both ends from the start, beside this object in memory.
-shift = size == 1 ? 1 : 0;
-ends = new double[size << shift];
+    // A single value has room for both ends from the start, beside this object in memory.
+    shift = size == 1 ? 1 : 0;
+    ends = new double[size << shift];
     clear();
   }
 
@@ -56,25 +56,25 @@ ends = new double[size << shift];
   }
 
   /** Returns whether the values at these rising indexes are present, and no others. */
-boolean arePresentJustAt(int[] indexes) {
-int found = 0;
-for (int i = 0; i < size(); i++) {
-if (isPresent(i) && (found == indexes.length || indexes[found++] != i)) {
-return false;
-}
-}
-return found == indexes.length;
-}
+  boolean arePresentJustAt(int[] indexes) {
+    int found = 0;
+    for (int i = 0; i < size(); i++) {
+      if (isPresent(i) && (found == indexes.length || indexes[found++] != i)) {
+        return false;
+      }
+    }
+    return found == indexes.length;
+  }
 
-double lo(int index) {
-return ends[index << shift];
-}
+  double lo(int index) {
+    return ends[index << shift];
+  }
 
-double hi(int index) {
-return ends[(index << shift) + shift];
-}
+  double hi(int index) {
+    return ends[(index << shift) + shift];
+  }
 
-/** Returns a value that is present. */
+  /** Returns a value that is present. */
   Range get(int index) {
     return new Range(lo(index), hi(index));
   }
@@ -182,7 +182,9 @@ return ends[(index << shift) + shift];
   void transfer(Transfer state) {
     double[] lows = state.of(IntStream.range(0, size).mapToDouble(this::lo).toArray());
     double[] highs =
-        state.of(shift == 1) ? state.of(IntStream.range(0, size).mapToDouble(this::hi).toArray()) : lows;
+        state.of(shift == 1)
+            ? state.of(IntStream.range(0, size).mapToDouble(this::hi).toArray())
+            : lows;
     if (highs != lows && shift == 0) {
       widen();
     }
@@ -216,8 +218,6 @@ return ends[(index << shift) + shift];
       Arrays.fill(spans, at, at + count, null);
     }
   }
-
-  
 
   /** Adds a value of another array to one of this. An absent value adds nothing. */
   void add(int at, Values other, int from) {
@@ -320,7 +320,7 @@ return ends[(index << shift) + shift];
   private boolean setIfFinite(int index, double lo, double hi) {
     boolean isFinite = Double.isFinite(lo) && Double.isFinite(hi);
     if (isFinite) {
-setNumber(index, lo, hi);
+      setNumber(index, lo, hi);
     }
     return isFinite;
   }

@@ -1,23 +1,25 @@
 package io.leeway.agent.series;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
-import io.leeway.protocol.expression.ServerExpression;
-import java.util.Random;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.SeriesSelector;
-import java.util.List;
+import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
-import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Another query's window over the whole metric never changes what a narrower query reads. */
 class BorrowedWindowsTest extends StoreFixture {
-  private static final LabelMatcher MINE = new LabelMatcher("k", LabelMatcher.Kind.MATCHES, "mine.*");
+  private static final LabelMatcher MINE =
+      new LabelMatcher("k", LabelMatcher.Kind.MATCHES, "mine.*");
 
   private final StoreFixture alone = new StoreFixture() {};
 
@@ -48,7 +50,9 @@ class BorrowedWindowsTest extends StoreFixture {
       for (StoreFixture server : List.of(this, alone)) {
         server.feed.publish(scrape.build(), server.nowUs += 1_000_000);
       }
-      assertThat(read(narrow).split(" ")).as("at %d s", second).containsExactlyInAnyOrder(alone.read(narrow).split(" "));
+      assertThat(read(narrow).split(" "))
+          .as("at %d s", second)
+          .containsExactlyInAnyOrder(alone.read(narrow).split(" "));
       known += read(narrow).startsWith("[") ? 1 : 0;
     }
     assertThat(known).isGreaterThan(10_000);
@@ -56,8 +60,10 @@ class BorrowedWindowsTest extends StoreFixture {
 
   @Test
   void andManyNarrowQueriesTakeTheMemoryOfOne() {
-    List<ServerExpression> all = new ArrayList<>(List.of(sum(call(WindowCall.Function.RATE, 60, 0))));
-    Scrape page = scrapeOf(IntStream.range(0, 2_000).mapToObj(k -> "x k " + k + " 1").toArray(String[]::new));
+    List<ServerExpression> all =
+        new ArrayList<>(List.of(sum(call(WindowCall.Function.RATE, 60, 0))));
+    Scrape page =
+        scrapeOf(IntStream.range(0, 2_000).mapToObj(k -> "x k " + k + " 1").toArray(String[]::new));
     for (int second = 0; second < 110; second++) {
       if (second >= 70) {
         LabelMatcher most = new LabelMatcher("k", LabelMatcher.Kind.NOT_EQUAL, "" + second);
@@ -79,8 +85,10 @@ class BorrowedWindowsTest extends StoreFixture {
     return scrape;
   }
 
-  private static ServerExpression call(WindowCall.Function function, int lengthS, int offsetS, LabelMatcher... matchers) {
-    SeriesSelector selector = new SeriesSelector("x", List.of(matchers), Duration.ofSeconds(offsetS));
+  private static ServerExpression call(
+      WindowCall.Function function, int lengthS, int offsetS, LabelMatcher... matchers) {
+    SeriesSelector selector =
+        new SeriesSelector("x", List.of(matchers), Duration.ofSeconds(offsetS));
     return WindowCall.of(function, selector, Duration.ofSeconds(lengthS));
   }
 }

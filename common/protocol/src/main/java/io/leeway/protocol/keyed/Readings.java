@@ -1,10 +1,11 @@
 package io.leeway.protocol.keyed;
 
-import io.leeway.protocol.wire.WireWriter;
-import java.util.List;
 import io.leeway.protocol.expression.Unknown;
-import org.jspecify.annotations.Nullable;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** What an agent's expressions were at one instant, with a row of values for each. */
 public final class Readings {
   private final Rows values = new Rows(new KeyTable());

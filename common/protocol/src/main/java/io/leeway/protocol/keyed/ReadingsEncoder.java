@@ -1,20 +1,18 @@
 package io.leeway.protocol.keyed;
 
-import java.util.function.IntUnaryOperator;
-import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import java.util.function.IntPredicate;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings.NewNames;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Encodes one agent's readings, report after report. It spells out each name once, and assumes that
@@ -72,7 +70,8 @@ public final class ReadingsEncoder {
   /** Takes the readings, and the numbers of the tokens that need them, by expressions' ids. */
   public EncodedReadings encode(Map<Long, ExpressionReading> readings, Map<Long, Integer> tokens) {
     Readings flat = new Readings();
-    readings.forEach((id, one) -> flat.close(id, tokens.getOrDefault(id, 0), one.addTo(flat.values())));
+    readings.forEach(
+        (id, one) -> flat.close(id, tokens.getOrDefault(id, 0), one.addTo(flat.values())));
     return encode(flat);
   }
 
@@ -83,7 +82,8 @@ public final class ReadingsEncoder {
       startAgain();
     }
     // A value takes a byte or more, so some reports are not worth trying.
-    EncodedReadings encoded = values > EncodedReadings.MAX_BYTES ? null : write(readings, row -> true);
+    EncodedReadings encoded =
+        values > EncodedReadings.MAX_BYTES ? null : write(readings, row -> true);
     if (encoded == null || encoded.size() > EncodedReadings.MAX_BYTES) {
       startAgain();
       encoded = write(readings, cutDown(readings, inOrderOfClaim(readings)));
@@ -97,9 +97,13 @@ public final class ReadingsEncoder {
    * token loses its largest first, and none while another token takes more.
    */
   private static List<Integer> inOrderOfClaim(Readings readings) {
-    int[] sizes = IntStream.range(0, readings.size()).map(row -> sizeOf(readings.values(), row)).toArray();
+    int[] sizes =
+        IntStream.range(0, readings.size()).map(row -> sizeOf(readings.values(), row)).toArray();
     List<Integer> smallestFirst =
-        IntStream.range(0, sizes.length).boxed().sorted(Comparator.comparing(row -> sizes[row])).toList();
+        IntStream.range(0, sizes.length)
+            .boxed()
+            .sorted(Comparator.comparing(row -> sizes[row]))
+            .toList();
     Map<Integer, Integer> byToken = new HashMap<>();
     int[] claims = new int[sizes.length];
     for (int row : smallestFirst) {
@@ -163,7 +167,10 @@ public final class ReadingsEncoder {
     int first = sentKeys;
     sentKeys = keys.size();
     return new NewNames<>(
-        first, first == sentKeys ? List.of() : IntStream.range(first, sentKeys).mapToObj(keys::key).toList());
+        first,
+        first == sentKeys
+            ? List.of()
+            : IntStream.range(first, sentKeys).mapToObj(keys::key).toList());
   }
 
   private static int countValues(Readings readings, IntPredicate kept) {

@@ -32,12 +32,12 @@ public enum ReportedNaN {
       return downwards(SENT);
     }
     return isSentAsItIs(value.lo(), value.hi()) ? value : Range.ALL;
-}
+  }
 
-/** Returns whether {@link #encode} leaves the range with these ends alone. */
-public static boolean isSentAsItIs(double lo, double hi) {
-return lo >= -LARGEST_ADDED && hi <= Double.MAX_VALUE;
-}
+  /** Returns whether {@link #encode} leaves the range with these ends alone. */
+  public static boolean isSentAsItIs(double lo, double hi) {
+    return lo >= -LARGEST_ADDED && hi <= Double.MAX_VALUE;
+  }
 
   /** Returns whether a value that was combined over servers is certainly NaN. */
   public boolean isIn(Range value) {
