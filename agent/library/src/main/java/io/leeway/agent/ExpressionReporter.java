@@ -6,9 +6,10 @@ import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
-import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.keyed.ReadingsEncoder;
 import io.leeway.protocol.wire.MalformedMessageException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the server expressions that relays have ordered, and reads them for reports. */
 final class ExpressionReporter {
+  private record Ordered(long id, int token, Reader reader) {}
+
+  /** Agents that share a thread make one report at a time, and so need only one set of rows. */
+  private static final ThreadLocal<Readings> READINGS = ThreadLocal.withInitial(Readings::new);
+
   private final SeriesStore store;
   private final GaugeSeries gauges;
   private final ReadingsEncoder encoder = new ReadingsEncoder();
@@ -29,7 +35,7 @@ final class ExpressionReporter {
   /** By id, the number of the token that each is charged to. */
   private final Map<Long, Integer> tokens = new HashMap<>();
 
-  private final Map<Long, Reader> readers = new LinkedHashMap<>();
+  private final List<Ordered> readers = new ArrayList<>();
 
   private final DroppedWindows droppedWindows = new DroppedWindows();
 
@@ -73,7 +79,11 @@ final class ExpressionReporter {
     readers.clear();
     expressions.forEach(
         (id, expression) ->
-            readers.put(id, expression.map(gauges::readerOf).orElse(Reader.NOT_EVALUATED)));
+            readers.add(
+                new Ordered(
+                    id,
+                    tokens.getOrDefault(id, 0),
+                    expression.map(gauges::readerOf).orElse(Reader.NOT_EVALUATED))));
   }
 
   /** The relay lacks names that earlier reports spelt out. */
@@ -91,9 +101,12 @@ final class ExpressionReporter {
     }
     store.beginReport();
     gauges.atInstant().evaluate(fromUs, untilUs);
-    Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
-    readers.forEach((id, reader) -> readings.put(id, reader.between(fromUs, untilUs)));
-    return encoder.encode(readings, tokens);
+    Readings readings = READINGS.get();
+    readings.clear(encoder.keys());
+    for (Ordered one : readers) {
+      readings.close(one.id(), one.token(), one.reader().read(fromUs, untilUs, readings.values()));
+    }
+    return encoder.encode(readings);
   }
 
   private static Optional<ServerExpression> decode(EncodedExpression encoded) {
