@@ -186,7 +186,10 @@ final class CoordinatorLink {
       arrivals.remove();
     }
     quickest = Collections.min(arrivals, Comparator.comparingLong(fix -> fix.at(nowUs).latestUs()));
-    jitterUs = arrivals.stream().mapToLong(fix -> fix.at(nowUs).earliestUs() - arrivalUs(nowUs)).reduce(0, Math::max);
+    jitterUs =
+        arrivals.stream()
+            .mapToLong(fix -> fix.at(nowUs).earliestUs() - arrivalUs(nowUs))
+            .reduce(0, Math::max);
   }
 
   /** Has the next poll send a heartbeat. */

@@ -265,7 +265,9 @@ final class SourceState {
   boolean mayCount(Report report, TimeInterval arrival, Timetable timetable) {
     Dating dating = report.dating();
     return dating == null
-        || (dating.coversInstant(arrival) && (dating.isCredible(arrival) || !lease.restsOnStampsAt(report.instantUs(), timetable)));
+        || (dating.coversInstant(arrival)
+            && (dating.isCredible(arrival)
+                || !lease.restsOnStampsAt(report.instantUs(), timetable)));
   }
 
   /** Counts a report, and returns whether so many in a row were late that its clock may lag. */

@@ -213,7 +213,12 @@ final class Uplink {
               nextUs,
               link.pollHeartbeat(
                   new Status(
-                      isActive(), rosterHash, unreachableFor(link, nowUs), hearing, heapBytes, hasClock),
+                      isActive(),
+                      rosterHash,
+                      unreachableFor(link, nowUs),
+                      hearing,
+                      heapBytes,
+                      hasClock),
                   now == null,
                   nowUs));
       link.sendKeysIfNew(keys.get());

@@ -438,7 +438,8 @@ public final class Source implements StateMachine {
     long coverUs = coverUs();
     long beforeUs = time.beforeInstantUs(instantUs, now);
     long fromUs = beforeUs - coverUs;
-    // If the host has slept or stood still since the instant, that was at a later reading than it now seems.
+    // If the host has slept or stood still since the instant, that was at a later reading than it
+    // now seems.
     long untilUs =
         Math.max(Math.min(then.monotonicAfter(instantUs), now.monotonicUs()), time.knownSinceUs());
     if (instantUs == lastBeatUs) {
@@ -457,12 +458,20 @@ public final class Source implements StateMachine {
     for (Filter filter : filters) {
       readings.add(filter.read(fromUs, untilUs, spikesSinceUs));
       steadyUs = Math.min(steadyUs, filter.gauge().history().steadyUs(fromUs));
-      isNearAStep |= filter.gauge().history().hasStepBetween(fromUs - ClockTimes.NEAR_STEP_US, untilUs + ClockTimes.NEAR_STEP_US);
+      isNearAStep |=
+          filter
+              .gauge()
+              .history()
+              .hasStepBetween(fromUs - ClockTimes.NEAR_STEP_US, untilUs + ClockTimes.NEAR_STEP_US);
     }
     EncodedReadings ofSeries = expressions.read(beforeUs - ClockTimes.UNSEEN_LAG_US, untilUs);
-    long coveredUs = Math.min(coverUs + steadyUs, ofSeries == null ? NEVER : ClockTimes.UNSEEN_LAG_US);
+    long coveredUs =
+        Math.min(coverUs + steadyUs, ofSeries == null ? NEVER : ClockTimes.UNSEEN_LAG_US);
     cover.onReport(coveredUs);
-    boolean gainsByTime = isNearAStep && !time.believesWall() && now.time().widthUs() < ClockTimes.LARGE_UNCERTAINTY_US;
+    boolean gainsByTime =
+        isNearAStep
+            && !time.believesWall()
+            && now.time().widthUs() < ClockTimes.LARGE_UNCERTAINTY_US;
     reportedForUs = instantUs;
     reportedAtUs = clock.monotonicUs();
     Report report =

@@ -1,8 +1,8 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.chrony.ChronyMonitor;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.leeway.protocol.chrony.ChronyMonitor;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Limits;
@@ -94,7 +94,17 @@ public record SourceConfig(
 
   /** Returns the same config, with chronyd's error if it has none and this host has chrony. */
   SourceConfig withHostsClock() {
-    return new SourceConfig(id, labels, relays, gauges, limits, ChronyMonitor.unlessGiven(clockError), maxAgeUs, historySlots, keys, insecureNetwork);
+    return new SourceConfig(
+        id,
+        labels,
+        relays,
+        gauges,
+        limits,
+        ChronyMonitor.unlessGiven(clockError),
+        maxAgeUs,
+        historySlots,
+        keys,
+        insecureNetwork);
   }
 
   public static Builder builder(String id) {

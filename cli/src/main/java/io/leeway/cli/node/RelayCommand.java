@@ -1,10 +1,10 @@
 package io.leeway.cli.node;
 
-import io.leeway.protocol.chrony.ChronyMonitor;
 import io.leeway.cli.Exit;
 import io.leeway.cli.Leeway;
 import io.leeway.network.Addresses;
 import io.leeway.network.TrafficMeter;
+import io.leeway.protocol.chrony.ChronyMonitor;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.relay.RelayConfig;
 import io.leeway.relay.host.RelayHost;
@@ -138,7 +138,8 @@ public final class RelayCommand implements Callable<Integer> {
   }
 
   private ConfigReloader.Starter<Running> starter(TrafficMeter meter) throws IOException {
-    RelayConfig config = new RelayConfig(zone, id(), coordinators, ChronyMonitor.unlessGiven(clockError));
+    RelayConfig config =
+        new RelayConfig(zone, id(), coordinators, ChronyMonitor.unlessGiven(clockError));
     Credentials credentials = security.credentials(Role.RELAY, List.of(listen));
     RelayHost.check(config, credentials);
     return () -> {

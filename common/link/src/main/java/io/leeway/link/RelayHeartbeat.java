@@ -25,7 +25,12 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
    * @param hasClock whether it knows the time by its own clock, and not only by round trips
    */
   public record Status(
-      boolean active, String rosterHash, String unreachable, Hearing hearing, long heapBytes, boolean hasClock) {
+      boolean active,
+      String rosterHash,
+      String unreachable,
+      Hearing hearing,
+      long heapBytes,
+      boolean hasClock) {
     public static final Status NEW = new Status(false, "", "", Hearing.UNKNOWN, 0, false);
 
     public Status {
@@ -56,7 +61,8 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
   static RelayHeartbeat read(WireReader in) {
     return new RelayHeartbeat(
         in.signed(),
-        new Status(in.flag(), in.text(), in.text(), in.choice(Hearing.values()), in.unsigned(), in.flag()),
+        new Status(
+            in.flag(), in.text(), in.text(), in.choice(Hearing.values()), in.unsigned(), in.flag()),
         in.optional(i -> Math.max(0, Math.min(Timetable.LONGEST_ROUND_TRIP_US, i.unsigned()))));
   }
 }

@@ -1,6 +1,5 @@
 package io.leeway.commands;
 
-import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.catalog.state.Settings;
@@ -14,6 +13,7 @@ import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -91,7 +91,9 @@ public final class ReplayCommand implements Callable<Integer> {
         new Replay.Setup(
             allocator,
             MICROSECONDS.convert(clockError),
-relayClockError == null ? OptionalLong.empty() : OptionalLong.of(MICROSECONDS.convert(relayClockError)),
+            relayClockError == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(MICROSECONDS.convert(relayClockError)),
             new Settings(new Timetable(MICROSECONDS.convert(lease)), 0, estimateBudget),
             MICROSECONDS.convert(roundTrip),
             coordinators);

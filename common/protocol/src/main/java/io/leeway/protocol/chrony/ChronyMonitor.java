@@ -1,9 +1,5 @@
 package io.leeway.protocol.chrony;
 
-import java.util.function.Supplier;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.protocol.time.TimeFix;
@@ -13,8 +9,12 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,8 @@ public final class ChronyMonitor implements ClockError {
   private static final int INTERVAL_MS = 1_000;
 
   /** One of these is there wherever chrony is installed, even before chronyd has started. */
-  private static final List<String> CONFIG_FILES = List.of("etc/chrony.conf", "etc/chrony/chrony.conf");
+  private static final List<String> CONFIG_FILES =
+      List.of("etc/chrony.conf", "etc/chrony/chrony.conf");
 
   /**
    * Shorter than the time for which a stepped wall clock is distrusted, so that a reading from
@@ -68,7 +69,8 @@ public final class ChronyMonitor implements ClockError {
 
   static ClockError unlessGiven(ClockError given, Path root, Supplier<ClockError> monitor) {
     boolean isMeasured =
-        given.equals(ClockError.UNKNOWN) && CONFIG_FILES.stream().map(root::resolve).anyMatch(Files::exists);
+        given.equals(ClockError.UNKNOWN)
+            && CONFIG_FILES.stream().map(root::resolve).anyMatch(Files::exists);
     return isMeasured ? monitor.get() : given;
   }
 

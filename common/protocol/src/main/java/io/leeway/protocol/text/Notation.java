@@ -25,7 +25,9 @@ public final class Notation {
 
   private Notation() {}
 
-  /** Parses a duration, which is a promise, {@code chrony} for a measured error, or {@code none}. */
+  /**
+   * Parses a duration, which is a promise, {@code chrony} for a measured error, or {@code none}.
+   */
   public static ClockError clockError(String text) {
     if (text.equals("chrony")) {
       return ChronyMonitor.ofHost();

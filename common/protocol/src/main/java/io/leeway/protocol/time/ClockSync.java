@@ -44,7 +44,9 @@ public final class ClockSync {
   /** Whether the wall clock's error is an operator's promise, and not a measurement. */
   private final boolean isPromised;
 
-  /** Whether the wall clock tells the time so much better than round trips that it is worth using. */
+  /**
+   * Whether the wall clock tells the time so much better than round trips that it is worth using.
+   */
   private boolean isWallSharper;
 
   /** Without its wall clock a relay must allow for this, even if a nearer one tells it the time. */
@@ -97,7 +99,9 @@ public final class ClockSync {
     }
     TimeInterval byRoundTrip = measured.at(own.monotonicUs());
     wallRefuted |= wall.isErrorKnown() && !byRoundTrip.overlaps(own.time());
-    long sharpenedUs = Math.min(byRoundTrip.latestUs(), own.time().latestUs()) - Math.max(byRoundTrip.earliestUs(), own.time().earliestUs());
+    long sharpenedUs =
+        Math.min(byRoundTrip.latestUs(), own.time().latestUs())
+            - Math.max(byRoundTrip.earliestUs(), own.time().earliestUs());
     long gainUs = Math.max(byRoundTrip.widthUs(), ownersRoundTripUs) - sharpenedUs;
     isWallSharper = gainUs > ClockTimes.WORTHWHILE_GAIN_US / (isWallSharper ? 2 : 1);
     return new TimeFix(
@@ -222,7 +226,9 @@ public final class ClockSync {
     latestEcho = new TimeFix(nowUs, fresh);
     latestAskedAtUs = echo.askedAtUs();
     earliestOfTeller = echo.time().earliestUs() + fresh.latestUs() - echo.time().latestUs();
-    if (isOfRelay && fresh.earliestUs() - known.earliestUs() > ClockTimes.UNSEEN_LAG_US && fresh.latestUs() > known.latestUs()) {
+    if (isOfRelay
+        && fresh.earliestUs() - known.earliestUs() > ClockTimes.UNSEEN_LAG_US
+        && fresh.latestUs() > known.latestUs()) {
       suspectWall(nowUs);
     }
     boolean knowsTooMuch =
@@ -322,7 +328,9 @@ public final class ClockSync {
    * the host, so it is relied on only where it gains much, and not after any sign of one.
    */
   public boolean believesWall() {
-    return wall.isErrorKnown() && !wallRefuted && (isPromised || (isWallSharper && readAtUs >= wallSuspectUntilUs));
+    return wall.isErrorKnown()
+        && !wallRefuted
+        && (isPromised || (isWallSharper && readAtUs >= wallSuspectUntilUs));
   }
 
   private static boolean isPlausible(TimeInterval time) {

@@ -43,24 +43,28 @@ public final class ClockTimes {
   public static final long SLIGHT_LAG_US = 2_000;
 
   /**
-   * A report that is this late is taken to be punctual, though its agent's clock may lag by as much.
-   * So readings cover up to this long before their instant.
+   * A report that is this late is taken to be punctual, though its agent's clock may lag by as
+   * much. So readings cover up to this long before their instant.
    */
   public static final long UNSEEN_LAG_US = ReportTimes.SITE_ROUND_TRIP_US;
 
   /** Readings cover only this long before their instant until that has cost a second report. */
   public static final long LEAST_COVER_US = 1_000;
 
-  /** An agent asks the time if a gauge steps this near its readings, which drift would soon span. */
+  /**
+   * An agent asks the time if a gauge steps this near its readings, which drift would soon span.
+   */
   public static final long NEAR_STEP_US = 1_000;
 
   /**
-   * A relay's readings begin at least this much sooner than its frames' usual delay demands, so that a frame
-   * which is slower by as much still proves their time.
+   * A relay's readings begin at least this much sooner than its frames' usual delay demands, so
+   * that a frame which is slower by as much still proves their time.
    */
   public static final long PROOF_MARGIN_US = 5_000;
 
-  /** A measured wall clock is used if it narrows the time by this much, as it does at a far site. */
+  /**
+   * A measured wall clock is used if it narrows the time by this much, as it does at a far site.
+   */
   public static final long WORTHWHILE_GAIN_US = 2 * UNSEEN_LAG_US;
 
   /** The longest that a time service usually goes without checking its host's clock. */

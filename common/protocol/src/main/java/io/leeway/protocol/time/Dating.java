@@ -50,9 +50,10 @@ public record Dating(TimeInterval sent, Basis basis, long coveredUs) {
   }
 
   /**
-   * Returns whether the report's stamps may be believed. One that seems to have been slow may instead come from a
-   * clock that lags, and only another round trip can tell which. The agent has its time from the
-   * relay, so like ends are compared, and the relay's own uncertainty hides no error.
+   * Returns whether the report's stamps may be believed. One that seems to have been slow may
+   * instead come from a clock that lags, and only another round trip can tell which. The agent has
+   * its time from the relay, so like ends are compared, and the relay's own uncertainty hides no
+   * error.
    */
   public boolean isCredible(TimeInterval arrival) {
     return isCredible(arrival, ClockTimes.UNSEEN_LAG_US);

@@ -2,7 +2,6 @@ package io.leeway.coordinator.evaluation;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
@@ -60,7 +59,8 @@ final class AnswerBuilder {
           shortfall != null
               && (!isSharp
                   || (shortfall.kind() == Shortfall.Kind.TOO_WIDE
-                      && answer.reason() != null && answer.reason().isOfWidth()));
+                      && answer.reason() != null
+                      && answer.reason().isOfWidth()));
       if (shortfall != null && mayImprove) {
         note(shortfall, group);
         lenders.forEach(lender -> note(new Shortfall(shortfall.kind(), 0, false), lender));

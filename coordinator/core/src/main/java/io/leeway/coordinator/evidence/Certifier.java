@@ -389,7 +389,8 @@ public final class Certifier {
       Evaluation evaluation =
           excluded == 0 ? measured : measured.map(result -> result.withExcluded(excluded));
       if (evaluation.isAnyTooWide()
-          && group.terms().stream().anyMatch(term -> term.term().isOfGauge() && resultOf(term).hasWideReadings())) {
+          && group.terms().stream()
+              .anyMatch(term -> term.term().isOfGauge() && resultOf(term).hasWideReadings())) {
         evaluation = evaluation.map(Result::blamingClocks);
       }
       if (hasLateMember(group) || lendersTo(group).stream().anyMatch(this::hasLateMember)) {

@@ -44,7 +44,8 @@ public record SurveyReply(
     }
 
     static RelayReport read(WireReader in) {
-      return new RelayReport(in.text(), in.choice(Duty.values()), Expiry.readAll(in), in.unsigned());
+      return new RelayReport(
+          in.text(), in.choice(Duty.values()), Expiry.readAll(in), in.unsigned());
     }
   }
 

@@ -1,9 +1,9 @@
 package io.leeway.coordinator.membership;
 
-import java.util.Iterator;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
@@ -54,7 +54,8 @@ public final class ZoneLists {
    * Adds the lists back to the last whole one. That one may have come after those that follow it,
    * and what they took over from before it must not be handed on for ever.
    */
-  private static UndescribedRuns withEarlier(UndescribedRuns list, NavigableMap<Long, Listed> earlier) {
+  private static UndescribedRuns withEarlier(
+      UndescribedRuns list, NavigableMap<Long, Listed> earlier) {
     UndescribedRuns all = list;
     UndescribedRuns last = list;
     Iterator<Listed> newest = earlier.descendingMap().values().iterator();
@@ -108,8 +109,7 @@ public final class ZoneLists {
     return inForce;
   }
 
-  private static UndescribedRuns inForceAt(
-      long instantUs, NavigableMap<Long, Listed> lists) {
+  private static UndescribedRuns inForceAt(long instantUs, NavigableMap<Long, Listed> lists) {
     Map.Entry<Long, Listed> last = lists.floorEntry(instantUs);
     return last == null ? UndescribedRuns.NONE : last.getValue().inForce();
   }

@@ -126,7 +126,10 @@ public final class OwnedZone {
   public List<RelayReport> describeRelays(long nowUs) {
     return relays().stream()
         .filter(relay -> isRecent(Math.max(relay.heardAtUs(), ownedSinceUs), relay, nowUs))
-        .map(relay -> new RelayReport(relay.hello().relay(), dutyOf(relay, nowUs), relay.keys(), relay.doubtUs()))
+        .map(
+            relay ->
+                new RelayReport(
+                    relay.hello().relay(), dutyOf(relay, nowUs), relay.keys(), relay.doubtUs()))
         .toList();
   }
 

@@ -1,13 +1,13 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.link.RelayHeartbeat.Hearing;
-import java.util.HashSet;
-import java.util.Set;
 import io.leeway.coordinator.cluster.Decisions;
+import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.protocol.time.Backoff;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses which of a zone's relays is active. */

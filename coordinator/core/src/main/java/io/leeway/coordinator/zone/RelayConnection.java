@@ -1,6 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.protocol.time.ClockTimes;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
@@ -9,6 +8,7 @@ import io.leeway.link.RelayHello;
 import io.leeway.link.Route;
 import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.seal.Expiry;
+import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
@@ -138,6 +138,10 @@ final class RelayConnection {
   /** Returns how unsure of the time the relay is for want of a clock, or zero if that is slight. */
   long doubtUs() {
     Long roundTripUs = roundTripUs();
-    return status().hasClock() || roundTripUs == null || roundTripUs <= ClockTimes.WORTHWHILE_GAIN_US ? 0 : roundTripUs;
+    return status().hasClock()
+            || roundTripUs == null
+            || roundTripUs <= ClockTimes.WORTHWHILE_GAIN_US
+        ? 0
+        : roundTripUs;
   }
 }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.membership;
 
-import io.leeway.protocol.time.Timetable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.model.membership.RunState;
@@ -10,6 +9,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.Timetable;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -41,6 +41,8 @@ class HostileFrameTest {
     assertThatIllegalArgumentException().isThrownBy(() -> new RelayHello("z", tooLong, 0, 0));
     assertThatIllegalArgumentException()
         .isThrownBy(
-            () -> new RelayHeartbeat.Status(true, "", tooLong, RelayHeartbeat.Hearing.AGENTS, 0, false));
+            () ->
+                new RelayHeartbeat.Status(
+                    true, "", tooLong, RelayHeartbeat.Hearing.AGENTS, 0, false));
   }
 }

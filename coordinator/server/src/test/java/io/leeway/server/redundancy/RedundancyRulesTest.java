@@ -132,7 +132,9 @@ class RedundancyRulesTest {
     RelayReport unsure = new RelayReport("a", Duty.ACTIVE, List.of(), 180_000);
 
     assertThat(judge(CATALOG, PAIR, zone(List.of(), unsure, relay("b", Duty.STANDBY))).warnings())
-        .singleElement().asString().contains("zone ams", "180 ms", "chronyd");
+        .singleElement()
+        .asString()
+        .contains("zone ams", "180 ms", "chronyd");
   }
 
   private static Redundancy judge(

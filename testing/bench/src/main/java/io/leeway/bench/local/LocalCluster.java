@@ -302,7 +302,9 @@ public final class LocalCluster {
             .with("--listen", seat.address())
             .with("--coordinators", addresses.coordinators())
             .with("--credentials", secrets.folder().map(keys -> keys.relay(seat.zone().name())))
-            .with("--clock-error", shape.clockErrors().relays().<Object>map(error -> error).orElse("none"))
+            .with(
+                "--clock-error",
+                shape.clockErrors().relays().<Object>map(error -> error).orElse("none"))
             .with("--traffic-file", newTrafficFile(name));
     Host host = placement.relayProcesses().get(seat.host()).host();
     return launcher.start(

@@ -104,7 +104,9 @@ final class TrueAlerts implements Invariant {
     Predicate<@Nullable Range> fails =
         range -> range != null && !threshold.passes(range.lo()) && !threshold.passes(range.hi());
     return answer.status() == Status.BOUNDED
-        || (answer.reason() != null && (answer.reason().isOfWidth() || answer.reason() == Reason.SOURCE_LATE) && answer.missing() == 0)
+        || (answer.reason() != null
+            && (answer.reason().isOfWidth() || answer.reason() == Reason.SOURCE_LATE)
+            && answer.missing() == 0)
         || fails.test(answer.range())
         || (answer.result().actOn() == Basis.REPORTED && fails.test(answer.reported()));
   }

@@ -59,7 +59,8 @@ final class Deployment {
     this.regions = workload.network().map(network -> new Regions(world, network));
     OptionalLong declaredUs =
         regions.isPresent() ? OptionalLong.empty() : OptionalLong.of(clockErrorUs);
-    OptionalLong ofRelaysUs = setup.relayClockErrorUs().isPresent() ? setup.relayClockErrorUs() : declaredUs;
+    OptionalLong ofRelaysUs =
+        setup.relayClockErrorUs().isPresent() ? setup.relayClockErrorUs() : declaredUs;
     Map<Integer, List<RelayHost>> relaysBySource = new HashMap<>();
     for (Zone zone : zones) {
       List<RelayHost> relays =

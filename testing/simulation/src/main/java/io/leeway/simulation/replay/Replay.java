@@ -1,6 +1,5 @@
 package io.leeway.simulation.replay;
 
-import java.util.OptionalLong;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
@@ -33,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** One run of a workload on a simulated cluster. */
 public final class Replay {

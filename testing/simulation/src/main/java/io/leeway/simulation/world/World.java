@@ -97,14 +97,18 @@ public final class World {
 
   /** The same, for a relay whose limits follow from another heap. */
   public RelayHost addRelay(String zone, OptionalLong clockErrorUs, long heapBytes) {
-    return addRelay(zone, clockErrorUs.isPresent() ? new ClockError.Declared(clockErrorUs.getAsLong()) : ClockError.UNKNOWN, heapBytes);
+    return addRelay(
+        zone,
+        clockErrorUs.isPresent()
+            ? new ClockError.Declared(clockErrorUs.getAsLong())
+            : ClockError.UNKNOWN,
+        heapBytes);
   }
 
   public RelayHost addRelay(String zone, ClockError declared, long heapBytes) {
     String id = zone + "-relay" + (relaysOf(zone).size() + 1);
     List<String> addresses = coordinators.stream().map(host -> host.config().address()).toList();
-    RelayHost host =
-        new RelayHost(this, new RelayConfig(zone, id, addresses, declared, heapBytes));
+    RelayHost host = new RelayHost(this, new RelayConfig(zone, id, addresses, declared, heapBytes));
     relays.add(host);
     return host;
   }

@@ -1,6 +1,5 @@
 package io.leeway.simulation.replay;
 
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,7 +48,9 @@ class EstimateBudgetTest {
   private static Replay.Result replay(Workload workload, double budget) throws IOException {
     Settings settings = new Settings(Timetable.DEFAULT, 0, budget);
     Replay.Result result =
-        Replay.run(workload, new Replay.Setup(Allocator.PRICED, 100, OptionalLong.empty(), settings, 0, 4));
+        Replay.run(
+            workload,
+            new Replay.Setup(Allocator.PRICED, 100, OptionalLong.empty(), settings, 0, 4));
     assertThat(result.verdict().offences()).isEmpty();
     return result;
   }

@@ -1,6 +1,5 @@
 package io.leeway.simulation.replay;
 
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Settings;
@@ -17,6 +16,7 @@ import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.protocol.number.Range;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import io.leeway.link.PeerHello;
 import io.leeway.link.RelayHello;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.MessageCodec.Message;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
@@ -137,7 +137,8 @@ class FarRegionsTest {
         .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED)
         .allMatch(answer -> answer.range() == null || answer.range().equals(Range.ALL))
         .allMatch(answer -> answer.result().actOn() == null)
-        .allMatch(answer -> (answer.reported() != null) == List.of("b", "all").contains(answer.query()))
+        .allMatch(
+            answer -> (answer.reported() != null) == List.of("b", "all").contains(answer.query()))
         .filteredOn(answer -> answer.query().equals("b"))
         .hasSizeGreaterThanOrEqualTo(19)
         .allMatch(answer -> answer.missing() == 0);

@@ -11,7 +11,6 @@ import io.leeway.relay.evidence.ZoneBudget;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.RelayHost;
-import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,9 +20,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MeasuredClockTest {
   private final ScenarioCluster scene =
       new ScenarioCluster(
-          world -> world.network().impair(
-              (from, to) -> (from instanceof CoordinatorHost) != (to instanceof CoordinatorHost),
-              Conditions.delayed(150_000, 0)));
+          world ->
+              world
+                  .network()
+                  .impair(
+                      (from, to) ->
+                          (from instanceof CoordinatorHost) != (to instanceof CoordinatorHost),
+                      Conditions.delayed(150_000, 0)));
 
   @Test
   void oneGoodClockOnAStandbyIsEnoughForItsSite() {
@@ -31,11 +34,15 @@ class MeasuredClockTest {
     scene.world.timeline().every(200_000, () -> scene.set("a3", scene.nowUs() / 200_000 % 2 * 900));
     scene.startRun("a3", "a", 1);
     scene.run(10 * BEAT_US);
-    assertThat(answersTo("all", scene.run(4 * BEAT_US))).extracting(Answer::reason).containsOnly(Reason.CLOCK_UNCERTAIN);
+    assertThat(answersTo("all", scene.run(4 * BEAT_US)))
+        .extracting(Answer::reason)
+        .containsOnly(Reason.CLOCK_UNCERTAIN);
 
     addRelayWithAClock();
 
-    assertThat(answersTo("all", scene.run(4 * BEAT_US))).extracting(Answer::status).containsOnly(Status.BOUNDED);
+    assertThat(answersTo("all", scene.run(4 * BEAT_US)))
+        .extracting(Answer::status)
+        .containsOnly(Status.BOUNDED);
   }
 
   /** Its chronyd goes on reporting 1 ms, and no round trip is short enough to refute that. */
@@ -54,13 +61,19 @@ class MeasuredClockTest {
       scene.runPastBeat(1_000);
       long jumpUs = scene.nowUs();
       scene.set("a1", 900);
-      assertThat(answersTo("a", scene.run(BEAT_US))).isNotEmpty()
-          .allMatch(answer -> answer.timestampUs() > jumpUs || answer.range() == null || answer.range().lo() < 200);
+      assertThat(answersTo("a", scene.run(BEAT_US)))
+          .isNotEmpty()
+          .allMatch(
+              answer ->
+                  answer.timestampUs() > jumpUs
+                      || answer.range() == null
+                      || answer.range().lo() < 200);
     }
   }
 
   private RelayHost addRelayWithAClock() {
-    RelayHost relay = scene.world.addRelay("a", () -> OptionalLong.of(1_000), ZoneBudget.USUAL_HEAP_BYTES);
+    RelayHost relay =
+        scene.world.addRelay("a", () -> OptionalLong.of(1_000), ZoneBudget.USUAL_HEAP_BYTES);
     relay.start();
     scene.run(30 * BEAT_US);
     return relay;
