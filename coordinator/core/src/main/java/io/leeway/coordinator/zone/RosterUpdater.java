@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.AsOwner;
@@ -51,10 +52,16 @@ public final class RosterUpdater {
   private static final int BYTES_PER_SECOND = 64 << 10;
 
   /**
-   * Further claims are dropped until the log has taken these. A whole fleet claims at once, and
-   * again every second, which is far more than the coordinators can apply.
+   * Further claims wait until the log has taken these, since a whole fleet claims at once and
+   * other writes must not queue behind it.
    */
-  private static final int MAX_PROPOSED_RUNS = 1_000;
+  private static final int MAX_SUBMITTED_RUNS = 1_000;
+
+  /** Claims beyond these are dropped, and their relays repeat them. */
+  private static final int MAX_PROPOSED_RUNS = 20_000;
+
+  /** One command, and the runs whose claims it has. */
+  private record Proposal(Command command, List<RunId> runs) {}
 
   private record Allowance(TokenBucket commands, TokenBucket bytes) {
     Allowance(long nowUs) {
@@ -77,6 +84,11 @@ public final class RosterUpdater {
   /** The runs whose claims have been proposed, and have no outcome yet. */
   private final Set<RunId> proposed = new HashSet<>();
 
+  /** By zone, in the order of arrival. Each zone has one turn, so that none holds the others up. */
+  private final Map<String, List<Proposal>> waiting = new LinkedHashMap<>();
+
+  private int submittedRuns;
+  private boolean isSubmitting;
   private final Map<String, Allowance> allowances = new HashMap<>();
   private final RosterLimits limits;
   private final TokenBucket warnings;
@@ -111,6 +123,9 @@ public final class RosterUpdater {
    * zone.
    */
   void propose(Zone zone, List<RunClaim> claims, TimeFix now) {
+    if (waiting.containsKey(zone.name())) {
+      return;
+    }
     long nowUs = now.monotonicUs();
     Allowance allowance = allowances.computeIfAbsent(zone.name(), first -> new Allowance(nowUs));
     List<RunClaim> news =
@@ -123,9 +138,35 @@ public final class RosterUpdater {
       if (allowance.tryTake(command, nowUs)) {
         List<RunId> ids = command.claims().stream().map(RunClaim::run).toList();
         proposed.addAll(ids);
-        replica.submit("", asOwnerOf(zone, command), outcome -> ids.forEach(proposed::remove));
+        waiting.computeIfAbsent(zone.name(), first -> new ArrayList<>()).add(new Proposal(asOwnerOf(zone, command), ids));
       }
     }
+    submitWaiting();
+  }
+
+  /** A refusal calls back at once, which must not nest a call for each zone. */
+  private void submitWaiting() {
+    if (isSubmitting) {
+      return;
+    }
+    isSubmitting = true;
+    while (submittedRuns < MAX_SUBMITTED_RUNS && !waiting.isEmpty()) {
+      String zone = waiting.keySet().iterator().next();
+      requireNonNull(waiting.remove(zone)).forEach(this::submit);
+    }
+    isSubmitting = false;
+  }
+
+  private void submit(Proposal proposal) {
+    submittedRuns += proposal.runs().size();
+    replica.submit(
+        "",
+        proposal.command(),
+        outcome -> {
+          submittedRuns -= proposal.runs().size();
+          proposal.runs().forEach(proposed::remove);
+          submitWaiting();
+        });
   }
 
   /** Returns what the catalog has made of some claims so far. */

@@ -171,11 +171,13 @@ class RosterRequestFloodTest {
   @Test
   void aWholeFleetThatAppliesAtOnceIsEnrolledALittleAtATime() {
     IntStream.range(0, 50).forEach(zone -> open("z" + zone));
+    for (int zone = 0; zone < 50; zone++) {
+      propose("z" + zone, applications(zone + "-", 200, new TreeMap<>()), at(0));
+    }
     for (int round = 1; round <= 10; round++) {
-      for (int zone = 0; zone < 50; zone++) {
-        propose("z" + zone, applications(zone + "-", 200, new TreeMap<>()), at(0));
-      }
-      applyAllEntries();
+      replica.poll(0);
+      byte[] entry = lone.appended.get(entriesApplied);
+      replica.onEntry(++entriesApplied, entry);
 
       assertThat(replica.catalog().rosters().latest().sources()).isEqualTo(round * 1_000);
     }
