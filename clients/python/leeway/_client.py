@@ -25,6 +25,8 @@ from ._watch import Watch
 # A paused coordinator accepts a connection and says nothing, so each attempt has its own limit. It
 # grows by this much with each round, in case the coordinators are only slow.
 _ATTEMPT_S = 1.0
+# A new question is usually answered at the next beat or the one after.
+_QUESTION_ATTEMPT_S = 7.0
 _PAUSE_BETWEEN_ROUNDS_S = 0.1
 
 
@@ -80,6 +82,18 @@ class Client:
     def delete_query(self, id: str) -> None:
         """Deletes a query if it exists."""
         self._request("DELETE", _path_of(id))
+
+    def ask(self, promql: str) -> Answer:
+        """Answers some PromQL once, which takes a few seconds the first time.
+
+        It needs no bound, no tolerance and no more than a read token.
+        """
+        body, replied = self._request(
+            "POST", "/v1/ask", {"query": promql}, attempt_s=_QUESTION_ATTEMPT_S)
+        answer = Answer.from_json(body["answer"])
+        alone = LatestAnswers()
+        alone.admit(Held.of(answer, ServerTime(replied.sent_s, body["received_us"])))
+        return alone.current(answer.query).answer
 
     def explain(self, query: str) -> Json:
         """Estimates what a query would cost, without registering it. The fields are the API's."""
@@ -143,7 +157,8 @@ class Client:
         return Watch(self._coordinators, self._latest, wanted or [])
 
     def _request(
-        self, method: str, path: str, body: Json | None = None, headers: Json | None = None
+        self, method: str, path: str, body: Json | None = None, headers: Json | None = None,
+        attempt_s: float = _ATTEMPT_S,
     ) -> tuple[Json, ServerTime]:
         if self._used:  # A script that makes one request has no use for measurements.
             self._coordinators.probe_if_due()
@@ -153,7 +168,6 @@ class Client:
             headers = {"Idempotency-Key": str(uuid.uuid4())}
         deadline_s = local_s() + self._timeout_s
         failures: dict[str, str] = {}
-        attempt_s = _ATTEMPT_S
         while local_s() < deadline_s:
             for address in self._coordinators.in_order():
                 path_s = 2 * (self._coordinators.round_trip_s(address) or 0)

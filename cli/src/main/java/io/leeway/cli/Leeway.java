@@ -1,5 +1,6 @@
 package io.leeway.cli;
 
+import io.leeway.cli.client.AskCommand;
 import io.leeway.cli.client.ApplyCommand;
 import io.leeway.cli.client.BackupCommand;
 import io.leeway.cli.client.DrainCommand;
@@ -69,7 +70,8 @@ public final class Leeway {
           RelayCommand.class,
           QueryCommand.class,
           WatchCommand.class,
-          ExplainCommand.class,
+          AskCommand.class,
+ExplainCommand.class,
           ApplyCommand.class,
           StatusCommand.class,
           MetricCommand.class,

@@ -25,6 +25,7 @@ final class ClientOptions {
   private static final String LOCAL_CLUSTER = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
 
   private static final Duration BULK_TIMEOUT = Duration.ofMinutes(2);
+private static final Duration QUESTION_TIMEOUT = Duration.ofSeconds(30);
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;
@@ -43,7 +44,7 @@ final class ClientOptions {
       paramLabel = "DURATION",
       defaultValue = "5s",
       description =
-          "How long to keep trying a request. Default: ${DEFAULT-VALUE}, or 2m for a backup, a restore, an inventory or maintenance.")
+          "How long to keep trying a request. Default: ${DEFAULT-VALUE}, 30s for a question, or 2m for a backup, a restore, an inventory or maintenance.")
   Duration timeout;
 
   @Option(
@@ -70,8 +71,16 @@ final class ClientOptions {
 
   /** For a request that moves the whole catalog, or that waits for a beat. */
   LeewayClient patientClient() {
+    return clientUnlessTold(BULK_TIMEOUT);
+  }
+
+  LeewayClient clientForQuestions() {
+    return clientUnlessTold(QUESTION_TIMEOUT);
+  }
+
+  private LeewayClient clientUnlessTold(Duration patience) {
     boolean given = command.commandLine().getParseResult().hasMatchedOption("--timeout");
-    return client(given ? timeout : BULK_TIMEOUT);
+    return client(given ? timeout : patience);
   }
 
   private LeewayClient client(Duration patience) {

@@ -94,6 +94,18 @@ public final class LeewayClient implements AutoCloseable {
     return requests.delete(path("queries", id), Deletion.class).revision();
   }
 
+  /**
+   * Answers some PromQL once, which takes a few seconds the first time. It needs no bound, no
+   * tolerance and no more than a read token.
+   */
+  public Asked ask(String promql) {
+    Requests.Reply<Asked> reply = requests.ask("/v1/ask", Map.of("query", promql), Asked.class);
+    Asked asked = reply.body();
+    ServerTime time = new ServerTime(reply.time().sentUs(), asked.receivedUs());
+    Answer answer = LatestAnswers.Held.of(asked.answer(), time).at(clock.nowUs()).answer();
+    return new Asked(asked.question(), answer, asked.warnings(), asked.receivedUs());
+  }
+
   /** Estimates what a query would cost, without registering it. */
   public Explanation explain(String query) {
     return requests.post("/v1/explain", Map.of("query", query), Explanation.class);

@@ -89,7 +89,8 @@ record CatalogChangeRouter(
     replica.catalog().queries().values().stream()
         .sorted(Comparator.comparingLong(StandingQuery::revision))
         .forEach(query -> syncQuery(query.id()));
-    pages.onReplaced();
+    replica.catalog().questions().keySet().forEach(this::syncQuery);
+pages.onReplaced();
     syncPlacement();
   }
 
@@ -104,12 +105,12 @@ record CatalogChangeRouter(
   private void syncChangedQueries() {
     List.copyOf(registry.queries()).stream()
         .map(LiveQuery::standing)
-        .filter(known -> !known.equals(replica.catalog().queries().get(known.id())))
+        .filter(known -> !known.equals(replica.catalog().queryOrQuestion(known.id())))
         .forEach(known -> syncQuery(known.id()));
   }
 
   private void syncQuery(String id) {
-    StandingQuery query = replica.catalog().queries().get(id);
+    StandingQuery query = replica.catalog().queryOrQuestion(id);
     if (query != null) {
       LiveQuery known = registry.query(id);
       if (known != null && !known.standing().query().meansTheSameAs(query.query())) {

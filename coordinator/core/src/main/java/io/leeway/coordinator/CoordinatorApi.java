@@ -1,5 +1,7 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.question.QuestionResult;
+import io.leeway.coordinator.question.Questions;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
@@ -72,6 +74,7 @@ public final class CoordinatorApi {
   private final Surveyor surveyor;
   private final RefreshBudget refreshBudget;
   private final ReadOrder readOrder;
+private final Questions questions;
   private final SilenceRetirer silenceRetirer;
   private long troubleAtUs = Long.MAX_VALUE;
 
@@ -103,6 +106,7 @@ public final class CoordinatorApi {
     this.surveyor = surveyor;
     this.silenceRetirer = silenceRetirer;
     this.readOrder = new ReadOrder(replica, wallClock);
+this.questions = new Questions(id, replica, admission, latestAnswers, sharing);
     this.refreshBudget = new RefreshBudget(wallClock.read().monotonicUs());
   }
 
@@ -284,6 +288,20 @@ public final class CoordinatorApi {
         members -> refreshBudget.tryTake(members, roster, now.monotonicUs()),
         now,
         done);
+  }
+
+  /** As {@link Questions#ask}. */
+  public void ask(Query question, boolean willRepeat, Consumer<QuestionResult> done) {
+    String problem = problem();
+    if (problem == null) {
+      questions.ask(question, willRepeat, wallClock.read().monotonicUs(), done);
+    } else {
+      done.accept(new QuestionResult.Failed(problem));
+    }
+  }
+
+  Questions questions() {
+    return questions;
   }
 
   /** As {@link Admission#problemWith}. */

@@ -118,6 +118,15 @@ public final class Catalog {
     return queries.byId();
   }
 
+  /** The one-off questions, by id. They are answered as queries are, and are not among them. */
+  public SortedMap<String, StandingQuery> questions() {
+    return queries.questions();
+  }
+
+  public @Nullable StandingQuery queryOrQuestion(String id) {
+    return queries.queryOrQuestion(id);
+  }
+
   /** The ids of the queries that the last command had compiled again, by declaring a metric. */
   public List<String> lastCompiled() {
     return lastCompiled;
@@ -375,7 +384,7 @@ public final class Catalog {
 
   private Outcome put(PutQuery put, String token, long stampUs) {
     Query query = put.query().withDeclared(areGauges(put.query().expression()));
-    StandingQuery old = queries.byId().get(put.id());
+    StandingQuery old = queries.queryOrQuestion(put.id());
     if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
     }
@@ -434,7 +443,7 @@ public final class Catalog {
     settings.write(out);
     rosters.write(out, scanner);
     placement.write(out);
-    out.list(queries.byId().values(), StandingQuery::write);
+    out.list(queries.withQuestions(), StandingQuery::write);
     out.list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())));
     out.optional(leaseChange, LeaseChange::write);
     fleet.write(out);

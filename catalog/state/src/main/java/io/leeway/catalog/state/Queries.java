@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.stream.Stream;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -26,6 +27,7 @@ final class Queries {
 
   private final SortedMap<String, StandingQuery> byId = new TreeMap<>();
 
+  private final SortedMap<String, StandingQuery> questions = new TreeMap<>();
   private final Map<String, Integer> countByOwner = new HashMap<>();
   private final Map<String, Query> frequent = new HashMap<>();
   private final PollingBudget polling;
@@ -48,7 +50,7 @@ final class Queries {
     }
     declared = metrics;
     List<StandingQuery> changed =
-        byId.values().stream().filter(old -> !compiled(old).equals(old)).toList();
+        withQuestions().stream().filter(old -> !compiled(old).equals(old)).toList();
     changed.forEach(this::put);
     return changed.stream().map(StandingQuery::id).toList();
   }
@@ -61,6 +63,19 @@ final class Queries {
 
   SortedMap<String, StandingQuery> byId() {
     return Collections.unmodifiableSortedMap(byId);
+  }
+
+  SortedMap<String, StandingQuery> questions() {
+    return Collections.unmodifiableSortedMap(questions);
+  }
+
+  List<StandingQuery> withQuestions() {
+    return Stream.concat(byId.values().stream(), questions.values().stream()).toList();
+  }
+
+  @Nullable StandingQuery queryOrQuestion(String id) {
+    StandingQuery query = byId.get(id);
+    return query == null ? questions.get(id) : query;
   }
 
   /** Whether there is such a query, and it is no alert's ranking. */
@@ -118,7 +133,7 @@ final class Queries {
   void put(StandingQuery written) {
     StandingQuery query = compiled(written);
     remove(query.id());
-    byId.put(query.id(), query);
+    (query.isQuestion() ? questions : byId).put(query.id(), query);
     latestSinceUs = Math.max(latestSinceUs, query.sinceUs());
     countByOwner.merge(query.owner(), 1, Integer::sum);
     if (query.query().everyUs() != Query.EVERY_BEAT) {
@@ -136,7 +151,12 @@ final class Queries {
   void redate(long revision, long sinceUs) {
     slowed = null;
     latestSinceUs = Long.MIN_VALUE;
-    for (Map.Entry<String, StandingQuery> entry : byId.entrySet()) {
+    redate(byId, revision, sinceUs);
+redate(questions, revision, sinceUs);
+}
+
+private void redate(Map<String, StandingQuery> some, long revision, long sinceUs) {
+for (Map.Entry<String, StandingQuery> entry : some.entrySet()) {
       StandingQuery query = entry.getValue();
       if (query.revision() <= revision && query.sinceUs() > sinceUs) {
         entry.setValue(query.withSince(sinceUs));
@@ -146,7 +166,7 @@ final class Queries {
   }
 
   void remove(String id) {
-    StandingQuery old = byId.remove(id);
+    StandingQuery old = (questions.containsKey(id) ? questions : byId).remove(id);
     if (old != null) {
       countByOwner.computeIfPresent(old.owner(), (owner, count) -> count > 1 ? count - 1 : null);
       if (frequent.remove(id) != null) {

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.regex.Pattern;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.datagram.Names;
@@ -27,6 +28,14 @@ public record StandingQuery(
   /** Begins the id of each such ranking. Users may not put such an id. */
   public static final String RANKING_PREFIX = "servers-of:";
 
+  /** The owner of the one-off questions, which coordinators put and delete for their clients. */
+  public static final String QUESTION_OWNER = "(questions)";
+
+  /** A question's id is this and 32 hexadecimal digits. Users may not put such an id. */
+  public static final String QUESTION_PREFIX = "question:";
+
+  private static final Pattern QUESTION_ID = Pattern.compile(QUESTION_PREFIX + "[0-9a-f]{32}");
+
   public StandingQuery(String id, Query query, long revision, long sinceUs, String owner) {
     this(id, query, revision, sinceUs, owner, Metadata.NONE);
   }
@@ -52,6 +61,14 @@ public record StandingQuery(
   /** Whether the coordinators registered it for an alert, and will delete it again. */
   public boolean isAlertRanking() {
     return owner.equals(RANKING_OWNER);
+  }
+
+  public boolean isQuestion() {
+    return owner.equals(QUESTION_OWNER);
+  }
+
+  public static boolean isIdOfQuestion(String id) {
+    return id.startsWith(QUESTION_PREFIX) && QUESTION_ID.matcher(id).matches();
   }
 
   public StandingQuery withQuery(Query other) {

@@ -29,7 +29,15 @@ public record Query(
 
   /** Throws {@link QuerySyntaxException}, which says where and what was expected. */
   public static Query parse(String text) {
-    Query query = parseOnce(text, false, false);
+    return asStored(parseOnce(text, false, false));
+  }
+
+  /** Reads a one-off question, whose bound and tolerance have defaults. It has no estimates. */
+  public static Query parseQuestion(String text) {
+    return asStored(QuerySyntaxException.at(1, () -> new QueryParser(text, false).question()));
+  }
+
+  private static Query asStored(Query query) {
     try {
       // The catalog keeps the canonical text, and every coordinator must be able to read it.
       return parseOnce(query.storedText(), true, false);

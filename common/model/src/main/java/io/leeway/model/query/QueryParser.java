@@ -32,6 +32,9 @@ final class QueryParser {
    */
   private static final BigDecimal ALERT_SHARE = new BigDecimal("0.05");
 
+  private static final Bound QUESTION_BOUND = new Bound(0, 0.01);
+  private static final Tolerance QUESTION_TOLERANCE = new Tolerance(1, BigDecimal.valueOf(5));
+
   private final Cursor cursor;
   private final ExpressionParser expressions;
 
@@ -58,7 +61,7 @@ final class QueryParser {
   Query query(boolean wasStored, @Nullable Schema given) {
     Syntax syntax = ZeroCounts.markCompared(expressions.expression());
     long forUs = forUs(syntax);
-    Bound bound = bound(syntax);
+    Bound bound = bound(syntax, null);
     Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : Tolerance.NONE;
     long everyUs = cursor.takeKeyword("every") ? timeUs(LONGEST_TIME, "an hour") : Query.EVERY_BEAT;
     boolean withoutEstimates = cursor.takeKeyword("without");
@@ -66,6 +69,24 @@ final class QueryParser {
       throw cursor.expected("\"estimates\"");
     }
     Schema schema = fitted(given == null ? schema() : given, syntax);
+    return finish(syntax, schema, new Clauses(forUs, bound, tolerance, everyUs, withoutEstimates), wasStored);
+  }
+
+  /** Reads the whole text as a question: {@code expression [bound] [tolerance]}. */
+  Query question() {
+    Syntax syntax = ZeroCounts.markCompared(expressions.expression());
+    Bound bound = bound(syntax, QUESTION_BOUND);
+    Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : QUESTION_TOLERANCE;
+    int column = cursor.column();
+    if (cursor.takeKeyword("for") || cursor.takeKeyword("every")) {
+      throw new QuerySyntaxException(column, "a question is about one instant: register a query to use \"for\" or \"every\"");
+    }
+    return finish(syntax, fitted(Schema.GAUGES, syntax), new Clauses(0, bound, tolerance, Query.EVERY_BEAT, true), false);
+  }
+
+  private record Clauses(long forUs, Bound bound, Tolerance tolerance, long everyUs, boolean withoutEstimates) {}
+
+  private Query finish(Syntax syntax, Schema schema, Clauses clauses, boolean wasStored) {
     if (!cursor.atEnd()) {
       throw cursor.expected("the end of the query");
     }
@@ -86,11 +107,11 @@ final class QueryParser {
       threshold = null;
       expression = Terms.unanswerable(syntax, schema, first.metric());
     }
-    Alert alert = Shapes.isCondition(syntax) ? new Alert(threshold, forUs) : null;
+    Alert alert = Shapes.isCondition(syntax) ? new Alert(threshold, clauses.forUs()) : null;
     if (alert != null && expression.isRanking()) {
       throw syntax.refusal("a ranking cannot be an alert: use max, min or count instead");
     }
-    return new Query(expression, alert, bound, tolerance, everyUs, withoutEstimates);
+    return new Query(expression, alert, clauses.bound(), clauses.tolerance(), clauses.everyUs(), clauses.withoutEstimates());
   }
 
   Selector loneSelector() {
@@ -139,13 +160,15 @@ final class QueryParser {
         schema.sharedLabel());
   }
 
-  private Bound bound(Syntax syntax) {
+  private Bound bound(Syntax syntax, @Nullable Bound unlessGiven) {
     boolean endToEnd = cursor.takeKeyword("width");
     if (endToEnd || cursor.takeKeyword("within")) {
       Bound bound = amounts(syntax.parts().anyMatch(QueryParser::isCount));
       return endToEnd ? new Bound(bound.absolute() / 2, bound.relative() / 2) : bound;
     }
-    if (!Shapes.isCondition(syntax)) {
+    if (unlessGiven != null) {
+return unlessGiven;
+} else if (!Shapes.isCondition(syntax)) {
       throw cursor.expected("a bound, such as \"within 1%\", \"within 0.5\" or \"width 1\"");
     }
     Threshold threshold = Constants.thresholdOf(syntax);

@@ -115,6 +115,27 @@ public final class Admission {
     }
   }
 
+  /** Puts a question. It is a {@link Kind#CONFLICT} if all that it lacks is room. */
+  public void submitQuestion(PutQuery put, Consumer<Outcome> done) {
+    String problem = hasRoomForQuestions() ? trySubmit(WriteKey.unchecked(""), put, done) : "the standing queries leave no room for questions";
+    if (problem != null) {
+      done.accept(Outcome.failed(isPossible(put.query()) ? Kind.CONFLICT : Kind.INVALID, problem));
+    }
+  }
+
+  /** As {@link QueryBudget#hasRoomForQuestions}. */
+  public boolean hasRoomForQuestions() {
+    return budget.hasRoomForQuestions();
+  }
+
+  private boolean isPossible(Query asTyped) {
+    try {
+      return problemWith(replica.catalog().resolve(asTyped)) == null;
+    } catch (QuerySyntaxException refused) {
+      return false;
+    }
+  }
+
   private void submitOrRefuse(WriteKey key, PutQuery put, Consumer<Outcome> done) {
     String problem = trySubmit(key, put, done);
     if (problem != null) {

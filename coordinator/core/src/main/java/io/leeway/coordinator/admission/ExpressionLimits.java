@@ -1,5 +1,6 @@
 package io.leeway.coordinator.admission;
 
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Specialiser;
@@ -104,7 +105,11 @@ final class ExpressionLimits {
     }
   }
 
+  /** Questions are left out of these, so that they never have a standing query refused. */
   private final Uses ofAll = new Uses();
+
+  private final Uses withQuestions = new Uses();
+  private boolean areQuestionsInTheWay;
   private final Map<String, Uses> byOwner = new HashMap<>();
   private final Crowds crowds = new Crowds();
   private final RosterScanner scanner;
@@ -135,7 +140,10 @@ final class ExpressionLimits {
 
   private void count(Query query, String owner) {
     for (Term term : seriesTermsOf(query)) {
-      ofAll.add(term);
+      withQuestions.add(term);
+if (!owner.equals(StandingQuery.QUESTION_OWNER)) {
+ofAll.add(term);
+}
       byOwner.computeIfAbsent(owner, first -> new Uses()).add(term);
     }
   }
@@ -145,14 +153,32 @@ final class ExpressionLimits {
     queries.computeIfPresent(
         new Owned(query, owner), (same, times) -> times > 1 ? times - 1 : null);
     for (Term term : seriesTermsOf(query)) {
-      ofAll.remove(term);
+      withQuestions.remove(term);
+if (!owner.equals(StandingQuery.QUESTION_OWNER)) {
+ofAll.remove(term);
+}
       byOwner.computeIfPresent(
           owner,
           (same, uses) -> {
             uses.remove(term);
-            return uses.counts.isEmpty() ? null : uses;
-          });
+            return uses.counts.isEmpty() ? null : uses; }); }
+    areQuestionsInTheWay &= byOwner.containsKey(StandingQuery.QUESTION_OWNER);
+  }
+
+  /** Notes whether a query that is about to be added needs the room that questions have. */
+  void claimRoomFor(Query query, Roster roster) {
+    if (byOwner.containsKey(StandingQuery.QUESTION_OWNER) && !areQuestionsInTheWay) {
+      follow(roster.labelNames());
+      try {
+        areQuestionsInTheWay = withQuestions.problemWith(seriesTermsOf(query), roster, Share.WHOLE, new WorkMeter(MAX_STEPS)) != null;
+      } catch (WorkMeter.Overrun cannotTell) {
+        areQuestionsInTheWay = true;
+      }
     }
+  }
+
+  boolean areQuestionsInTheWay() {
+    return areQuestionsInTheWay;
   }
 
   /** Which limit the query would break, or null if none. Administrators have no owner. */
@@ -161,7 +187,8 @@ final class ExpressionLimits {
     List<Term> terms = seriesTermsOf(query);
     WorkMeter meter = new WorkMeter(MAX_STEPS);
     try {
-      String problem = ofAll.problemWith(terms, roster, Share.WHOLE, meter);
+      Uses all = owner.equals(StandingQuery.QUESTION_OWNER) ? withQuestions : ofAll;
+String problem = all.problemWith(terms, roster, Share.WHOLE, meter);
       Uses owned = byOwner.get(owner);
       return problem != null || owner.isEmpty() || owned == null
           ? problem
@@ -197,6 +224,7 @@ final class ExpressionLimits {
     if (!labels.equals(serverLabels)) {
       serverLabels = labels;
       ofAll.counts.clear();
+withQuestions.counts.clear();
       byOwner.clear();
       queries.forEach(
           (owned, times) ->

@@ -41,6 +41,9 @@ public final class QueryBudget {
   private static final Comparator<Entry> CHEAPEST_FIRST =
       Comparator.comparingLong((Entry entry) -> entry.cost().aloneBytes()).thenComparing(Entry::id);
 
+  /** Questions may take one of so many parts of the memory, and must leave as much of it free. */
+  private static final int PARTS_FOR_QUESTIONS = 8;
+
   private final Pricing pricing;
   private final SearchBudget searches;
   private final TimeBudget time = new TimeBudget();
@@ -51,7 +54,8 @@ public final class QueryBudget {
   private Ledger served = new Ledger();
   private Set<String> suspended = new HashSet<>();
   private Capacity capacity;
-  private int sources;
+  private Roster newest = Roster.EMPTY;
+private int sources;
   private boolean needsReview;
 
   public QueryBudget(Capacity capacity, RosterScanner scanner, Progress progress) {
@@ -110,7 +114,10 @@ public final class QueryBudget {
     }
     searches.put(standing);
     followSearches(standing);
-    expressions.add(standing.query(), standing.owner());
+    if (!standing.isQuestion()) {
+expressions.claimRoomFor(standing.query(), newest);
+}
+expressions.add(standing.query(), standing.owner());
     Entry entry = price(standing);
     time.put(standing, entry.cost());
     entries.put(entry.id(), entry);
@@ -132,7 +139,7 @@ public final class QueryBudget {
    * @return the ids of the queries that are suspended or resumed by it, the suspended first
    */
   public List<String> review(Collection<Roster> rosters) {
-    Roster newest = Collections.max(rosters, Comparator.comparingLong(Roster::version));
+    newest = Collections.max(rosters, Comparator.comparingLong(Roster::version));
     Set<String> searchesChanged =
         searches.review(newest, () -> entries.values().stream().map(Entry::standing).iterator());
     searchesChanged.forEach(id -> followSearches(requireNonNull(entries.get(id)).standing()));
@@ -194,12 +201,22 @@ public final class QueryBudget {
     return served.total();
   }
 
+  /** Returns false once questions may be in a standing query's way, and so must all be dropped. */
+  boolean hasRoomForQuestions() {
+    return served.total().bytes() <= capacityBytes() - capacityBytes() / PARTS_FOR_QUESTIONS
+        && time.hasRoomForAnyQuery()
+        && !expressions.areQuestionsInTheWay();
+  }
+
   long capacityBytes() {
     return capacity.bytesForQueries(sources);
   }
 
   /** Administrators' queries have no owner, and no limit but the capacity. */
   long limitOf(String owner) {
+    if (owner.equals(StandingQuery.QUESTION_OWNER)) {
+      return capacityBytes() / PARTS_FOR_QUESTIONS;
+    }
     return owner.isEmpty() ? capacityBytes() : tokenLimitBytes();
   }
 

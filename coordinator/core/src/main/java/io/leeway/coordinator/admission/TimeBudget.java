@@ -106,9 +106,12 @@ public final class TimeBudget {
 
   /**
    * Queries of a lower rank are answered first, so that a token's load delays only itself and
-   * busier tokens. The rank rises with each doubling of the load, and long queries come last.
+   * busier tokens. The rank rises with each doubling of the load, and long queries come last, but for questions.
    */
   public int rankOf(StandingQuery standing) {
+if (standing.isQuestion()) {
+return Long.SIZE + 1;
+}
     long load = shares.servedOf(standing.owner()) / LIGHT_STEPS;
     return isLong(standing.id()) ? Long.SIZE : Long.SIZE - Long.numberOfLeadingZeros(load);
   }
@@ -133,6 +136,10 @@ public final class TimeBudget {
     measured.remove(standing.id());
     extraFiringGroups.remove(standing.id());
     shares.update(standing, chargeOf(standing));
+  }
+
+  boolean hasRoomForAnyQuery() {
+    return shares.hasRoomFor("", chargeFor(STEPS_PER_QUERY));
   }
 
   boolean serves(String id) {

@@ -246,7 +246,7 @@ public final class Certifier {
     /** A server that is moving to a group is missing from it, as {@code withMovers} has it. */
     private Answer assemble(
         StandingQuery standing, List<? extends Group> groups, Batch withMovers, WorkMeter meter) {
-      if (!standing.equals(view.catalog().queries().get(standing.id()))) {
+      if (!standing.equals(view.catalog().queryOrQuestion(standing.id()))) {
         throw new IllegalArgumentException("the catalog has another revision of " + standing.id());
       }
       if (!confirmed && (groups.isEmpty() || isRosterOutOfDate())) {

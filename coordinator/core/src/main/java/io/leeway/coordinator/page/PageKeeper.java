@@ -78,6 +78,9 @@ public final class PageKeeper {
 
   /** Returns an alert's answer as clients may be given it. */
   public Answer review(Answer answer) {
+    if (replica.catalog().questions().containsKey(answer.query())) {
+      return answer;
+    }
     StandingQuery query = replica.catalog().queries().get(answer.query());
     if (query == null
         || query.revision() != answer.revision()

@@ -1,5 +1,9 @@
 package io.leeway.server.http;
 
+import io.leeway.server.http.question.QuestionEndpoints;
+import io.leeway.server.http.question.Asker;
+import io.leeway.server.http.question.QuestionHistory;
+import io.leeway.server.http.question.QuestionsApart;
 import io.leeway.catalog.zookeeper.MemberHealth;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -108,7 +112,8 @@ public final class HttpApi implements AutoCloseable {
   private final WatchStreams streams = new WatchStreams();
   private final FreshReads freshReads = new FreshReads(vertx);
   private final History history = new History(HISTORY_BYTES);
-  private final AlertOnsets onsets = new AlertOnsets();
+  private final QuestionHistory questionHistory = new QuestionHistory(HISTORY_BYTES / 2);
+private final AlertOnsets onsets = new AlertOnsets();
   private final ExecutorService historian =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("history", true));
   private final Connections connections = new Connections(HELD_BYTES, newcomers);
@@ -174,7 +179,7 @@ public final class HttpApi implements AutoCloseable {
 
   /** Receives the answers and notices of the coordinator. */
   public AnswerListener answerListener() {
-    return feed;
+    return new QuestionsApart(feed, new AnswersOnly(new AnswerFeed(historian, List.of(questionHistory), () -> {})));
   }
 
   /**
@@ -211,7 +216,8 @@ public final class HttpApi implements AutoCloseable {
     new ConsoleEndpoints(gateway, traffic, onsets).addTo(table);
     ConsoleFiles.addTo(table);
     new ScrapeEndpoints(gateway, redundancy, meters, streams, clock).addTo(table);
-    new PrometheusEndpoints(gateway, history, clock).addTo(table);
+    new QuestionEndpoints(new Asker(gateway, table), warnings, clock).addTo(table);
+new PrometheusEndpoints(gateway, table, history, questionHistory, clock).addRoutes(onsets);
     Reply description = description();
     table.add(HttpMethod.GET, "/v1/openapi.yaml", request -> Future.succeededFuture(description));
     if (sites != null) {

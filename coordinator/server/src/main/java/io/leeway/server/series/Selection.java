@@ -90,7 +90,7 @@ public final class Selection {
     java.util.regex.Matcher form = FORM.matcher(text.strip());
     if (text.isBlank() || !form.matches()) {
       throw new IllegalArgumentException(
-          "only selectors are understood, such as leeway_query_hi{query=\"egress\"}; for the rest"
+          "of the answers to queries only selectors are understood, such as leeway_query_hi{query=\"egress\"}; for the rest"
               + " of PromQL, have a Prometheus scrape /metrics/queries");
     }
     List<Matcher> matchers = new ArrayList<>();

@@ -71,6 +71,35 @@ paths:
                   revision: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/ask:
+    post:
+      operationId: ask
+      summary: Answer some PromQL once. A bound and a tolerance are optional, and nothing is registered.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [query]
+              additionalProperties: false
+              properties:
+                query: {type: string}
+      responses:
+        "200":
+          description: The first answer that is unlikely to be bettered soon, of any status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [question, answer, warnings, received_us]
+                properties:
+                  received_us: {type: integer, format: int64, description: "When the request came, by the clock that expires_us is on."}
+                  question: {type: string, description: "In its canonical spelling, with its bound and tolerance."}
+                  answer: {$ref: "#/components/schemas/Answer"}
+                  warnings: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/explain:
     post:
       operationId: explainQuery
@@ -727,8 +756,8 @@ paths:
 
   /api/v1/query:
     description: >-
-      Prometheus's instant query, with query and time. Only selectors are understood. An end of one
-      query's interval is a 422 while that query has none to act on.
+      Prometheus's instant query, with query and time. PromQL about the fleet is asked as a question,
+      and is a 422 while it has no usable answer. So is an end of one standing query's interval.
     get: {operationId: promQuery, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
     post: {operationId: promQueryByForm, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
   /api/v1/query_range:
@@ -736,7 +765,7 @@ paths:
     get: {operationId: promRange, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
     post: {operationId: promRangeByForm, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
   /api/v1/series:
-    description: The series in the history that a match[] selects.
+    description: The series of the fleet, or of the history, that a match[] selects.
     get: {operationId: promSeries, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
     post: {operationId: promSeriesByForm, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
   /api/v1/labels:
@@ -747,6 +776,19 @@ paths:
     description: The values of one of their labels.
     parameters: [$ref: "#/components/parameters/Id"]
     get: {operationId: promLabelValues, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+  /api/v1/query_exemplars:
+    description: There are none.
+    get: {operationId: promExemplars, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+    post: {operationId: promExemplarsByForm, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+  /api/v1/rules:
+    description: The alerts, as one group of rules.
+    get: {operationId: promRules, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+  /api/v1/alerts:
+    description: The alerts that are firing, and as pending those that are unknown.
+    get: {operationId: promAlerts, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+  /api/v1/status/buildinfo:
+    description: The version of Prometheus whose API is followed.
+    get: {operationId: promBuild, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
   /api/v1/metadata:
     description: What each kind of series means.
     get: {operationId: promMetadata, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
@@ -853,6 +895,7 @@ components:
             properties:
               status: {type: string, enum: [success, error]}
               data: {}
+              warnings: {type: array, items: {type: string}}
               errorType: {type: string}
               error: {type: string}
     Refusal:

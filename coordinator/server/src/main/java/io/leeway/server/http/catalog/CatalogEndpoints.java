@@ -163,6 +163,9 @@ public final class CatalogEndpoints {
 
   /** A user's query from before the prefix was reserved can still be changed. */
   private Future<?> requireUnreserved(String id) {
+    if (StandingQuery.isIdOfQuestion(id)) {
+      throw ApiException.badRequest("ids of that form are reserved for questions; choose another");
+    }
     if (!id.startsWith(StandingQuery.RANKING_PREFIX)) {
       return Future.succeededFuture();
     }

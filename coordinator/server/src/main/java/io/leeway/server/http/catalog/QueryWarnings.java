@@ -41,7 +41,7 @@ public final class QueryWarnings {
   }
 
   /** For a query whose names have been resolved. */
-  Future<List<String>> of(ApiRequest request, Query query) {
+  public Future<List<String>> of(ApiRequest request, Query query) {
     return check()
         .compose(check -> routes.offLoop(request, () -> check.of(query.expression())))
         .otherwise(List.of());

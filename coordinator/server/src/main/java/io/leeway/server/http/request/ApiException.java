@@ -63,7 +63,7 @@ public final class ApiException extends RuntimeException {
     return new ApiException(Code.UNAVAILABLE, problem + "; try another coordinator");
   }
 
-  Code code() {
+  public Code code() {
     return code;
   }
 }

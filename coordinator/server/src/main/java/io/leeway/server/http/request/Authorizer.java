@@ -26,7 +26,7 @@ public final class Authorizer {
   private static final Set<String> PUBLIC = Set.of("/healthz", "/readyz", "/");
 
   /** These take a body, and change nothing. So does all of Prometheus's API. */
-  private static final Set<String> READS_BY_POST = Set.of("/v1/watch", "/v1/explain");
+  private static final Set<String> READS_BY_POST = Set.of("/v1/watch", "/v1/explain", "/v1/ask");
 
   private final Supplier<Tokens> tokens;
 

@@ -1,0 +1,15 @@
+package io.leeway.coordinator.question;
+
+import io.leeway.model.query.Query;
+import io.leeway.coordinator.answer.Answer;
+/** What became of a question. */
+public sealed interface QuestionResult {
+  /** It has an answer, of any status. The query is as it was compiled for the present fleet. */
+  record Answered(Query query, Answer answer) implements QuestionResult {}
+
+  /** No coordinator could answer it. */
+  record Refused(String problem) implements QuestionResult {}
+
+  /** Another try, or another coordinator, may answer it. */
+  record Failed(String problem) implements QuestionResult {}
+}

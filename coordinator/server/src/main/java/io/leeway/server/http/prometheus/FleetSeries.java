@@ -1,0 +1,143 @@
+package io.leeway.server.http.prometheus;
+
+import io.leeway.server.http.question.Midpoints;
+import java.util.TreeMap;
+import java.util.Collection;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.ResultForm;
+import io.leeway.server.http.request.Routes.Reply;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.HashMap;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.roster.Roster;
+import java.util.ArrayList;
+import io.leeway.server.http.question.FleetNames;
+import io.leeway.server.http.question.QuestionHistory;
+import org.jspecify.annotations.Nullable;
+import java.util.SortedMap;
+import io.leeway.model.roster.Zone;
+import io.leeway.server.series.Steps;
+import io.leeway.server.http.question.Shortcomings;
+import java.util.LinkedHashMap;
+import static java.util.Objects.requireNonNull;
+import io.leeway.server.series.Selection.Value;
+import io.leeway.server.http.prometheus.Envelope.Line;
+import io.leeway.coordinator.question.QuestionResult.Answered;
+
+/** The answers to one question, as the series that Prometheus would give. */
+final class FleetSeries {
+  /** A client's "now" may be this far back, by a slow clock or a slow request. */
+  private static final long PRESENT_US = 30_000_000;
+
+  private static final int MAX_VALUES = 250_000;
+
+  private final Answer latest;
+  private final Expression expression;
+  private final @Nullable String metric;
+  private final Roster roster;
+  private final Map<String, Map<String, String>> serverLabels = new HashMap<>();
+
+  FleetSeries(Answered answered, Roster roster) {
+    this.latest = answered.answer();
+    this.expression = answered.query().expression();
+    this.metric = ResultForm.nameOf(expression.syntax());
+    this.roster = roster;
+  }
+
+  Answer latest() {
+    return latest;
+  }
+
+  /** A question that is new has no answer for the moment at which it was sent, so gives its first. */
+  Reply instant(Steps asked, long receivedUs, QuestionHistory history) {
+    SortedMap<Long, Midpoints> answers = new TreeMap<>(history.at(asked, latest));
+    if (asked.startUs() >= receivedUs - PRESENT_US && (answers.isEmpty() || latest.timestampUs() > receivedUs)) {
+      answers = new TreeMap<>(Map.of(latest.timestampUs(), new Midpoints(latest)));
+    }
+    if (answers.isEmpty()) {
+      return Envelope.refusal(422, "execution", "nobody was asking this at that time; to look back up to 15 minutes, use offset");
+    }
+    Midpoints only = requireNonNull(answers.get(answers.firstKey()));
+    List<String> warnings = only.timestampUs() == latest.timestampUs() ? Shortcomings.of(latest) : warningsOfEarlier(answers.values());
+    if (!only.isUsable()) {
+      return unusable(warnings);
+    }
+    List<Line> lines = linesOf(answers);
+    boolean isScalar = ResultForm.isScalar(expression.syntax()) && lines.size() == 1;
+    return Envelope.of(isScalar ? Envelope.scalar(lines.get(0).values().get(0)) : Envelope.vector(lines.stream()), warnings);
+  }
+
+  Reply range(Steps steps, QuestionHistory history) {
+    SortedMap<Long, Midpoints> answers = history.at(steps, latest);
+    List<String> warnings = new ArrayList<>(Shortcomings.of(latest));
+    if (answers.values().stream().noneMatch(Midpoints::isUsable)) {
+      if (!new Midpoints(latest).isUsable()) {
+        return unusable(warnings);
+      }
+      warnings.add("a question has values from when it was first asked, and this one has none for those times");
+    } else if (warnings.isEmpty()) {
+      warnings.addAll(warningsOfEarlier(answers.values().stream().filter(Midpoints::isUsable).toList()));
+    }
+    return Envelope.of(Envelope.matrix(linesOf(answers).stream()), warnings);
+  }
+
+  /** Returns the labels of every series that the latest answer lists, usable or not. */
+  Stream<Map<String, String>> listed() {
+    return latest.groups().stream().map(group -> inFull(group.labels()));
+  }
+
+  private List<Line> linesOf(SortedMap<Long, Midpoints> answers) {
+    if (answers.values().stream().mapToLong(Midpoints::size).sum() > MAX_VALUES) {
+      throw new IllegalArgumentException("that is over " + MAX_VALUES + " values; select fewer series, or give a longer step");
+    }
+    Map<Map<String, String>, List<Value>> bySeries = new LinkedHashMap<>();
+    answers.forEach(
+        (atUs, answer) -> answer.forEach((labels, value) -> bySeries.computeIfAbsent(labels, first -> new ArrayList<>()).add(new Value(atUs, value))));
+    int order = ResultForm.sortOrderOf(expression.syntax());
+    return bySeries.entrySet().stream()
+        .map(one -> new Line(inFull(one.getKey()), one.getValue()))
+        .sorted((one, other) -> order * Double.compare(one.values().get(0).value(), other.values().get(0).value()))
+        .toList();
+  }
+
+  private Map<String, String> inFull(Map<String, String> answered) {
+    Map<String, String> labels = new TreeMap<>(serverLabels.computeIfAbsent(answered.getOrDefault("instance", ""), this::keptLabelsOf));
+    labels.putAll(answered);
+    labels.values().removeIf(String::isEmpty);
+    if (metric != null) {
+      labels.put(FleetNames.NAME_LABEL, metric);
+    }
+    return labels;
+  }
+
+  private Map<String, String> keptLabelsOf(String server) {
+    Map<String, String> labels = new TreeMap<>();
+    for (Zone zone : roster.zones()) {
+      int position = zone.positionOf(server);
+      if (position >= 0) {
+        labels.putAll(zone.member(position).labels());
+        break;
+      }
+    }
+    labels.keySet().removeIf(label -> !ResultForm.keepsServerLabel(expression, label));
+    return labels;
+  }
+
+  private static Reply unusable(List<String> reasons) {
+    return Envelope.refusal(422, "execution", "there is no usable answer: " + String.join("; ", reasons));
+  }
+
+  private static List<String> warningsOfEarlier(Collection<Midpoints> answers) {
+    List<String> warnings = new ArrayList<>();
+    if (!answers.stream().allMatch(Midpoints::isWhole)) {
+      warnings.add("values that had no usable interval are left out");
+    }
+    int missing = answers.stream().mapToInt(Midpoints::missing).max().orElse(0);
+    if (missing > 0) {
+      warnings.add("up to %d servers were missing".formatted(missing));
+    }
+    return warnings;
+  }
+}

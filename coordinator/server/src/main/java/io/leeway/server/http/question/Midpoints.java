@@ -1,0 +1,106 @@
+package io.leeway.server.http.question;
+
+import java.util.function.ObjDoubleConsumer;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import io.leeway.coordinator.answer.Ranked;
+import java.util.TreeMap;
+import java.util.stream.DoubleStream;
+import io.leeway.protocol.number.Range;
+import java.util.List;
+import io.leeway.coordinator.answer.AlertState;
+import java.util.Map;
+import io.leeway.coordinator.answer.Result;
+
+/** An answer as plain numbers: the middle of each interval that may be acted on. */
+public final class Midpoints {
+  private static final int BYTES_OF_ITS_OWN = 72;
+  private static final int BYTES_PER_LABEL = 120;
+
+  private final long timestampUs;
+  private final long expiresUs;
+  private final boolean isWhole;
+  private final int missing;
+  private final double[] values;
+  private List<Map<String, String>> series = new ArrayList<>();
+
+  /** As in PromQL, a condition has only the series of which it holds. */
+  public Midpoints(Answer answer) {
+    DoubleStream.Builder middles = DoubleStream.builder();
+    boolean hasAll = add(Map.of(), answer.result(), middles);
+    for (Answer.Group group : answer.groups()) {
+      hasAll &= add(group.labels(), group.result(), middles);
+    }
+    this.timestampUs = answer.timestampUs();
+    this.expiresUs = answer.expiresUs();
+    this.isWhole = hasAll;
+    this.missing = answer.missing();
+    this.values = middles.build().toArray();
+  }
+
+  public long timestampUs() {
+    return timestampUs;
+  }
+
+  /** Returns false if some series may have been left out, for lack of a usable interval. */
+  public boolean isWhole() {
+    return isWhole;
+  }
+
+  /** Returns whether there is a series, or it is known that there is none. */
+  public boolean isUsable() {
+    return isWhole || values.length > 0;
+  }
+
+  public int size() {
+return values.length;
+}
+
+public int missing() {
+    return missing;
+  }
+
+  public void forEach(ObjDoubleConsumer<Map<String, String>> action) {
+    for (int i = 0; i < values.length; i++) {
+      action.accept(series.get(i), values[i]);
+    }
+  }
+
+  long expiresUs() {
+    return expiresUs;
+  }
+
+  /** Takes an earlier answer's labels if they are equal, and returns the heap that it then adds. */
+  long keepAfter(@Nullable Midpoints earlier) {
+    long bytes = BYTES_OF_ITS_OWN + (long) Double.BYTES * values.length;
+    if (earlier != null && earlier.series.equals(series)) {
+      series = earlier.series;
+      return bytes;
+    }
+    return bytes + series.stream().flatMap(labels -> labels.values().stream()).mapToLong(value -> BYTES_PER_LABEL + 2L * value.length()).sum();
+  }
+
+  /** Returns whether the result could be acted on. */
+  private boolean add(Map<String, String> labels, Result result, DoubleStream.Builder middles) {
+    if (result.alert() == AlertState.CLEAR) {
+      return true;
+    } else if (result.actOn() == null || result.alert() == AlertState.UNKNOWN) {
+      return false;
+    }
+    boolean isOfAll = result.actOn() == Basis.ALL;
+    for (Ranked leader : result.ranking()) {
+      Map<String, String> own = new TreeMap<>(labels);
+      own.putAll(leader.labels().isEmpty() ? Map.of("instance", leader.source()) : leader.labels());
+      series.add(own);
+      middles.add((isOfAll || leader.reported() == null ? leader.range() : leader.reported()).middle());
+    }
+    Range usable = isOfAll ? result.range() : result.reported();
+    if (usable != null && result.ranking().isEmpty()) {
+      series.add(labels);
+      middles.add(usable.middle());
+    }
+    return true;
+  }
+}

@@ -1,0 +1,64 @@
+package io.leeway.server.http.question;
+
+import java.util.stream.Stream;
+import io.leeway.coordinator.answer.Answer;
+import java.util.List;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.Estimate;
+import io.leeway.coordinator.answer.AnswerListener;
+/** Keeps the news of questions from those who follow the standing queries. */
+public record QuestionsApart(AnswerListener standing, AnswerListener questions) implements AnswerListener {
+  @Override
+  public void onAnswers(List<Answer> answers) {
+    if (answers.stream().noneMatch(QuestionsApart::isOfQuestion)) {
+      standing.onAnswers(answers);
+    } else {
+      standing.onAnswers(answers.stream().filter(answer -> !isOfQuestion(answer)).toList());
+      questions.onAnswers(answers.stream().filter(QuestionsApart::isOfQuestion).toList());
+    }
+  }
+
+  @Override
+  public Stream<String> watchedQueries() {
+    return standing.watchedQueries();
+  }
+
+  @Override
+  public boolean isWatched(String query) {
+    return standing.isWatched(query) && !StandingQuery.isIdOfQuestion(query);
+  }
+
+  @Override
+  public void onNotice(Notice notice) {
+    listenerOf(notice.query()).onNotice(notice);
+  }
+
+  @Override
+  public boolean wantsEstimates(String query) {
+    return standing.wantsEstimates(query);
+  }
+
+  @Override
+  public void onEstimates(List<Estimate> estimates) {
+    standing.onEstimates(estimates);
+  }
+
+  @Override
+  public void onLapsed(String query) {
+    listenerOf(query).onLapsed(query);
+  }
+
+  @Override
+  public void onDeleted(String query) {
+    listenerOf(query).onDeleted(query);
+  }
+
+  private AnswerListener listenerOf(String query) {
+    return StandingQuery.isIdOfQuestion(query) ? questions : standing;
+  }
+
+  private static boolean isOfQuestion(Answer answer) {
+    return StandingQuery.isIdOfQuestion(answer.query());
+  }
+}
