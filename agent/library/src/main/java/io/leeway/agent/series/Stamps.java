@@ -2,8 +2,6 @@ package io.leeway.agent.series;
 
 import static io.leeway.agent.series.SampleNotes.NO_STAMP;
 
-import java.util.Arrays;
-
 /** The latest timestamp of each series whose input dates its samples, as one with a cache does. */
 final class Stamps {
   /** How a sample's timestamp compares with that of the series' sample before. */
@@ -32,12 +30,11 @@ final class Stamps {
     return stampUs > beforeUs ? Order.LATER : Order.EARLIER;
   }
 
-  void rearrange(int[] origins) {
-    lastUs = rearranged(lastUs, origins);
+  void transfer(Transfer state) {
+    lastUs = state.of(lastUs);
   }
 
-  /** Lays times out for a new list of series. A new series has {@link SampleNotes#NO_STAMP}. */
-  static long[] rearranged(long[] timesUs, int[] origins) {
-    return Arrays.stream(origins).mapToLong(old -> old < 0 ? NO_STAMP : timesUs[old]).toArray();
+  void rearrange(int[] origins) {
+    lastUs = Origins.rearranged(lastUs, origins);
   }
 }

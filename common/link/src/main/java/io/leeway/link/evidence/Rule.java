@@ -1,10 +1,10 @@
 package io.leeway.link.evidence;
 
 import io.leeway.model.keyed.Combination;
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.HashMap;
@@ -46,28 +46,26 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing) {
   }
 
   /** Returns the filters of a subject's cells. Both ends of a link work them out here. */
-  KeyedSummary filterAround(List<KeyedValue> centres, Subject subject) {
-    int members = subject.sources().size();
-    KeyedValue[] filters = new KeyedValue[centres.size()];
-    for (int cell = 0; cell < filters.length; cell++) {
-      KeyedValue centre = centres.get(cell);
-      filters[cell] = slackOf(centre.key()).filterAround(centre, subject);
+  void writeFilters(Rows centres, int number, Subject subject, Rows filters) {
+    for (int cell = centres.start(number); cell < centres.end(number); cell++) {
+      Slack slack = named.isEmpty() ? others : slackOf(centres.keyOf(cell));
+      slack.addFilter(centres, cell, subject, filters);
     }
     Slack.Band band = others.band();
-    KeyedValue rest =
-        band == null
-            ? null
-            : new KeyedValue(Key.NONE, band.filter().lo(), band.filter().hi(), 0, members);
-    return new KeyedSummary(List.of(filters), rest);
+    if (band == null) {
+      filters.close(number);
+    } else {
+      filters.close(number, band.filter().lo(), band.filter().hi(), subject.sources().size());
+    }
   }
 
   /**
    * Returns whether a reported value is kept as the centre of a cell of its own. A ranking of a max
    * keeps even those that roam, so that it can always name enough leaders.
    */
-  boolean keeps(KeyedValue value, Combination combination) {
-    boolean isCoveredByRest = combination.adds() && others.roams(value.range());
-    return named.containsKey(value.key()) || (value.possibly() > 0 && !isCoveredByRest);
+  boolean keeps(Rows values, int cell, Combination combination) {
+    boolean isCoveredByRest = combination.adds() && others.roams(values.lo(cell), values.hi(cell));
+    return (values.possibly(cell) > 0 && !isCoveredByRest) || named.containsKey(values.keyOf(cell));
   }
 
   /** Returns whether no cell has any slack. */

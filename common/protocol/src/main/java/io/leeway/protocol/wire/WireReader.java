@@ -61,21 +61,26 @@ public final class WireReader {
     }
   }
 
+  /** Returns a reader of bytes that this process wrote, for a caller that reads them bit by bit. */
+  public static WireReader ofTrusted(byte[] bytes) {
+    return new WireReader(ByteBuffer.wrap(bytes), Integer.MAX_VALUE);
+  }
+
   public static void require(boolean condition, String problem) {
     if (!condition) {
       throw new MalformedMessageException(problem);
     }
   }
 
-  /** Reads the version of the following bytes, which must be from {@code oldest} to today's. */
-  public void requireVersion(int oldest) {
+  /** Reads the version of the following bytes, and refuses one that is outside a range. */
+  public void requireVersion(int oldest, int newest) {
     int version = octet();
-    if (version < oldest || version > Versions.CURRENT) {
+    if (version < oldest || version > newest) {
       throw new MalformedMessageException(
           "it is in protocol version %d, and this build of Leeway speaks version %d; upgrade %s"
               .formatted(
                   version,
-                  Versions.CURRENT,
+                  newest,
                   version < oldest ? "the process that wrote it" : "this process"));
     }
   }
