@@ -88,6 +88,26 @@ function keepSetting(t, agent, valueAt) {
   });
 }
 
+test("a question is completed with the fleet's names, and answered", async () => {
+  await visit("ask");
+  const field = page.getByLabel("Question");
+  await field.pressSequentially("sum(loa");
+  await page.getByRole("option", { name: "load", exact: true }).click();
+  await field.pressSequentially("{insta");
+  await see("#completions", "instance");
+  await field.press("Tab");
+  await field.pressSequentially('!="');
+  await page.getByRole("option", { name: "s3" }).click();
+  await field.pressSequentially('"}) by (instance)');
+  await field.press("Enter");
+
+  await see("#asked", 'sum(load{instance!="s3"}) by (instance) within 1%');
+  await see("#asked", "2 groups");
+  await field.fill("sum(load");
+  await press("Ask");
+  await see("#asked .problem", "expected");
+});
+
 test("a bounded answer holds the true value and is drawn as a band", async () => {
   const response = await visit("queries/total");
   await see(".headline", "bounded");

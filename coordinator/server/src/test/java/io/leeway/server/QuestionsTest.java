@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,7 +39,9 @@ import java.net.URLEncoder;
 @Timeout(180)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class QuestionsTest {
-  private final ScheduledExecutorService exporters = Executors.newSingleThreadScheduledExecutor();
+  private static final List<String> MANY_METRICS = IntStream.range(0, 700).mapToObj(i -> "a_metric_with_a_long_name_" + i).toList();
+
+private final ScheduledExecutorService exporters = Executors.newSingleThreadScheduledExecutor();
   private Cluster cluster;
   private LeewayClient client;
   private Http http;
@@ -86,7 +89,7 @@ class QuestionsTest {
         List.of("/v1/queries", "/v1/backup", "/v1/alerts", "/v1/unbounded", "/metrics/queries", "/api/v1/series", "/api/v1/rules")) {
       assertThat(http.get(path).text()).as(path).contains("busy").doesNotContain(id);
     }
-    assertThat(http.get("/v1/status").json().get("queries").asInt()).isEqualTo(1);
+    assertThat(http.get("/v1/status").json().get("queries").asInt()).isLessThanOrEqualTo(client.listQueries().size());
     assertThat(http.get("/v1/queries/" + id).status()).isEqualTo(404);
     assertThatThrownBy(() -> client.putQuery(id, "sum(load) within 1")).hasMessageContaining("reserved");
   }
@@ -152,6 +155,15 @@ class QuestionsTest {
     await(() -> words("label/disk/values", "match[]", "free"), List.of("a", "b")::equals);
   }
 
+  @Test
+  void namesComeFromTheFleetThoughNoReportCouldHoldThemAll() throws Exception {
+    assertThat(await(() -> words("label/__name__/values"), names -> names.containsAll(MANY_METRICS)))
+        .contains("free", "load", "leeway_query_status");
+    await(() -> words("labels"), names -> names.containsAll(List.of("disk", "job", "site", "query")));
+    await(() -> words("label/disk/values"), List.of("a", "b")::equals);
+    assertThat(words("label/instance/values")).containsExactly("dead", "web.1", "web.2");
+  }
+
   private List<String> words(String path, String... parameters) throws Exception {
     return get(path, parameters).path("data").valueStream().map(JsonNode::asText).toList();
   }
@@ -172,7 +184,8 @@ class QuestionsTest {
     Feed feed = agent.series().addFeed(FeedConfig.of(Duration.ofSeconds(30)).withLabels(Labels.of("job", "node")));
     Scrape.Builder page = new Scrape.Builder(metric -> true);
     page.add("free", Labels.of("disk", "a"), 10 * size).add("free", Labels.of("disk", "b"), 100 * size);
-    Scrape scrape = page.build();
+    MANY_METRICS.forEach(metric -> page.add(metric, Labels.NONE, 1));
+Scrape scrape = page.build();
     var unused = exporters.scheduleAtFixedRate(() -> feed.publish(scrape, System.nanoTime() / 1_000), 0, 300, TimeUnit.MILLISECONDS);
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.bench;
 
+import io.leeway.protocol.time.Timetable;
 import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.SimulatedFleet;
@@ -95,6 +96,7 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
       out.accept("Enrolling %,d simulated servers".formatted(sources));
       try (SimulatedFleet servers = startFleet(workload, cluster);
           Background<?> fleet = Background.run("fleet", () -> playForEver(servers));
+Background<?> exporters = Background.run("exporters", () -> exportForEver(servers));
           LeewayClient client = LeewayClient.builder(cluster.urls()).build()) {
         Setup setup = new Setup(client, workload, Timeline.nowUs() + STARTUP_US);
         setup.declareMetrics();
@@ -103,7 +105,7 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
         EXAMPLES.forEach(client::putQuery);
         launcher.check();
         out.accept(welcome(cluster, workload.fleet().server(DEAD_SERVER).id(), folder.path()));
-        reviveForEver(launcher, fleet);
+        reviveForEver(launcher, List.of(fleet, exporters));
       }
     }
   }
@@ -133,10 +135,20 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
     fleet.play(Integer.MAX_VALUE, (step, source, beforeUs, afterUs) -> {});
   }
 
-  private void reviveForEver(Launcher launcher, Background<?> fleet)
+  /** As in the daemon, the last reading of a beat is shortly before it. */
+  private static void exportForEver(SimulatedFleet fleet) throws InterruptedException {
+    List<DemoExporter> exporters = fleet.addInputs(DemoExporter::new);
+    long gapUs = Timetable.DEFAULT.beatUs() / 2;
+    while (true) {
+      exporters.forEach(DemoExporter::publish);
+      Timeline.sleepUntil((Timeline.nowUs() + gapUs / 2) / gapUs * gapUs + gapUs / 2);
+    }
+  }
+
+  private void reviveForEver(Launcher launcher, List<Background<?>> fleet)
       throws IOException, InterruptedException {
     Map<Child, Long> diedAtUs = new HashMap<>();
-    while (!fleet.isDone()) {
+    while (fleet.stream().noneMatch(Background::isDone)) {
       Timeline.sleepUntil(Timeline.nowUs() + CHECK_EVERY_US);
       for (Child child : launcher.children()) {
         if (child.isAlive()) {
@@ -151,7 +163,7 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
         }
       }
     }
-    fleet.await();
+    fleet.stream().filter(Background::isDone).findFirst().orElseThrow().await();
   }
 
   private String welcome(LocalCluster cluster, String deadServer, Path folder) {
@@ -160,9 +172,10 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
 
         Leeway is up. See it in a browser at %s
 
-        Its servers have the metrics egress_mbps, connections and error_rate, and the
-        labels site, region, rack, pool and hardware. In another terminal, try:
+        Its servers have the gauges egress_mbps, connections and error_rate, a few labelled
+        series, and the labels site, region, rack, pool and hardware. In another terminal, try:
         %s
+          ./leeway ask 'topk(5, sum by (customer) (rate(bytes_sent_total[10s])))'
           ./leeway watch
           ./leeway query add mine 'sum(connections{region="us-east"}) within 2%% tolerate 1 missing'
           ./leeway status

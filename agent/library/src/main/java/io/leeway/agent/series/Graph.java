@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.NameSeries;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -165,7 +166,9 @@ final class Graph {
   /** Makes the node of a part, which no other expression will share. */
   Node create(ServerExpression expression, List<Node> operands) {
     if (expression instanceof SeriesSelector selector) {
-      return leafOf(expression, selector);
+      return selector.metric().startsWith(NameSeries.PREFIX)
+          ? new NamesNode(new Selection(selector, selector, false, server, budget), this)
+          : leafOf(expression, selector);
     }
     if (expression instanceof WindowCall call) {
       return leafOf(expression, call.selector());

@@ -140,7 +140,7 @@ record Selection(
   }
 
   /** Makes a test of all the matchers, which runs each only once on each distinct value. */
-  private Predicate<Labels> compile() {
+  Predicate<Labels> compile() {
     Predicate<Labels> matches = labels -> true;
     for (LabelMatcher matcher : selector.matchers()) {
       Predicate<String> test = matcher.compile(budget::spend);

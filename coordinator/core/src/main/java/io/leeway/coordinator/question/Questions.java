@@ -159,16 +159,16 @@ public final class Questions {
       admission.submitQuestion(
           new Command.PutQuery(question.id, question.query, StandingQuery.QUESTION_OWNER),
           outcome -> onPut(question, outcome));
-      if (question.phase == Phase.QUEUED && question.isAwaited() && awaitsRoom(question)) {
+      if (question.phase == Phase.QUEUED && question.isAwaited() && awaitsRoom(question, queued)) {
         return;
       }
     }
   }
 
-  /** Makes room for a question, or fails it if there is nothing that could give way. */
-  private boolean awaitsRoom(Question question) {
-    boolean mayFitLater =
-        dropIdlest() || !deleting.isEmpty() || byId.values().stream().anyMatch(other -> other.phase != Phase.QUEUED);
+  /** Makes room for those that wait, or fails the first if nothing could give way to it. */
+  private boolean awaitsRoom(Question question, List<Question> queued) {
+    queued.stream().filter(one -> one.phase == Phase.QUEUED).skip(deleting.size()).forEach(one -> dropIdlest());
+    boolean mayFitLater = !deleting.isEmpty() || byId.values().stream().anyMatch(other -> other.phase != Phase.QUEUED);
     if (!mayFitLater) {
       question.finish(new QuestionResult.Failed(question.obstacle));
     }

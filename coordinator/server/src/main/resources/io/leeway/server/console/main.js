@@ -8,6 +8,7 @@ import { byId } from "./ui/dom.js";
 import { currentRoute } from "./ui/route.js";
 import { AlertsPage } from "./views/alerts-page.js";
 import { DRAW_EVERY_MS } from "./views/answer.js";
+import { AskPage } from "./views/ask-page.js";
 import { BoardPage } from "./views/board-page.js";
 import { ClusterPage } from "./views/cluster-page.js";
 import { drawBug, drawHeader } from "./views/header.js";
@@ -26,6 +27,7 @@ const signIn = new SignIn();
 /** Each has `draw(...subjects)`, which returns the ids of the queries that it showed. */
 const pages = {
   queries: new QueriesPage(data),
+  ask: new AskPage(),
   alerts: new AlertsPage(data),
   board: new BoardPage(data),
   traffic: new TrafficPage(data),

@@ -1,5 +1,7 @@
 package io.leeway.bench.fleet;
 
+import io.leeway.agent.series.SeriesStore;
+import java.util.function.BiFunction;
 import io.leeway.agent.AgentLoop;
 import io.leeway.agent.series.Labels;
 import io.leeway.protocol.seal.KeyRing;
@@ -100,6 +102,11 @@ public final class SimulatedFleet implements AutoCloseable {
   /** Stops a server's agent for good. Any thread may call. */
   public void kill(int source) {
     servers.stream().filter(server -> server.index == source).forEach(SimulatedServer::stop);
+  }
+
+  /** Gives each server's present agent one more input, and returns those inputs. */
+  public <T> List<T> addInputs(BiFunction<SeriesStore, Integer, T> input) {
+    return servers.stream().map(server -> input.apply(server.store(), server.index)).toList();
   }
 
   /** Returns what the agents of the servers that have changes did. */

@@ -121,7 +121,12 @@ final class SimulatedServer implements Life.Agent {
     startAgentIfAble();
   }
 
-  synchronized List<AgentRow> runs() {
+  /** Its agent must be running. */
+synchronized SeriesStore store() {
+return Objects.requireNonNull(agent).series();
+}
+
+synchronized List<AgentRow> runs() {
     return life == null ? List.of() : life.rows();
   }
 

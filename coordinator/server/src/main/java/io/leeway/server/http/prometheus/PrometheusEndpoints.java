@@ -1,5 +1,20 @@
 package io.leeway.server.http.prometheus;
 
+import io.leeway.model.work.WorkMeter;
+import java.util.Map;
+import io.vertx.core.Future;
+import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.series.MetricFamily;
+import java.util.stream.Collectors;
+import io.leeway.server.http.request.ApiClock;
+import io.leeway.server.series.Selection;
+import io.leeway.server.http.request.ApiRequest;
+import java.util.List;
+import io.leeway.server.series.Steps;
+import io.leeway.server.http.request.Routes;
+import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.series.History;
+import java.util.stream.Stream;
 import io.leeway.server.http.question.FleetNames;
 import io.leeway.server.http.question.QuestionHistory;
 import io.leeway.server.alerting.AlertOnsets;
@@ -87,3 +102,4 @@ public final class PrometheusEndpoints {
         .collect(Collectors.toMap(MetricFamily::metricName, series -> List.of(Map.of("type", "gauge", "help", series.help(), "unit", ""))));
   }
 }
+

@@ -5,6 +5,7 @@ import { moment, noteTime } from "./clock.js";
 
 const TOKEN_KEY = "leeway-token";
 const TIMEOUT_MS = 8000;
+const FLEET_TIMEOUT_MS = 60_000;
 
 /** The API's own refusal, as opposed to a failure to reach it. */
 class Refusal extends Error {
@@ -60,6 +61,12 @@ export async function open(method, path, body, signal, headers = {}) {
 
 export async function call(method, path, body, headers) {
   const response = await open(method, path, body, AbortSignal.timeout(TIMEOUT_MS), headers);
+  return parse(await response.text());
+}
+
+/** For a request that waits for the fleet's servers. */
+export async function callFleet(method, path, body) {
+  const response = await open(method, path, body, AbortSignal.timeout(FLEET_TIMEOUT_MS));
   return parse(await response.text());
 }
 

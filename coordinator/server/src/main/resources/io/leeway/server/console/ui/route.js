@@ -2,6 +2,7 @@
 
 export const PAGES = {
   queries: "Queries",
+  ask: "Ask",
   alerts: "Alerts",
   board: "Board",
   traffic: "Traffic",

@@ -10,7 +10,10 @@ import { coverageOf, statusOf, valueOf } from "./answer.js";
 const GROUPS_SHOWN = 100;
 const ANY_RANK = 2147483647;
 
-/** Those that fire come first, then those that are `drawn`, then those that are not bounded. */
+/**
+ * Those that fire come first, then those that are `drawn`, then those that are not bounded.
+ * Only a query with an `id` has pages for its groups.
+ */
 export function groupsTable(id, groups, unit, drawn) {
   const urgency = ({ alert, status, name }) =>
     4 * (alert === "firing") + 2 * Boolean(colourOf(name, drawn)) + (status !== "bounded");
@@ -19,8 +22,7 @@ export function groupsTable(id, groups, unit, drawn) {
   );
   const row = (group) => [
     html(
-      "a.group",
-      { href: linkTo("queries", id, group.name) },
+      id ? "a.group" : "span.group", { href: id && linkTo("queries", id, group.name) },
       swatch(colourOf(group.name, drawn)),
       group.name,
     ),
@@ -30,7 +32,7 @@ export function groupsTable(id, groups, unit, drawn) {
   ];
   const notes = [
     drawn.length > 0 && drawn.length < groups.length && `${drawn.length} are drawn. `,
-    "Choose one to see it alone.",
+    id && "Choose one to see it alone.",
     groups.length > GROUPS_SHOWN && ` The first ${GROUPS_SHOWN} are listed.`,
   ];
   return [

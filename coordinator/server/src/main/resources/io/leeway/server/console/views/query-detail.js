@@ -89,7 +89,7 @@ function groupChoice(id, name, answer) {
     : html("p.note", html("a", { href: linkTo("queries", id) }, "← All groups"));
 }
 
-function headline(query, answer, estimate, unit) {
+export function headline(query, answer, estimate, unit) {
   const fact = (name, text) => html("div", html("dt", name), html("dd", text));
   const known = answer && [
     answer.labels && fact("Group", labelsText(answer)),
@@ -105,7 +105,7 @@ function headline(query, answer, estimate, unit) {
   return html("div.headline", valueOf(answer, unit), statusOf(answer), html("dl", known));
 }
 
-function explanation(answer, unit) {
+export function explanation(answer, unit) {
   const { title, meaning, advice } = explain(answer.reason);
   const line = (name, text) => text && [html("dt", name), html("dd", text)];
   const reporting = counted(answer.members - answer.missing, "server");

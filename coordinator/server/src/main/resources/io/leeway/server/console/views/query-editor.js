@@ -128,7 +128,7 @@ export class QueryEditor {
 }
 
 /** Columns count from 1, and can be one past the end. */
-function problem(text, failure) {
+export function problem(text, failure) {
   const at = failure.column - 1;
   const [culprit] = /^(\w+|.?)/su.exec(text.slice(at));
   const pointer = [

@@ -1,0 +1,48 @@
+// The names that may follow what has been typed of a question. They come from the fleet.
+
+import { callFleet } from "./api.js";
+
+const KEEP_MS = 60_000;
+const RETRY_MS = 5000;
+const MOST_SHOWN = 12;
+const OPEN_SELECTOR = /([\w:]*)\s*\{(?:[^{}"]|"(?:\\.|[^"\\])*")*?(?:(\w+)\s*(?:=~?|![=~])\s*"([^"]*)|(\w*))$/;
+const OPEN_LABELS = /\b(?:by|without|on|ignoring|group_left|group_right)\s*\([\w\s,]*?(\w*)$/;
+
+const namesByPath = new Map();
+
+/** The part of a name with which a text ends, and the names known so far that contain it. */
+export function completionsOf(text) {
+  const { typed, path } = contextOf(text);
+  const lower = typed.toLowerCase();
+  const names = (path ? namesAt(path) : [])
+    .filter((name) => name !== typed && name.toLowerCase().includes(lower))
+    .filter((name) => !/^(__name__$|leeway_query_)/.test(name))
+    .toSorted((a, b) => b.startsWith(typed) - a.startsWith(typed));
+  return { typed, names: names.slice(0, MOST_SHOWN) };
+}
+
+function contextOf(text) {
+  const [, metric, label, value, name] = OPEN_SELECTOR.exec(text) ?? [];
+  const match = metric ? `?match[]=${encodeURIComponent(metric)}` : "";
+  const labelName = name ?? OPEN_LABELS.exec(text)?.[1];
+  if (label) {
+    return { typed: value, path: `api/v1/label/${label}/values${match}` };
+  } else if (labelName !== undefined) {
+    return { typed: labelName, path: `api/v1/labels${match}` };
+  }
+  const [typed] = /[\w:]*$/.exec(text);
+  return { typed, path: /^[a-z_]/i.test(typed) && "api/v1/label/__name__/values" };
+}
+
+function namesAt(path) {
+  const known = namesByPath.get(path) ?? { names: [], untilMs: 0 };
+  namesByPath.set(path, known);
+  if (performance.now() >= known.untilMs) {
+    known.untilMs = Infinity;
+    callFleet("GET", path).then(
+      ({ data }) => Object.assign(known, { names: data, untilMs: performance.now() + KEEP_MS }),
+      () => (known.untilMs = performance.now() + RETRY_MS),
+    );
+  }
+  return known.names;
+}

@@ -1,0 +1,128 @@
+package io.leeway.simulation.scenario;
+
+import io.leeway.model.query.Query;
+import io.leeway.protocol.time.QuestionTimes;
+import io.leeway.coordinator.answer.Status;
+import java.util.List;
+import io.leeway.coordinator.answer.Answer;
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.IntStream;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import io.leeway.coordinator.question.QuestionResult;
+import io.leeway.protocol.time.Timetable;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.leeway.catalog.state.Command;
+import org.junit.jupiter.api.Test;
+import java.util.Set;
+import io.leeway.protocol.number.Range;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.agent.series.Labels;
+
+/** How questions come, stay, go and give way, in a cluster of three coordinators. */
+class QuestionLifeTest {
+  private final ExporterFleet fleet = new ExporterFleet(3);
+  private final CoordinatorHost asker = fleet.world.coordinators().get(1);
+
+  @BeforeEach
+  void startServers() {
+    fleet.show(fleet.addServer("first", "a"), "bytes", "customer", Map.of("x", 1.0, "y", 2.0));
+    fleet.show(fleet.addServer("second", "b"), "bytes", "customer", Map.of("x", 4.0));
+    fleet.put("standing", "sum(bytes) within 1%");
+    fleet.runBeats(2);
+  }
+
+  @Test
+  void aNewWindowIsAnsweredAtTheNextBeatAndLeavesNothingBehind() {
+    fleet.runBeats(40);
+    List<QuestionResult> results = ask("sum(avg_over_time(bytes[1m]))");
+
+    fleet.runBeats(1);
+
+    assertHolds(results, 7);
+    fleet.runBeats(1);
+    assertThat(placed()).isEmpty();
+  }
+
+  @Test
+  void aRepeatedQuestionIsAnsweredAtOnceUntilItExpires() {
+    for (int time = 0; time < 2; time++) {
+      ask("max(bytes)");
+      fleet.runBeats(10);
+    }
+
+    assertHolds(ask("max(bytes)"), 4);
+    fleet.runBeats((int) (QuestionTimes.KEEP_US / Timetable.DEFAULT.beatUs()) - 2);
+    assertThat(placed()).hasSize(1);
+    fleet.runBeats(4);
+    assertThat(placed()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theQuestionsOfACoordinatorThatDiesAreDeleted(boolean restarts) {
+    ask("max(bytes)");
+    ask("max(bytes)");
+    fleet.runBeats(3);
+    assertThat(placed()).hasSize(1);
+
+    asker.kill();
+    if (restarts) {
+      asker.start();
+    }
+    fleet.runBeats(5);
+
+    assertThat(placed()).isEmpty();
+  }
+
+  @Test
+  void moreQuestionsThanFitTakeTurnsAndCostAStandingQueryNoBeat() {
+    List<List<QuestionResult>> results = IntStream.rangeClosed(1, 300).mapToObj(n -> send("sum(bytes * %d)".formatted(n), true)).toList();
+
+    assertThat(fleet.answers("standing", 10)).allMatch(answer -> answer.status() == Status.BOUNDED);
+
+    for (int n = 1; n <= results.size(); n++) {
+      assertHolds(results.get(n - 1), 7 * n);
+    }
+  }
+
+  @Test
+  void questionsGiveTheirRoomOnAServerToNewerStandingQueries() {
+    IntStream.rangeClosed(1, 100).forEach(n -> send("sum(bytes * %d)".formatted(n), true));
+    fleet.runBeats(3);
+    assertThat(placed()).hasSize(100);
+
+    for (int n = 1; n <= 250; n++) {
+      assertThat(fleet.submit(new Command.PutQuery("q" + n, Query.parse("sum(bytes + %d) within 1%%".formatted(n))))).isTrue();
+    }
+    fleet.runBeats(4);
+
+    assertThat(fleet.latest("q250").status()).isEqualTo(Status.BOUNDED);
+  }
+
+  private List<QuestionResult> ask(String text) {
+    List<QuestionResult> results = send(text, false);
+    fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 200_000);
+    return results;
+  }
+
+  private List<QuestionResult> send(String text, boolean willRepeat) {
+    List<QuestionResult> results = new ArrayList<>();
+    asker.request(api -> api.ask(Query.parseQuestion(text), willRepeat, results::add));
+    return results;
+  }
+
+  private Set<String> placed() {
+    return fleet.world.coordinators().get(0).coordinatorApi().catalog().questions().keySet();
+  }
+
+  private static void assertHolds(List<QuestionResult> results, double truth) {
+    assertThat(results).singleElement().isInstanceOf(QuestionResult.Answered.class);
+    Answer answer = ((QuestionResult.Answered) results.get(0)).answer();
+    assertThat(answer.status()).as("%s", answer).isEqualTo(Status.BOUNDED);
+    assertThat(requireNonNull(answer.range()).contains(Range.exactly(truth))).isTrue();
+  }
+}
