@@ -64,7 +64,7 @@ CASES = [
 ]
 
 
-def start_server(processes: Processes, number: int) -> dict[str, int]:
+def start_server(processes: Processes, number: int, all_collectors: bool) -> dict[str, int]:
     """Returns the port of each job."""
     web, nginx_exporter, node_exporter = free_ports(3)
     folder = processes.folder / f"server-{number}"
@@ -76,10 +76,10 @@ def start_server(processes: Processes, number: int) -> dict[str, int]:
         f"nginx-exporter-{number}", "prometheus-nginx-exporter", "-nginx.retries=30",
         "-nginx.retry-interval=1s", f"-nginx.scrape-uri=http://127.0.0.1:{web}/nginx_status",
         f"-web.listen-address=127.0.0.1:{nginx_exporter}")
-    collectors = (f"--collector.{name}" for name in ("cpu", "filesystem", "meminfo", "netdev"))
+    few = [f"--collector.{name}" for name in ("disable-defaults", "cpu", "filesystem", "meminfo", "netdev")]
     processes.start(
-        f"node-exporter-{number}", "prometheus-node-exporter", "--collector.disable-defaults",
-        *collectors, "--collector.filesystem.fs-types-exclude=^$",
+        f"node-exporter-{number}", "prometheus-node-exporter", *([] if all_collectors else few),
+        "--collector.filesystem.fs-types-exclude=^$",
         f"--web.listen-address=127.0.0.1:{node_exporter}")
     processes.callback(Load(web, 100 * (number + 1), fail_every=20).close)
     application = Exporter(number)
@@ -142,16 +142,21 @@ def disagreement(case: Case, answer: Answer, prometheus: str) -> str | None:
     return None
 
 
-def compare(processes: Processes) -> None:
-    cluster = Cluster(processes)
+def start_fleet(processes: Processes, cluster: Cluster, all_collectors: bool = False) -> str:
+    """Starts the servers and a Prometheus that scrapes them, and returns its address."""
     targets: list[dict[str, object]] = []
     for number, (region, site) in enumerate(SERVERS):
         labels = {"instance": f"web-{number}", "region": region, "site": site}
-        jobs = start_server(processes, number)
+        jobs = start_server(processes, number, all_collectors)
         start_agent(processes, cluster.relay_port, labels, jobs)
         for job, port in jobs.items():
             targets.append({"targets": [f"127.0.0.1:{port}"], "labels": labels | {"job": job}})
-    prometheus = start_prometheus(processes, targets)
+    return start_prometheus(processes, targets)
+
+
+def compare(processes: Processes) -> None:
+    cluster = Cluster(processes)
+    prometheus = start_fleet(processes, cluster)
     client = Client([cluster.url], timeout_s=PATIENCE_S)
     for number, case in enumerate(CASES):
         client.put_query(f"q{number}", f"{case.promql} {case.clauses}")

@@ -5,7 +5,8 @@ import { callFleet } from "./api.js";
 const KEEP_MS = 60_000;
 const RETRY_MS = 5000;
 const MOST_SHOWN = 12;
-const OPEN_SELECTOR = /([\w:]*)\s*\{(?:[^{}"]|"(?:\\.|[^"\\])*")*?(?:(\w+)\s*(?:=~?|![=~])\s*"([^"]*)|(\w*))$/;
+const OPEN_SELECTOR =
+  /([\w:]*)\s*\{(?:[^{}"]|"(?:\\.|[^"\\])*")*?(?:(\w+)\s*(?:=~?|![=~])\s*"([^"]*)|(\w*))$/;
 const OPEN_LABELS = /\b(?:by|without|on|ignoring|group_left|group_right)\s*\([\w\s,]*?(\w*)$/;
 
 const namesByPath = new Map();

@@ -33,7 +33,10 @@ export class AskPage {
       this.#ask(text);
     }
     this.#completions.draw();
-    show(byId("asked"), this.#cards().map((card) => html("section.card", card)));
+    show(
+      byId("asked"),
+      this.#cards().map((card) => html("section.card", card)),
+    );
     return [];
   }
 
@@ -56,7 +59,10 @@ export class AskPage {
     return [
       text
         ? empty("Asking the fleet", "The servers answer at the next beat or the one after.")
-        : empty("Ask the fleet anything", "A question needs no id and no bound, and may look 15 minutes back. Nothing is registered."),
+        : empty(
+            "Ask the fleet anything",
+            "A question needs no id and no bound, and may look 15 minutes back. Nothing is registered.",
+          ),
     ];
   }
 }
@@ -66,7 +72,11 @@ function cardsOf(reply) {
   const hasExpired = nowUs() + DRAW_EVERY_MS * 1000 >= answer.expires_us;
   return [
     [
-      html("div.toolbar", expression(question), hasExpired && html("span.note", "No longer current. Ask again for a new answer.")),
+      html(
+        "div.toolbar",
+        expression(question),
+        hasExpired && html("span.note", "No longer current. Ask again for a new answer."),
+      ),
       headline(answer, answer),
       labelWarnings(reply),
       answer.reason && explanation(answer),

@@ -22,7 +22,8 @@ export function groupsTable(id, groups, unit, drawn) {
   );
   const row = (group) => [
     html(
-      id ? "a.group" : "span.group", { href: id && linkTo("queries", id, group.name) },
+      id ? "a.group" : "span.group",
+      { href: id && linkTo("queries", id, group.name) },
       swatch(colourOf(group.name, drawn)),
       group.name,
     ),

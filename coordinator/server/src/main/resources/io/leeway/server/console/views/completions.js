@@ -24,7 +24,15 @@ export class Completions {
   draw() {
     const { names } = this.#offer();
     const option = (name, index) =>
-      html("div", { role: "option", "aria-selected": String(index === this.#chosen), onclick: () => this.#take(name) }, name);
+      html(
+        "div",
+        {
+          role: "option",
+          "aria-selected": String(index === this.#chosen),
+          onclick: () => this.#take(name),
+        },
+        name,
+      );
     this.#field.setAttribute("aria-expanded", names.length > 0);
     show(this.#list, names.map(option));
   }
