@@ -1,5 +1,7 @@
 package io.leeway.simulation.replay;
 
+import org.jspecify.annotations.Nullable;
+import io.leeway.workload.judge.Figures;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
@@ -60,7 +62,7 @@ public final class Replay {
    * @param reportsPercent the reports into coordinators, by kind
    */
   public record Result(
-      Verdict verdict, Map<String, Double> messagesPercent, Map<String, Double> reportsPercent) {}
+      Verdict verdict, Map<String, Double> messagesPercent, Map<String, Double> reportsPercent, Askers.@Nullable Figures questions) {}
 
   private final World world = new World(1);
   private final Timeline timeline = world.timeline();
@@ -87,9 +89,14 @@ public final class Replay {
 
   /** Runs the workload and judges it, keeping no record. */
   public static Result run(Workload workload, Setup setup) throws IOException {
+    return run(workload, setup, 0);
+  }
+
+  /** The same, while {@link Askers} ask so many questions a second. */
+  public static Result run(Workload workload, Setup setup, int questions) throws IOException {
     Path scratch = Files.createTempDirectory("leeway-replay");
     try {
-      return run(workload, setup, RecordFolder.create(scratch));
+      return run(workload, setup, questions, RecordFolder.create(scratch));
     } finally {
       Folders.delete(scratch);
     }
@@ -97,9 +104,19 @@ public final class Replay {
 
   /** Runs the workload, fills the record's folder, and judges it. */
   public static Result run(Workload workload, Setup setup, RecordFolder record) throws IOException {
+    return run(workload, setup, 0, record);
+  }
+
+  /** The same, while {@link Askers} ask so many questions a second. */
+  public static Result run(Workload workload, Setup setup, int questions, RecordFolder record) throws IOException {
+    if (questions > 0 && workload.exporters().isPresent()) {
+      throw new IllegalArgumentException("questions need a workload of gauges, which may be handed over as series");
+    }
     Replay replay = new Replay(workload, setup);
     replay.enrolFleet(setup.settings());
-    replay.play(record);
+    Askers askers = new Askers(replay.world, workload);
+askers.schedule(replay.timeline.nowUs(), questions);
+replay.play(record);
     Outline outline = workload.outline();
     double streamed =
         workload.streamingMessagesPerSecond()
@@ -108,7 +125,7 @@ public final class Replay {
     return new Result(
         Judge.judge(workload, record),
         replay.traffic.messagesPercent(streamed),
-        replay.traffic.reportsPercent(streamed));
+        replay.traffic.reportsPercent(streamed), askers.figures());
   }
 
   private void enrolFleet(Settings settings) {

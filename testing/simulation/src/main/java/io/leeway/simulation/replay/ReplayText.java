@@ -21,6 +21,10 @@ public final class ReplayText {
     text.addTraffic(result);
     text.addAnswers(verdict.figures());
     text.addSeries(verdict.series());
+    Askers.Figures asked = result.questions();
+    if (asked != null) {
+      text.add("%-24s %d of %d usable, after p50 %.3f, p99 %.3f, max %.3f s", "questions", asked.usable(), asked.asked(), asked.p50(), asked.p99(), asked.max());
+    }
     verdict.figures().faults().forEach(text::addFault);
     text.add("%-24s %8s", "offences", verdict.offences().isEmpty() ? "none" : verdict.offences());
     verdict.examples().forEach(example -> text.add("  %s", example));
