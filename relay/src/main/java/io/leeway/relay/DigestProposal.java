@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Rule;
+import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Update.Kind;
 import io.leeway.link.evidence.Updates;
+import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
@@ -34,6 +36,14 @@ import org.jspecify.annotations.Nullable;
 final class DigestProposal implements DigestChecker.Proposal {
   /** Rounding may take one part in two to this power of a cell's slack. */
   private static final int SPARE_BITS = 6;
+
+  /** A cell is sent along with its group once it has used this share of its slack. */
+  private static final double USED = 0.5;
+
+  /**
+   * A cell that is in a budget is sent sooner, since the width that it frees is given out again.
+   */
+  private static final double USED_IF_BUDGETED = 0.1;
 
   private final TrueTallies truth;
   private final Tallies tallies;
@@ -193,13 +203,15 @@ final class DigestProposal implements DigestChecker.Proposal {
   }
 
   /**
-   * Returns whether a value has used up half of its slack. A cell that has only a ceiling has its
-   * centre one slack below that.
+   * Returns whether a value has used up enough of its slack to be sent with the others. A cell that
+   * has only a ceiling has its centre one slack below that.
    */
   private boolean isWorthRecentring(int cell, double ceiling, Rule rule) {
     double middle = values.middle(cell);
-    double slack = reachOf(values.keyOf(cell), middle, rule);
-    return Math.abs(ceiling - slack - middle) > slack / 2;
+    Slack slack = rule.slackOf(values.keyOf(cell));
+    double reach = slack.reach(middle, rule.stretch(), Combination.SUM);
+    return Math.abs(ceiling - reach - middle)
+        > reach * (slack.weight() > 0 ? USED_IF_BUDGETED : USED);
   }
 
   /**
@@ -256,7 +268,7 @@ final class DigestProposal implements DigestChecker.Proposal {
     int bits = RowCodec.COARSEST_BITS;
     for (int cell = rows.start(number); cell < rows.end(number) && bits < most; cell++) {
       double size = Math.max(-rows.lo(cell), rows.hi(cell));
-      double slack = reachOf(rows.keyOf(cell), size, rule);
+      double slack = rule.reachOf(rows.keyOf(cell), size, subject(number).combination());
       bits = Math.max(bits, Math.getExponent(size) - Math.getExponent(slack) + SPARE_BITS);
     }
     return Math.min(bits, most);
@@ -264,10 +276,6 @@ final class DigestProposal implements DigestChecker.Proposal {
 
   private Subject subject(int number) {
     return requireNonNull(tallies.subject(number));
-  }
-
-  private static double reachOf(Key key, double value, Rule rule) {
-    return rule.slackOf(key).halfWidth().at(value);
   }
 
   private static boolean canList(Rows rows, int number) {

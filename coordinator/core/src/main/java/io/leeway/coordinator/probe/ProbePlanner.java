@@ -117,7 +117,7 @@ public final class ProbePlanner {
     Listing ownListing = listing.equals(Listing.NAMED) ? term.listing() : listing;
     own.onProbed(term, term.term().isOfHistogram() ? term.listing() : ownListing, nowUs);
     for (Prober.Part part : new Prober(term, own, pass.target()).choose(width)) {
-      ask(part.session(), part.tally().subject(), besideEarlier(listing, term, part));
+      ask(part.session(), part.subject(), besideEarlier(listing, term, part));
     }
     attempts.put(term, new Attempt(pass.number(), nowUs + pacing.passUs()));
   }
@@ -155,7 +155,7 @@ public final class ProbePlanner {
    * bins of the one before it, if there is room for them.
    */
   private Listing besideEarlier(Listing listing, LiveTerm term, Prober.Part part) {
-    Listing earlier = asked.getOrDefault(part.session(), Map.of()).get(part.tally().subject());
+    Listing earlier = asked.getOrDefault(part.session(), Map.of()).get(part.subject());
     if (earlier == null || !(term.reduction() instanceof Quantile)) {
       return listing;
     }
