@@ -1,6 +1,7 @@
 package io.leeway.client;
 
 import java.util.List;
+
 /**
  * A one-off question and its answer.
  *

@@ -32,8 +32,8 @@ final class Requests {
   /** The wait grows by this much with each round, in case the coordinators are only slow. */
   private static final long ATTEMPT_US = 1_000_000;
 
-/** A new question is usually answered at the next beat or the one after. */
-private static final long QUESTION_ATTEMPT_US = 7_000_000;
+  /** A new question is usually answered at the next beat or the one after. */
+  private static final long QUESTION_ATTEMPT_US = 7_000_000;
 
   /** The wait is longer by these: one each for TCP, TLS and the request. */
   private static final int ROUND_TRIPS_PER_ATTEMPT = 3;
@@ -105,7 +105,11 @@ private static final long QUESTION_ATTEMPT_US = 7_000_000;
 
   /** For a read that waits for the fleet, so that another coordinator is not tried as soon. */
   <T> Reply<T> ask(String path, Object body, Class<T> type) {
-    return send(withJson(transport.newRequest(), "POST", Json.write(body)), path, type, QUESTION_ATTEMPT_US);
+    return send(
+        withJson(transport.newRequest(), "POST", Json.write(body)),
+        path,
+        type,
+        QUESTION_ATTEMPT_US);
   }
 
   /** A document that grows with the cluster, so each attempt may take all the time that is left. */

@@ -90,7 +90,7 @@ record CatalogChangeRouter(
         .sorted(Comparator.comparingLong(StandingQuery::revision))
         .forEach(query -> syncQuery(query.id()));
     replica.catalog().questions().keySet().forEach(this::syncQuery);
-pages.onReplaced();
+    pages.onReplaced();
     syncPlacement();
   }
 

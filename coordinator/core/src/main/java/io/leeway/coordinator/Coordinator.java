@@ -270,7 +270,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs = Math.min(nextUs, rounds.poll(now));
     pages.flush();
     nextUs = Math.min(nextUs, sharing.poll(now));
-nextUs = Math.min(nextUs, coordinatorApi.questions().poll(now));
+    nextUs = Math.min(nextUs, coordinatorApi.questions().poll(now));
     maybeDoMaintenance(now);
     failover.poll(now.monotonicUs());
     recordedOutliers.poll(now.monotonicUs());

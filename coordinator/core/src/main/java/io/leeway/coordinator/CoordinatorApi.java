@@ -1,7 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.question.QuestionResult;
-import io.leeway.coordinator.question.Questions;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
@@ -26,6 +24,8 @@ import io.leeway.coordinator.explain.QueryStatistics;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.frame.Refresh;
+import io.leeway.coordinator.question.QuestionResult;
+import io.leeway.coordinator.question.Questions;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.round.SilentSources;
 import io.leeway.coordinator.share.Sharing;
@@ -74,7 +74,7 @@ public final class CoordinatorApi {
   private final Surveyor surveyor;
   private final RefreshBudget refreshBudget;
   private final ReadOrder readOrder;
-private final Questions questions;
+  private final Questions questions;
   private final SilenceRetirer silenceRetirer;
   private long troubleAtUs = Long.MAX_VALUE;
 
@@ -106,7 +106,7 @@ private final Questions questions;
     this.surveyor = surveyor;
     this.silenceRetirer = silenceRetirer;
     this.readOrder = new ReadOrder(replica, wallClock);
-this.questions = new Questions(id, replica, admission, latestAnswers, sharing);
+    this.questions = new Questions(id, replica, admission, latestAnswers, sharing);
     this.refreshBudget = new RefreshBudget(wallClock.read().monotonicUs());
   }
 

@@ -1,47 +1,48 @@
 package io.leeway.server;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.TempDir;
-import io.leeway.agent.Agent;
-import java.util.stream.Collectors;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.AfterAll;
-import io.leeway.agent.series.FeedConfig;
-import io.leeway.relay.host.RelayHost;
-import io.leeway.client.LeewayClient;
-import io.leeway.client.Asked;
-import io.leeway.agent.series.Feed;
-import org.junit.jupiter.api.Test;
-import java.util.StringJoiner;
-import java.util.List;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Executors;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.leeway.agent.series.Scrape;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import java.time.Instant;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Path;
+import static io.leeway.server.Cluster.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static io.leeway.server.Cluster.await;
 import static org.assertj.core.api.Assertions.within;
-import io.leeway.client.Answer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.leeway.agent.Agent;
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.client.Asked;
+import io.leeway.client.LeewayClient;
+import io.leeway.relay.host.RelayHost;
 import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One-off questions, as users of the API, of a client and of Grafana ask them. */
 @Timeout(180)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class QuestionsTest {
-  private static final List<String> MANY_METRICS = IntStream.range(0, 700).mapToObj(i -> "a_metric_with_a_long_name_" + i).toList();
+  private static final List<String> MANY_METRICS =
+      IntStream.range(0, 700).mapToObj(i -> "a_metric_with_a_long_name_" + i).toList();
 
-private final ScheduledExecutorService exporters = Executors.newSingleThreadScheduledExecutor();
+  private final ScheduledExecutorService exporters = Executors.newSingleThreadScheduledExecutor();
   private Cluster cluster;
   private LeewayClient client;
   private Http http;
@@ -86,18 +87,28 @@ private final ScheduledExecutorService exporters = Executors.newSingleThreadSche
     String id = client.ask("max(free) > 1").answer().query();
 
     for (String path :
-        List.of("/v1/queries", "/v1/backup", "/v1/alerts", "/v1/unbounded", "/metrics/queries", "/api/v1/series", "/api/v1/rules")) {
+        List.of(
+            "/v1/queries",
+            "/v1/backup",
+            "/v1/alerts",
+            "/v1/unbounded",
+            "/metrics/queries",
+            "/api/v1/series",
+            "/api/v1/rules")) {
       assertThat(http.get(path).text()).as(path).contains("busy").doesNotContain(id);
     }
-    assertThat(http.get("/v1/status").json().get("queries").asInt()).isLessThanOrEqualTo(client.listQueries().size());
+    assertThat(http.get("/v1/status").json().get("queries").asInt())
+        .isLessThanOrEqualTo(client.listQueries().size());
     assertThat(http.get("/v1/queries/" + id).status()).isEqualTo(404);
-    assertThatThrownBy(() -> client.putQuery(id, "sum(load) within 1")).hasMessageContaining("reserved");
+    assertThatThrownBy(() -> client.putQuery(id, "sum(load) within 1"))
+        .hasMessageContaining("reserved");
   }
 
   @Test
   void mistakesAreRefusedWithTheirCause() throws Exception {
     assertThatThrownBy(() -> client.ask("sum(free")).hasMessageContaining("expected");
-    assertThatThrownBy(() -> client.ask("sum(free) > 1 for 5m")).hasMessageContaining("one instant");
+    assertThatThrownBy(() -> client.ask("sum(free) > 1 for 5m"))
+        .hasMessageContaining("one instant");
     assertThat(get("query", "query", "sum(free").path("errorType").asText()).isEqualTo("bad_data");
   }
 
@@ -106,28 +117,49 @@ private final ScheduledExecutorService exporters = Executors.newSingleThreadSche
     JsonNode reply = succeed("query", "query", "free{instance=\"web.1\", disk=\"b\"}");
 
     assertThat(reply.at("/data/result/0/metric").toString())
-        .isEqualTo("{'__name__':'free','disk':'b','instance':'web.1','job':'node','site':'ams'}".replace('\'', '"'));
+        .isEqualTo(
+            "{'__name__':'free','disk':'b','instance':'web.1','job':'node','site':'ams'}"
+                .replace('\'', '"'));
     assertThat(reply.at("/data/result/0/value/1").asDouble()).isCloseTo(100, within(1.0));
     assertThat(reply.has("warnings")).isFalse();
   }
 
   @Test
   void missingServersAreWarnedOfAndNoUsableAnswerIsAnError() throws Exception {
-    assertThat(succeed("query", "query", "sum by (disk) (free)").get("warnings").toString()).contains("1 of 3", "dead");
-    for (String unusable : List.of("sum(free) tolerate 0 missing", "sum(misspelt)", "misspelt", "free{instance='dead'}")) {
-      assertThat(get("query", "query", unusable).get("status").asText()).as(unusable).isEqualTo("error");
+    assertThat(succeed("query", "query", "sum by (disk) (free)").get("warnings").toString())
+        .contains("1 of 3", "dead");
+    for (String unusable :
+        List.of(
+            "sum(free) tolerate 0 missing", "sum(misspelt)", "misspelt", "free{instance='dead'}")) {
+      assertThat(get("query", "query", unusable).get("status").asText())
+          .as(unusable)
+          .isEqualTo("error");
     }
-    assertThat(get("query", "query", "sum(free)", "time", "1000").get("status").asText()).isEqualTo("error");
+    assertThat(get("query", "query", "sum(free)", "time", "1000").get("status").asText())
+        .isEqualTo("error");
   }
 
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"sum by (disk) (free) > 100 | 300", "free > 150 | 200", "free > 999 | ''", "sum(free) < 5 | ''", "topk(2, free) | 200 100", "sort(free) | 10 20 100 200", "topk(1, load) | 20"})
+      value = {
+        "sum by (disk) (free) > 100 | 300",
+        "free > 150 | 200",
+        "free > 999 | ''",
+        "sum(free) < 5 | ''",
+        "topk(2, free) | 200 100",
+        "sort(free) | 10 20 100 200",
+        "topk(1, load) | 20"
+      })
   void conditionsFilterAndRankingsList(String promql, String values) throws Exception {
     JsonNode result = succeed("query", "query", promql + " within 0.1").at("/data/result");
 
-    assertThat(result.valueStream().map(one -> "" + Math.round(one.at("/value/1").asDouble())).collect(Collectors.joining(" "))).isEqualTo(values);
+    assertThat(
+            result
+                .valueStream()
+                .map(one -> "" + Math.round(one.at("/value/1").asDouble()))
+                .collect(Collectors.joining(" ")))
+        .isEqualTo(values);
   }
 
   @Test
@@ -135,11 +167,23 @@ private final ScheduledExecutorService exporters = Executors.newSingleThreadSche
     long firstS = Instant.now().getEpochSecond();
     JsonNode values =
         await(
-            () -> get("query_range", "query", "min(free)", "start", "" + (firstS - 60), "end", "" + (firstS + 60), "step", "1").at("/data/result/0/values"),
+            () ->
+                get(
+                        "query_range",
+                        "query",
+                        "min(free)",
+                        "start",
+                        "" + (firstS - 60),
+                        "end",
+                        "" + (firstS + 60),
+                        "step",
+                        "1")
+                    .at("/data/result/0/values"),
             found -> found.size() >= 7);
 
     assertThat(values.at("/0/0").asLong()).isGreaterThanOrEqualTo(firstS);
-    assertThat(values).allSatisfy(pair -> assertThat(pair.get(1).asDouble()).isCloseTo(10, within(0.1)));
+    assertThat(values)
+        .allSatisfy(pair -> assertThat(pair.get(1).asDouble()).isCloseTo(10, within(0.1)));
   }
 
   @Test
@@ -151,15 +195,19 @@ private final ScheduledExecutorService exporters = Executors.newSingleThreadSche
 
   @Test
   void theLabelsOfAMetricComeFromItsSeries() throws Exception {
-    await(() -> words("labels", "match[]", "free"), List.of("__name__", "disk", "instance", "job", "site")::equals);
+    await(
+        () -> words("labels", "match[]", "free"),
+        List.of("__name__", "disk", "instance", "job", "site")::equals);
     await(() -> words("label/disk/values", "match[]", "free"), List.of("a", "b")::equals);
   }
 
   @Test
   void namesComeFromTheFleetThoughNoReportCouldHoldThemAll() throws Exception {
-    assertThat(await(() -> words("label/__name__/values"), names -> names.containsAll(MANY_METRICS)))
+    assertThat(
+            await(() -> words("label/__name__/values"), names -> names.containsAll(MANY_METRICS)))
         .contains("free", "load", "leeway_query_status");
-    await(() -> words("labels"), names -> names.containsAll(List.of("disk", "job", "site", "query")));
+    await(
+        () -> words("labels"), names -> names.containsAll(List.of("disk", "job", "site", "query")));
     await(() -> words("label/disk/values"), List.of("a", "b")::equals);
     assertThat(words("label/instance/values")).containsExactly("dead", "web.1", "web.2");
   }
@@ -175,17 +223,26 @@ private final ScheduledExecutorService exporters = Executors.newSingleThreadSche
   private JsonNode get(String path, String... namesAndValues) throws Exception {
     StringJoiner url = new StringJoiner("&", "/api/v1/" + path + "?", "");
     for (int i = 0; i < namesAndValues.length; i += 2) {
-      url.add(URLEncoder.encode(namesAndValues[i], UTF_8) + "=" + URLEncoder.encode(namesAndValues[i + 1], UTF_8));
+      url.add(
+          URLEncoder.encode(namesAndValues[i], UTF_8)
+              + "="
+              + URLEncoder.encode(namesAndValues[i + 1], UTF_8));
     }
     return http.get(url.toString()).json();
   }
 
   private void export(Agent agent, int size) {
-    Feed feed = agent.series().addFeed(FeedConfig.of(Duration.ofSeconds(30)).withLabels(Labels.of("job", "node")));
+    Feed feed =
+        agent
+            .series()
+            .addFeed(FeedConfig.of(Duration.ofSeconds(30)).withLabels(Labels.of("job", "node")));
     Scrape.Builder page = new Scrape.Builder(metric -> true);
-    page.add("free", Labels.of("disk", "a"), 10 * size).add("free", Labels.of("disk", "b"), 100 * size);
+    page.add("free", Labels.of("disk", "a"), 10 * size)
+        .add("free", Labels.of("disk", "b"), 100 * size);
     MANY_METRICS.forEach(metric -> page.add(metric, Labels.NONE, 1));
-Scrape scrape = page.build();
-    var unused = exporters.scheduleAtFixedRate(() -> feed.publish(scrape, System.nanoTime() / 1_000), 0, 300, TimeUnit.MILLISECONDS);
+    Scrape scrape = page.build();
+    var unused =
+        exporters.scheduleAtFixedRate(
+            () -> feed.publish(scrape, System.nanoTime() / 1_000), 0, 300, TimeUnit.MILLISECONDS);
   }
 }

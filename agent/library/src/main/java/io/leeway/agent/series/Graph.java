@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.expression.NameSeries;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -8,6 +7,7 @@ import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.LabelReplace;
+import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;

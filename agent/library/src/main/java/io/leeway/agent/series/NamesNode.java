@@ -1,10 +1,11 @@
 package io.leeway.agent.series;
 
-import java.util.List;
-import java.util.SortedSet;
 import io.leeway.protocol.expression.NameSeries;
+import java.util.List;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
+
 /** A selector of one of the {@link NameSeries}, whose series are made from what the feeds have. */
 final class NamesNode extends Node {
   private static final long REFRESH_US = 5_000_000;
@@ -54,7 +55,9 @@ final class NamesNode extends Node {
     } else if (recording != null) {
       Labels origin = feed.config().labels().from(selection.server());
       for (String metric : feed.metrics()) {
-        recording.seriesOf(metric).forEach(own -> addWordsOf(own.withNormalNumbers().from(origin), words));
+        recording
+            .seriesOf(metric)
+            .forEach(own -> addWordsOf(own.withNormalNumbers().from(origin), words));
       }
     }
   }

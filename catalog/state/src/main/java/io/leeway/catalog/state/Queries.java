@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.stream.Stream;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The standing queries, and the limits that keep any one user from crowding out the others. */
@@ -152,11 +152,11 @@ final class Queries {
     slowed = null;
     latestSinceUs = Long.MIN_VALUE;
     redate(byId, revision, sinceUs);
-redate(questions, revision, sinceUs);
-}
+    redate(questions, revision, sinceUs);
+  }
 
-private void redate(Map<String, StandingQuery> some, long revision, long sinceUs) {
-for (Map.Entry<String, StandingQuery> entry : some.entrySet()) {
+  private void redate(Map<String, StandingQuery> some, long revision, long sinceUs) {
+    for (Map.Entry<String, StandingQuery> entry : some.entrySet()) {
       StandingQuery query = entry.getValue();
       if (query.revision() <= revision && query.sinceUs() > sinceUs) {
         entry.setValue(query.withSince(sinceUs));

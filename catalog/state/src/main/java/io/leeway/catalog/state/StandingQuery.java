@@ -1,11 +1,11 @@
 package io.leeway.catalog.state;
 
-import java.util.regex.Pattern;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.regex.Pattern;
 
 /**
  * A registered query.

@@ -69,7 +69,8 @@ final class QueryParser {
       throw cursor.expected("\"estimates\"");
     }
     Schema schema = fitted(given == null ? schema() : given, syntax);
-    return finish(syntax, schema, new Clauses(forUs, bound, tolerance, everyUs, withoutEstimates), wasStored);
+    return finish(
+        syntax, schema, new Clauses(forUs, bound, tolerance, everyUs, withoutEstimates), wasStored);
   }
 
   /** Reads the whole text as a question: {@code expression [bound] [tolerance]}. */
@@ -79,12 +80,18 @@ final class QueryParser {
     Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : QUESTION_TOLERANCE;
     int column = cursor.column();
     if (cursor.takeKeyword("for") || cursor.takeKeyword("every")) {
-      throw new QuerySyntaxException(column, "a question is about one instant: register a query to use \"for\" or \"every\"");
+      throw new QuerySyntaxException(
+          column, "a question is about one instant: register a query to use \"for\" or \"every\"");
     }
-    return finish(syntax, fitted(Schema.GAUGES, syntax), new Clauses(0, bound, tolerance, Query.EVERY_BEAT, true), false);
+    return finish(
+        syntax,
+        fitted(Schema.GAUGES, syntax),
+        new Clauses(0, bound, tolerance, Query.EVERY_BEAT, true),
+        false);
   }
 
-  private record Clauses(long forUs, Bound bound, Tolerance tolerance, long everyUs, boolean withoutEstimates) {}
+  private record Clauses(
+      long forUs, Bound bound, Tolerance tolerance, long everyUs, boolean withoutEstimates) {}
 
   private Query finish(Syntax syntax, Schema schema, Clauses clauses, boolean wasStored) {
     if (!cursor.atEnd()) {
@@ -111,7 +118,13 @@ final class QueryParser {
     if (alert != null && expression.isRanking()) {
       throw syntax.refusal("a ranking cannot be an alert: use max, min or count instead");
     }
-    return new Query(expression, alert, clauses.bound(), clauses.tolerance(), clauses.everyUs(), clauses.withoutEstimates());
+    return new Query(
+        expression,
+        alert,
+        clauses.bound(),
+        clauses.tolerance(),
+        clauses.everyUs(),
+        clauses.withoutEstimates());
   }
 
   Selector loneSelector() {
@@ -167,8 +180,8 @@ final class QueryParser {
       return endToEnd ? new Bound(bound.absolute() / 2, bound.relative() / 2) : bound;
     }
     if (unlessGiven != null) {
-return unlessGiven;
-} else if (!Shapes.isCondition(syntax)) {
+      return unlessGiven;
+    } else if (!Shapes.isCondition(syntax)) {
       throw cursor.expected("a bound, such as \"within 1%\", \"within 0.5\" or \"width 1\"");
     }
     Threshold threshold = Constants.thresholdOf(syntax);

@@ -1,16 +1,17 @@
 package io.leeway.model.query;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.Objects;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;
 import io.leeway.protocol.expression.Operator;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What Prometheus's result of an expression has, and Leeway's answer leaves out. */
 public final class ResultForm {
-  private static final Set<String> KEEP_THE_NAME = Set.of("sort", "sort_desc", "last_over_time", "label_replace");
+  private static final Set<String> KEEP_THE_NAME =
+      Set.of("sort", "sort_desc", "last_over_time", "label_replace");
 
   private ResultForm() {}
 
@@ -37,15 +38,22 @@ public final class ResultForm {
 
   /** Returns whether each series of the result is one server's, and has this label of it. */
   public static boolean keepsServerLabel(Expression expression, String label) {
-    Syntax listed = expression.syntax() instanceof Reduce top && top.aggregate().isRanking() ? top.operand() : expression.syntax();
-    return Shapes.isPerServer(listed, expression.schema()) && Shapes.keepsServerLabel(listed, label);
+    Syntax listed =
+        expression.syntax() instanceof Reduce top && top.aggregate().isRanking()
+            ? top.operand()
+            : expression.syntax();
+    return Shapes.isPerServer(listed, expression.schema())
+        && Shapes.keepsServerLabel(listed, label);
   }
 
   private static @Nullable String nameOfResult(Infix infix) {
     String left = nameOf(Shapes.isScalar(infix.left()) ? infix.right() : infix.left());
     return switch (infix.operator().kind()) {
       case ARITHMETIC, BOOL -> null;
-      case SET -> infix.operator() != Operator.OR || Objects.equals(left, nameOf(infix.right())) ? left : null;
+      case SET ->
+          infix.operator() != Operator.OR || Objects.equals(left, nameOf(infix.right()))
+              ? left
+              : null;
       case FILTER ->
           switch (infix.matching().cardinality()) {
             case ONE_TO_ONE -> infix.matching().on().keeps("__name__") ? left : null;

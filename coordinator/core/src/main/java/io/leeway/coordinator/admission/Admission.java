@@ -117,7 +117,10 @@ public final class Admission {
 
   /** Puts a question. It is a {@link Kind#CONFLICT} if all that it lacks is room. */
   public void submitQuestion(PutQuery put, Consumer<Outcome> done) {
-    String problem = hasRoomForQuestions() ? trySubmit(WriteKey.unchecked(""), put, done) : "the standing queries leave no room for questions";
+    String problem =
+        hasRoomForQuestions()
+            ? trySubmit(WriteKey.unchecked(""), put, done)
+            : "the standing queries leave no room for questions";
     if (problem != null) {
       done.accept(Outcome.failed(isPossible(put.query()) ? Kind.CONFLICT : Kind.INVALID, problem));
     }

@@ -141,9 +141,9 @@ final class ExpressionLimits {
   private void count(Query query, String owner) {
     for (Term term : seriesTermsOf(query)) {
       withQuestions.add(term);
-if (!owner.equals(StandingQuery.QUESTION_OWNER)) {
-ofAll.add(term);
-}
+      if (!owner.equals(StandingQuery.QUESTION_OWNER)) {
+        ofAll.add(term);
+      }
       byOwner.computeIfAbsent(owner, first -> new Uses()).add(term);
     }
   }
@@ -154,14 +154,16 @@ ofAll.add(term);
         new Owned(query, owner), (same, times) -> times > 1 ? times - 1 : null);
     for (Term term : seriesTermsOf(query)) {
       withQuestions.remove(term);
-if (!owner.equals(StandingQuery.QUESTION_OWNER)) {
-ofAll.remove(term);
-}
+      if (!owner.equals(StandingQuery.QUESTION_OWNER)) {
+        ofAll.remove(term);
+      }
       byOwner.computeIfPresent(
           owner,
           (same, uses) -> {
             uses.remove(term);
-            return uses.counts.isEmpty() ? null : uses; }); }
+            return uses.counts.isEmpty() ? null : uses;
+          });
+    }
     areQuestionsInTheWay &= byOwner.containsKey(StandingQuery.QUESTION_OWNER);
   }
 
@@ -170,7 +172,10 @@ ofAll.remove(term);
     if (byOwner.containsKey(StandingQuery.QUESTION_OWNER) && !areQuestionsInTheWay) {
       follow(roster.labelNames());
       try {
-        areQuestionsInTheWay = withQuestions.problemWith(seriesTermsOf(query), roster, Share.WHOLE, new WorkMeter(MAX_STEPS)) != null;
+        areQuestionsInTheWay =
+            withQuestions.problemWith(
+                    seriesTermsOf(query), roster, Share.WHOLE, new WorkMeter(MAX_STEPS))
+                != null;
       } catch (WorkMeter.Overrun cannotTell) {
         areQuestionsInTheWay = true;
       }
@@ -188,7 +193,7 @@ ofAll.remove(term);
     WorkMeter meter = new WorkMeter(MAX_STEPS);
     try {
       Uses all = owner.equals(StandingQuery.QUESTION_OWNER) ? withQuestions : ofAll;
-String problem = all.problemWith(terms, roster, Share.WHOLE, meter);
+      String problem = all.problemWith(terms, roster, Share.WHOLE, meter);
       Uses owned = byOwner.get(owner);
       return problem != null || owner.isEmpty() || owned == null
           ? problem
@@ -224,7 +229,7 @@ String problem = all.problemWith(terms, roster, Share.WHOLE, meter);
     if (!labels.equals(serverLabels)) {
       serverLabels = labels;
       ofAll.counts.clear();
-withQuestions.counts.clear();
+      withQuestions.counts.clear();
       byOwner.clear();
       queries.forEach(
           (owned, times) ->

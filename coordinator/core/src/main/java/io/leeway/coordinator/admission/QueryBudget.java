@@ -55,7 +55,7 @@ public final class QueryBudget {
   private Set<String> suspended = new HashSet<>();
   private Capacity capacity;
   private Roster newest = Roster.EMPTY;
-private int sources;
+  private int sources;
   private boolean needsReview;
 
   public QueryBudget(Capacity capacity, RosterScanner scanner, Progress progress) {
@@ -115,9 +115,9 @@ private int sources;
     searches.put(standing);
     followSearches(standing);
     if (!standing.isQuestion()) {
-expressions.claimRoomFor(standing.query(), newest);
-}
-expressions.add(standing.query(), standing.owner());
+      expressions.claimRoomFor(standing.query(), newest);
+    }
+    expressions.add(standing.query(), standing.owner());
     Entry entry = price(standing);
     time.put(standing, entry.cost());
     entries.put(entry.id(), entry);

@@ -106,12 +106,13 @@ public final class TimeBudget {
 
   /**
    * Queries of a lower rank are answered first, so that a token's load delays only itself and
-   * busier tokens. The rank rises with each doubling of the load, and long queries come last, but for questions.
+   * busier tokens. The rank rises with each doubling of the load, and long queries come last, but
+   * for questions.
    */
   public int rankOf(StandingQuery standing) {
-if (standing.isQuestion()) {
-return Long.SIZE + 1;
-}
+    if (standing.isQuestion()) {
+      return Long.SIZE + 1;
+    }
     long load = shares.servedOf(standing.owner()) / LIGHT_STEPS;
     return isLong(standing.id()) ? Long.SIZE : Long.SIZE - Long.numberOfLeadingZeros(load);
   }

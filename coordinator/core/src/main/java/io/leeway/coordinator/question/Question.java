@@ -1,19 +1,24 @@
 package io.leeway.coordinator.question;
 
-import java.util.Deque;
-import io.leeway.protocol.time.QuestionTimes;
-import io.leeway.coordinator.answer.Answer;
-import io.leeway.protocol.time.AnswerTimes;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import io.leeway.model.query.Query;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.model.query.Query;
+import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.protocol.time.QuestionTimes;
 import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** One question of this coordinator's, and the clients that wait for its answer. */
 final class Question {
   /** How far it is on its way into the catalog. */
-  enum Phase { QUEUED, PUTTING, PLACED }
+  enum Phase {
+    QUEUED,
+    PUTTING,
+    PLACED
+  }
 
   private record Asker(long giveUpAtUs, Consumer<QuestionResult> done) {}
 

@@ -1,7 +1,8 @@
 package io.leeway.coordinator.question;
 
-import io.leeway.model.query.Query;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.query.Query;
+
 /** What became of a question. */
 public sealed interface QuestionResult {
   /** It has an answer, of any status. The query is as it was compiled for the present fleet. */

@@ -1,28 +1,29 @@
 package io.leeway.coordinator.question;
 
-import io.leeway.protocol.time.QuestionTimes;
-import io.leeway.coordinator.answer.Answer;
-import java.util.HashSet;
-import java.util.Set;
-import io.leeway.coordinator.admission.Admission;
-import java.util.LinkedHashMap;
-import java.util.HexFormat;
-import java.util.function.Consumer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.admission.Admission;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.question.Question.Phase;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.seal.Sha256;
-import io.leeway.catalog.state.CatalogReplica;
-import io.leeway.coordinator.delivery.LatestAnswers;
-import java.util.List;
-import java.util.Optional;
-import io.leeway.catalog.state.StandingQuery;
+import io.leeway.protocol.time.QuestionTimes;
 import io.leeway.protocol.time.TimeFix;
-import io.leeway.catalog.state.CoordinatorEntry;
-import io.leeway.catalog.state.Command;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.leeway.coordinator.question.Question.Phase;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Answers one-off questions. Each is put in the catalog as a query that clients do not see, and is
@@ -56,7 +57,11 @@ public final class Questions {
   private long sweepAtUs = Long.MIN_VALUE;
 
   public Questions(
-      String self, CatalogReplica replica, Admission admission, LatestAnswers answers, Sharing sharing) {
+      String self,
+      CatalogReplica replica,
+      Admission admission,
+      LatestAnswers answers,
+      Sharing sharing) {
     this.ownPrefix = prefixOf(self);
     this.replica = replica;
     this.admission = admission;
@@ -111,7 +116,8 @@ public final class Questions {
   }
 
   private void offerAnswer(Question question, long nowUs) {
-    StandingQuery placed = question.isAwaited() ? replica.catalog().questions().get(question.id) : null;
+    StandingQuery placed =
+        question.isAwaited() ? replica.catalog().questions().get(question.id) : null;
     Answer answer = placed == null ? null : answers.current(placed, nowUs);
     if (placed != null && answer != null) {
       question.offer(placed, answer, nowUs);
@@ -127,7 +133,8 @@ public final class Questions {
         question.phase = Phase.QUEUED;
       }
     }
-    byId.values().removeIf(one -> one.isIdle() && (one.phase == Phase.QUEUED || nowUs >= one.keptUntilUs));
+    byId.values()
+        .removeIf(one -> one.isIdle() && (one.phase == Phase.QUEUED || nowUs >= one.keptUntilUs));
 
     List<String> peers =
         replica.catalog().placement().coordinators().stream()
@@ -136,7 +143,8 @@ public final class Questions {
             .filter(prefix -> !prefix.equals(ownPrefix))
             .toList();
     placed.keySet().stream()
-        .filter(id -> !hasRoom || (!byId.containsKey(id) && peers.stream().noneMatch(id::startsWith)))
+        .filter(
+            id -> !hasRoom || (!byId.containsKey(id) && peers.stream().noneMatch(id::startsWith)))
         .toList()
         .forEach(this::delete);
     placeQueued();
@@ -147,7 +155,8 @@ public final class Questions {
 
   /** The first that lacks room holds back the rest, so that a large question has its turn too. */
   private void placeQueued() {
-    List<Question> queued = byId.values().stream().filter(one -> one.phase == Phase.QUEUED).toList();
+    List<Question> queued =
+        byId.values().stream().filter(one -> one.phase == Phase.QUEUED).toList();
     int placed = byId.size() - queued.size();
     for (Question question : queued) {
       if (!question.isAwaited() || deleting.contains(question.id)) {
@@ -167,8 +176,13 @@ public final class Questions {
 
   /** Makes room for those that wait, or fails the first if nothing could give way to it. */
   private boolean awaitsRoom(Question question, List<Question> queued) {
-    queued.stream().filter(one -> one.phase == Phase.QUEUED).skip(deleting.size()).forEach(one -> dropIdlest());
-    boolean mayFitLater = !deleting.isEmpty() || byId.values().stream().anyMatch(other -> other.phase != Phase.QUEUED);
+    queued.stream()
+        .filter(one -> one.phase == Phase.QUEUED)
+        .skip(deleting.size())
+        .forEach(one -> dropIdlest());
+    boolean mayFitLater =
+        !deleting.isEmpty()
+            || byId.values().stream().anyMatch(other -> other.phase != Phase.QUEUED);
     if (!mayFitLater) {
       question.finish(new QuestionResult.Failed(question.obstacle));
     }

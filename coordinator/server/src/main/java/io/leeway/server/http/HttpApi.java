@@ -1,9 +1,5 @@
 package io.leeway.server.http;
 
-import io.leeway.server.http.question.QuestionEndpoints;
-import io.leeway.server.http.question.Asker;
-import io.leeway.server.http.question.QuestionHistory;
-import io.leeway.server.http.question.QuestionsApart;
 import io.leeway.catalog.zookeeper.MemberHealth;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -31,6 +27,10 @@ import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.prometheus.Meters;
 import io.leeway.server.http.prometheus.PrometheusEndpoints;
 import io.leeway.server.http.prometheus.ScrapeEndpoints;
+import io.leeway.server.http.question.Asker;
+import io.leeway.server.http.question.QuestionEndpoints;
+import io.leeway.server.http.question.QuestionHistory;
+import io.leeway.server.http.question.QuestionsApart;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.Authorizer;
@@ -113,7 +113,7 @@ public final class HttpApi implements AutoCloseable {
   private final FreshReads freshReads = new FreshReads(vertx);
   private final History history = new History(HISTORY_BYTES);
   private final QuestionHistory questionHistory = new QuestionHistory(HISTORY_BYTES / 2);
-private final AlertOnsets onsets = new AlertOnsets();
+  private final AlertOnsets onsets = new AlertOnsets();
   private final ExecutorService historian =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("history", true));
   private final Connections connections = new Connections(HELD_BYTES, newcomers);
@@ -179,7 +179,8 @@ private final AlertOnsets onsets = new AlertOnsets();
 
   /** Receives the answers and notices of the coordinator. */
   public AnswerListener answerListener() {
-    return new QuestionsApart(feed, new AnswersOnly(new AnswerFeed(historian, List.of(questionHistory), () -> {})));
+    return new QuestionsApart(
+        feed, new AnswersOnly(new AnswerFeed(historian, List.of(questionHistory), () -> {})));
   }
 
   /**
@@ -217,7 +218,7 @@ private final AlertOnsets onsets = new AlertOnsets();
     ConsoleFiles.addTo(table);
     new ScrapeEndpoints(gateway, redundancy, meters, streams, clock).addTo(table);
     new QuestionEndpoints(new Asker(gateway, table), warnings, clock).addTo(table);
-new PrometheusEndpoints(gateway, table, history, questionHistory, clock).addRoutes(onsets);
+    new PrometheusEndpoints(gateway, table, history, questionHistory, clock).addRoutes(onsets);
     Reply description = description();
     table.add(HttpMethod.GET, "/v1/openapi.yaml", request -> Future.succeededFuture(description));
     if (sites != null) {

@@ -1,17 +1,17 @@
 package io.leeway.simulation.replay;
 
-import java.util.List;
-import java.util.SplittableRandom;
-import io.leeway.workload.Operation;
-import java.util.Collections;
-import io.leeway.workload.Workload;
-import org.jspecify.annotations.Nullable;
-import io.leeway.simulation.world.World;
-import java.util.ArrayList;
 import io.leeway.coordinator.question.QuestionResult;
 import io.leeway.model.query.Query;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.World;
+import io.leeway.workload.Operation;
 import io.leeway.workload.Selector;
+import io.leeway.workload.Workload;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks new questions after the warm-up. Each has a window of about a minute that no other has. One
@@ -38,30 +38,45 @@ public final class Askers {
   }
 
   void schedule(long startUs, int perSecond) {
-    List<Operation.Put> standing = workload.operations().stream().filter(Operation.Put.class::isInstance).map(Operation.Put.class::cast).toList();
+    List<Operation.Put> standing =
+        workload.operations().stream()
+            .filter(Operation.Put.class::isInstance)
+            .map(Operation.Put.class::cast)
+            .toList();
     long firstUs = startUs + workload.outline().warmupUs();
     long spanUs = startUs + workload.outline().durationUs() - LAST_ANSWER_US - firstUs;
     for (long n = 0; n < spanUs * perSecond / SECOND_US; n++) {
-      world.timeline().at(firstUs + random.nextLong(spanUs), () -> ask(standing.get(random.nextInt(standing.size()))));
+      world
+          .timeline()
+          .at(
+              firstUs + random.nextLong(spanUs),
+              () -> ask(standing.get(random.nextInt(standing.size()))));
     }
   }
 
   @Nullable Figures figures() {
     Collections.sort(waitsS);
-    return asked == 0 ? null : new Figures(asked, waitsS.size(), quantile(0.5), quantile(0.99), quantile(1));
+    return asked == 0
+        ? null
+        : new Figures(asked, waitsS.size(), quantile(0.5), quantile(0.99), quantile(1));
   }
 
   private void ask(Operation.Put like) {
-    Selector servers = ++asked % FLEET_WIDE_ONE_IN == 0 ? Selector.EVERYONE : like.expression().selector();
+    Selector servers =
+        ++asked % FLEET_WIDE_ONE_IN == 0 ? Selector.EVERYONE : like.expression().selector();
     Query question =
-        Query.parseQuestion("sum(avg_over_time(%s%s[%dms]))".formatted(like.expression().metric(), servers.text(List.of()), WINDOW_MS + asked));
+        Query.parseQuestion(
+            "sum(avg_over_time(%s%s[%dms]))"
+                .formatted(like.expression().metric(), servers.text(List.of()), WINDOW_MS + asked));
     long askedAtUs = world.timeline().nowUs();
-    CoordinatorHost coordinator = world.coordinators().get(random.nextInt(world.coordinators().size()));
+    CoordinatorHost coordinator =
+        world.coordinators().get(random.nextInt(world.coordinators().size()));
     coordinator.request(api -> api.ask(question, false, result -> note(result, askedAtUs)));
   }
 
   private void note(QuestionResult result, long askedAtUs) {
-    if (result instanceof QuestionResult.Answered answered && answered.answer().result().actOn() != null) {
+    if (result instanceof QuestionResult.Answered answered
+        && answered.answer().result().actOn() != null) {
       waitsS.add((world.timeline().nowUs() - askedAtUs) / (double) SECOND_US);
     }
   }

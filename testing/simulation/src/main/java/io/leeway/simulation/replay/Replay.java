@@ -1,7 +1,5 @@
 package io.leeway.simulation.replay;
 
-import org.jspecify.annotations.Nullable;
-import io.leeway.workload.judge.Figures;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
@@ -34,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a workload on a simulated cluster. */
 public final class Replay {
@@ -62,7 +61,10 @@ public final class Replay {
    * @param reportsPercent the reports into coordinators, by kind
    */
   public record Result(
-      Verdict verdict, Map<String, Double> messagesPercent, Map<String, Double> reportsPercent, Askers.@Nullable Figures questions) {}
+      Verdict verdict,
+      Map<String, Double> messagesPercent,
+      Map<String, Double> reportsPercent,
+      Askers.@Nullable Figures questions) {}
 
   private final World world = new World(1);
   private final Timeline timeline = world.timeline();
@@ -108,15 +110,17 @@ public final class Replay {
   }
 
   /** The same, while {@link Askers} ask so many questions a second. */
-  public static Result run(Workload workload, Setup setup, int questions, RecordFolder record) throws IOException {
+  public static Result run(Workload workload, Setup setup, int questions, RecordFolder record)
+      throws IOException {
     if (questions > 0 && workload.exporters().isPresent()) {
-      throw new IllegalArgumentException("questions need a workload of gauges, which may be handed over as series");
+      throw new IllegalArgumentException(
+          "questions need a workload of gauges, which may be handed over as series");
     }
     Replay replay = new Replay(workload, setup);
     replay.enrolFleet(setup.settings());
     Askers askers = new Askers(replay.world, workload);
-askers.schedule(replay.timeline.nowUs(), questions);
-replay.play(record);
+    askers.schedule(replay.timeline.nowUs(), questions);
+    replay.play(record);
     Outline outline = workload.outline();
     double streamed =
         workload.streamingMessagesPerSecond()
@@ -125,7 +129,8 @@ replay.play(record);
     return new Result(
         Judge.judge(workload, record),
         replay.traffic.messagesPercent(streamed),
-        replay.traffic.reportsPercent(streamed), askers.figures());
+        replay.traffic.reportsPercent(streamed),
+        askers.figures());
   }
 
   private void enrolFleet(Settings settings) {

@@ -23,7 +23,9 @@ public final class ReplayText {
     text.addSeries(verdict.series());
     Askers.Figures asked = result.questions();
     if (asked != null) {
-      text.add("%-24s %d of %d usable, after p50 %.3f, p99 %.3f, max %.3f s", "questions", asked.usable(), asked.asked(), asked.p50(), asked.p99(), asked.max());
+      text.add(
+          "%-24s %d of %d usable, after p50 %.3f, p99 %.3f, max %.3f s",
+          "questions", asked.usable(), asked.asked(), asked.p50(), asked.p99(), asked.max());
     }
     verdict.figures().faults().forEach(text::addFault);
     text.add("%-24s %8s", "offences", verdict.offences().isEmpty() ? "none" : verdict.offences());

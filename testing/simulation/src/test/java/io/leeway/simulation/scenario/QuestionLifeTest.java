@@ -1,26 +1,26 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.model.query.Query;
-import io.leeway.protocol.time.QuestionTimes;
-import io.leeway.coordinator.answer.Status;
-import java.util.List;
-import io.leeway.coordinator.answer.Answer;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.IntStream;
-import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
-import io.leeway.coordinator.question.QuestionResult;
-import io.leeway.protocol.time.Timetable;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.leeway.catalog.state.Command;
-import org.junit.jupiter.api.Test;
-import java.util.Set;
-import io.leeway.protocol.number.Range;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.question.QuestionResult;
+import io.leeway.model.query.Query;
+import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.QuestionTimes;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.CoordinatorHost;
-import io.leeway.agent.series.Labels;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How questions come, stay, go and give way, in a cluster of three coordinators. */
 class QuestionLifeTest {
@@ -80,7 +80,10 @@ class QuestionLifeTest {
 
   @Test
   void moreQuestionsThanFitTakeTurnsAndCostAStandingQueryNoBeat() {
-    List<List<QuestionResult>> results = IntStream.rangeClosed(1, 300).mapToObj(n -> send("sum(bytes * %d)".formatted(n), true)).toList();
+    List<List<QuestionResult>> results =
+        IntStream.rangeClosed(1, 300)
+            .mapToObj(n -> send("sum(bytes * %d)".formatted(n), true))
+            .toList();
 
     assertThat(fleet.answers("standing", 10)).allMatch(answer -> answer.status() == Status.BOUNDED);
 
@@ -96,7 +99,11 @@ class QuestionLifeTest {
     assertThat(placed()).hasSize(100);
 
     for (int n = 1; n <= 250; n++) {
-      assertThat(fleet.submit(new Command.PutQuery("q" + n, Query.parse("sum(bytes + %d) within 1%%".formatted(n))))).isTrue();
+      assertThat(
+              fleet.submit(
+                  new Command.PutQuery(
+                      "q" + n, Query.parse("sum(bytes + %d) within 1%%".formatted(n)))))
+          .isTrue();
     }
     fleet.runBeats(4);
 

@@ -1,16 +1,17 @@
 package io.leeway.server.http.prometheus;
 
-import org.jspecify.annotations.Nullable;
-import java.math.BigDecimal;
-import io.leeway.server.http.request.Routes.Reply;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.series.Selection.Value;
+import java.math.BigDecimal;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.util.List;
-import io.leeway.server.series.Selection.Value;
+import org.jspecify.annotations.Nullable;
 
 /** A successful reply of Prometheus's API. */
-record Envelope(String status, Object data, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
+record Envelope(
+    String status, Object data, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
   /** A series, and at least one of its values in order of time. */
   record Line(Map<String, String> labels, List<Value> values) {}
 
@@ -19,7 +20,8 @@ record Envelope(String status, Object data, @JsonInclude(JsonInclude.Include.NON
   }
 
   static Reply refusal(int status, String type, @Nullable String error) {
-    return Reply.json(status, Map.of("status", "error", "errorType", type, "error", String.valueOf(error)));
+    return Reply.json(
+        status, Map.of("status", "error", "errorType", type, "error", String.valueOf(error)));
   }
 
   static Object scalar(Value value) {
@@ -27,11 +29,21 @@ record Envelope(String status, Object data, @JsonInclude(JsonInclude.Include.NON
   }
 
   static Object vector(Stream<Line> lines) {
-    return result("vector", lines.map(line -> Map.of("metric", line.labels(), "value", pair(line.values().get(0)))));
+    return result(
+        "vector",
+        lines.map(line -> Map.of("metric", line.labels(), "value", pair(line.values().get(0)))));
   }
 
   static Object matrix(Stream<Line> lines) {
-    return result("matrix", lines.map(line -> Map.of("metric", line.labels(), "values", line.values().stream().map(Envelope::pair).toList())));
+    return result(
+        "matrix",
+        lines.map(
+            line ->
+                Map.of(
+                    "metric",
+                    line.labels(),
+                    "values",
+                    line.values().stream().map(Envelope::pair).toList())));
   }
 
   /** The items are made as they are written, since all at once they would be ten times as large. */

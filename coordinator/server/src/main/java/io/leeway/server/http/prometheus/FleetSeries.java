@@ -1,30 +1,31 @@
 package io.leeway.server.http.prometheus;
 
-import io.leeway.server.http.question.Midpoints;
-import java.util.TreeMap;
-import java.util.Collection;
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.question.QuestionResult.Answered;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.ResultForm;
-import io.leeway.server.http.request.Routes.Reply;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.HashMap;
-import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.roster.Roster;
-import java.util.ArrayList;
-import io.leeway.server.http.question.FleetNames;
-import io.leeway.server.http.question.QuestionHistory;
-import org.jspecify.annotations.Nullable;
-import java.util.SortedMap;
 import io.leeway.model.roster.Zone;
-import io.leeway.server.series.Steps;
-import io.leeway.server.http.question.Shortcomings;
-import java.util.LinkedHashMap;
-import static java.util.Objects.requireNonNull;
-import io.leeway.server.series.Selection.Value;
 import io.leeway.server.http.prometheus.Envelope.Line;
-import io.leeway.coordinator.question.QuestionResult.Answered;
+import io.leeway.server.http.question.FleetNames;
+import io.leeway.server.http.question.Midpoints;
+import io.leeway.server.http.question.QuestionHistory;
+import io.leeway.server.http.question.Shortcomings;
+import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.series.Selection.Value;
+import io.leeway.server.series.Steps;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The answers to one question, as the series that Prometheus would give. */
 final class FleetSeries {
@@ -50,23 +51,34 @@ final class FleetSeries {
     return latest;
   }
 
-  /** A question that is new has no answer for the moment at which it was sent, so gives its first. */
+  /**
+   * A question that is new has no answer for the moment at which it was sent, so gives its first.
+   */
   Reply instant(Steps asked, long receivedUs, QuestionHistory history) {
     SortedMap<Long, Midpoints> answers = new TreeMap<>(history.at(asked, latest));
-    if (asked.startUs() >= receivedUs - PRESENT_US && (answers.isEmpty() || latest.timestampUs() > receivedUs)) {
+    if (asked.startUs() >= receivedUs - PRESENT_US
+        && (answers.isEmpty() || latest.timestampUs() > receivedUs)) {
       answers = new TreeMap<>(Map.of(latest.timestampUs(), new Midpoints(latest)));
     }
     if (answers.isEmpty()) {
-      return Envelope.refusal(422, "execution", "nobody was asking this at that time; to look back up to 15 minutes, use offset");
+      return Envelope.refusal(
+          422,
+          "execution",
+          "nobody was asking this at that time; to look back up to 15 minutes, use offset");
     }
     Midpoints only = requireNonNull(answers.get(answers.firstKey()));
-    List<String> warnings = only.timestampUs() == latest.timestampUs() ? Shortcomings.of(latest) : warningsOfEarlier(answers.values());
+    List<String> warnings =
+        only.timestampUs() == latest.timestampUs()
+            ? Shortcomings.of(latest)
+            : warningsOfEarlier(answers.values());
     if (!only.isUsable()) {
       return unusable(warnings);
     }
     List<Line> lines = linesOf(answers);
     boolean isScalar = ResultForm.isScalar(expression.syntax()) && lines.size() == 1;
-    return Envelope.of(isScalar ? Envelope.scalar(lines.get(0).values().get(0)) : Envelope.vector(lines.stream()), warnings);
+    return Envelope.of(
+        isScalar ? Envelope.scalar(lines.get(0).values().get(0)) : Envelope.vector(lines.stream()),
+        warnings);
   }
 
   Reply range(Steps steps, QuestionHistory history) {
@@ -76,9 +88,11 @@ final class FleetSeries {
       if (!new Midpoints(latest).isUsable()) {
         return unusable(warnings);
       }
-      warnings.add("a question has values from when it was first asked, and this one has none for those times");
+      warnings.add(
+          "a question has values from when it was first asked, and this one has none for those times");
     } else if (warnings.isEmpty()) {
-      warnings.addAll(warningsOfEarlier(answers.values().stream().filter(Midpoints::isUsable).toList()));
+      warnings.addAll(
+          warningsOfEarlier(answers.values().stream().filter(Midpoints::isUsable).toList()));
     }
     return Envelope.of(Envelope.matrix(linesOf(answers).stream()), warnings);
   }
@@ -90,20 +104,31 @@ final class FleetSeries {
 
   private List<Line> linesOf(SortedMap<Long, Midpoints> answers) {
     if (answers.values().stream().mapToLong(Midpoints::size).sum() > MAX_VALUES) {
-      throw new IllegalArgumentException("that is over " + MAX_VALUES + " values; select fewer series, or give a longer step");
+      throw new IllegalArgumentException(
+          "that is over " + MAX_VALUES + " values; select fewer series, or give a longer step");
     }
     Map<Map<String, String>, List<Value>> bySeries = new LinkedHashMap<>();
     answers.forEach(
-        (atUs, answer) -> answer.forEach((labels, value) -> bySeries.computeIfAbsent(labels, first -> new ArrayList<>()).add(new Value(atUs, value))));
+        (atUs, answer) ->
+            answer.forEach(
+                (labels, value) ->
+                    bySeries
+                        .computeIfAbsent(labels, first -> new ArrayList<>())
+                        .add(new Value(atUs, value))));
     int order = ResultForm.sortOrderOf(expression.syntax());
     return bySeries.entrySet().stream()
         .map(one -> new Line(inFull(one.getKey()), one.getValue()))
-        .sorted((one, other) -> order * Double.compare(one.values().get(0).value(), other.values().get(0).value()))
+        .sorted(
+            (one, other) ->
+                order * Double.compare(one.values().get(0).value(), other.values().get(0).value()))
         .toList();
   }
 
   private Map<String, String> inFull(Map<String, String> answered) {
-    Map<String, String> labels = new TreeMap<>(serverLabels.computeIfAbsent(answered.getOrDefault("instance", ""), this::keptLabelsOf));
+    Map<String, String> labels =
+        new TreeMap<>(
+            serverLabels.computeIfAbsent(
+                answered.getOrDefault("instance", ""), this::keptLabelsOf));
     labels.putAll(answered);
     labels.values().removeIf(String::isEmpty);
     if (metric != null) {
@@ -126,7 +151,8 @@ final class FleetSeries {
   }
 
   private static Reply unusable(List<String> reasons) {
-    return Envelope.refusal(422, "execution", "there is no usable answer: " + String.join("; ", reasons));
+    return Envelope.refusal(
+        422, "execution", "there is no usable answer: " + String.join("; ", reasons));
   }
 
   private static List<String> warningsOfEarlier(Collection<Midpoints> answers) {

@@ -1,24 +1,27 @@
 package io.leeway.server.http.prometheus;
 
-import io.leeway.server.series.History;
-import java.util.function.Function;
-import java.util.concurrent.Callable;
-import io.leeway.server.http.request.Routes.Reply;
-import io.vertx.core.Future;
-import io.leeway.server.http.request.ApiRequest;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.List;
-import io.leeway.server.series.Selection;
-import java.util.function.BiFunction;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.http.question.FleetNames;
 import io.leeway.server.http.question.Words;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.series.History;
+import io.leeway.server.series.Selection;
 import io.leeway.server.series.Selection.Match;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Lists series, the names of their labels, and those labels' values. */
 record NameEndpoints(
-    PrometheusRoutes routes, History history, FleetNames fleet, BiFunction<ApiRequest, String, Future<FleetSeries>> asker) {
+    PrometheusRoutes routes,
+    History history,
+    FleetNames fleet,
+    BiFunction<ApiRequest, String, Future<FleetSeries>> asker) {
   /** Each is run over the whole history, or is a question. */
   private static final int MAX_SELECTORS = 32;
 
@@ -40,14 +43,18 @@ record NameEndpoints(
     Stream<Map<String, String>> ofFleet = found.stream().flatMap(FleetSeries::listed).distinct();
     return Envelope.of(
         Stream.concat(matches.stream().map(Match::labels), ofFleet).limit(form.limit()).iterator(),
-        found.stream().flatMap(series -> Stream.of(FleetNames.doubtsOf(series.latest()))).distinct().toList());
+        found.stream()
+            .flatMap(series -> Stream.of(FleetNames.doubtsOf(series.latest())))
+            .distinct()
+            .toList());
   }
 
   private Future<Reply> labelNames(ApiRequest request, PrometheusForm form) {
     Future<List<Words>> ofFleet =
         form.all("match[]").isEmpty()
             ? fleet.labels(request).map(List::of)
-            : askEach(form, selector -> asker.apply(request, selector).map(NameEndpoints::labelsOf));
+            : askEach(
+                form, selector -> asker.apply(request, selector).map(NameEndpoints::labelsOf));
     return words(request, form, ofFleet, match -> match.labels().keySet().stream());
   }
 
@@ -64,23 +71,33 @@ record NameEndpoints(
     if (!label.equals(FleetNames.NAME_LABEL)) {
       return fleet.valuesOf(request, label, selector);
     }
-    return asker.apply(request, selector).map(series -> Words.of(series.listed().map(labels -> labels.getOrDefault(label, ""))));
+    return asker
+        .apply(request, selector)
+        .map(series -> Words.of(series.listed().map(labels -> labels.getOrDefault(label, ""))));
   }
 
-  private Future<Reply> words(ApiRequest request, PrometheusForm form, Future<List<Words>> ofFleet, Function<Match, Stream<String>> ofMatch) {
+  private Future<Reply> words(
+      ApiRequest request,
+      PrometheusForm form,
+      Future<List<Words>> ofFleet,
+      Function<Match, Stream<String>> ofMatch) {
     return ofFleet.compose(
         found ->
             finish(
                 request,
                 form,
                 () -> {
-                  Words all = found.stream().reduce(Words.of(matching(form).flatMap(ofMatch)), Words::and);
-                  return Envelope.of(all.names().stream().limit(form.limit()).toList(), all.warnings());
+                  Words all =
+                      found.stream().reduce(Words.of(matching(form).flatMap(ofMatch)), Words::and);
+                  return Envelope.of(
+                      all.names().stream().limit(form.limit()).toList(), all.warnings());
                 }));
   }
 
   private Future<Reply> finish(ApiRequest request, PrometheusForm form, Callable<Reply> work) {
-    return selectorsOf(form).stream().anyMatch(Topic::isAnswers) ? routes.fromHistory(request, work) : routes.offLoop(request, work);
+    return selectorsOf(form).stream().anyMatch(Topic::isAnswers)
+        ? routes.fromHistory(request, work)
+        : routes.offLoop(request, work);
   }
 
   private Stream<Match> matching(PrometheusForm form) {
@@ -91,8 +108,13 @@ record NameEndpoints(
         .distinct();
   }
 
-  private static <T> Future<List<T>> askEach(PrometheusForm form, Function<String, Future<T>> question) {
-    List<Future<T>> asked = selectorsOf(form).stream().filter(selector -> !Topic.isAnswers(selector)).map(question).toList();
+  private static <T> Future<List<T>> askEach(
+      PrometheusForm form, Function<String, Future<T>> question) {
+    List<Future<T>> asked =
+        selectorsOf(form).stream()
+            .filter(selector -> !Topic.isAnswers(selector))
+            .map(question)
+            .toList();
     return Future.all(asked).map(all -> all.<T>list());
   }
 
@@ -104,6 +126,8 @@ record NameEndpoints(
   }
 
   private static Words labelsOf(FleetSeries series) {
-    return Words.of(series.listed().flatMap(labels -> labels.keySet().stream()), FleetNames.doubtsOf(series.latest()));
+    return Words.of(
+        series.listed().flatMap(labels -> labels.keySet().stream()),
+        FleetNames.doubtsOf(series.latest()));
   }
 }

@@ -1,25 +1,25 @@
 package io.leeway.server.http.prometheus;
 
 import io.leeway.model.work.WorkMeter;
-import java.util.Map;
-import io.vertx.core.Future;
+import io.leeway.server.alerting.AlertOnsets;
 import io.leeway.server.http.gateway.CoordinatorGateway;
-import io.leeway.server.series.MetricFamily;
-import java.util.stream.Collectors;
+import io.leeway.server.http.prometheus.Envelope.Line;
+import io.leeway.server.http.question.Asker;
+import io.leeway.server.http.question.FleetNames;
+import io.leeway.server.http.question.QuestionHistory;
 import io.leeway.server.http.request.ApiClock;
-import io.leeway.server.series.Selection;
 import io.leeway.server.http.request.ApiRequest;
-import java.util.List;
-import io.leeway.server.series.Steps;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.series.History;
+import io.leeway.server.series.MetricFamily;
+import io.leeway.server.series.Selection;
+import io.leeway.server.series.Steps;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.leeway.server.http.question.FleetNames;
-import io.leeway.server.http.question.QuestionHistory;
-import io.leeway.server.alerting.AlertOnsets;
-import io.leeway.server.http.question.Asker;
-import io.leeway.server.http.prometheus.Envelope.Line;
 
 /**
  * As much of Prometheus's HTTP API as Grafana, KEDA and promtool need. PromQL about the fleet is
@@ -31,7 +31,21 @@ public final class PrometheusEndpoints {
 
   /** Grafana chooses its endpoints by the version, so this is the one whose API is followed. */
   private static final Map<String, String> BUILD =
-      Map.of("application", "Leeway", "version", "2.42.0", "revision", "", "branch", "", "buildUser", "", "buildDate", "", "goVersion", "");
+      Map.of(
+          "application",
+          "Leeway",
+          "version",
+          "2.42.0",
+          "revision",
+          "",
+          "branch",
+          "",
+          "buildUser",
+          "",
+          "buildDate",
+          "",
+          "goVersion",
+          "");
 
   private final PrometheusRoutes routes;
   private final History history;
@@ -39,7 +53,12 @@ public final class PrometheusEndpoints {
   private final Asker asker;
   private final ApiClock clock;
 
-  public PrometheusEndpoints(CoordinatorGateway gateway, Routes routes, History history, QuestionHistory questions, ApiClock clock) {
+  public PrometheusEndpoints(
+      CoordinatorGateway gateway,
+      Routes routes,
+      History history,
+      QuestionHistory questions,
+      ApiClock clock) {
     this.routes = new PrometheusRoutes(routes, gateway);
     this.history = history;
     this.questions = questions;
@@ -53,7 +72,12 @@ public final class PrometheusEndpoints {
     routes.addBothWays("/api/v1/query_exemplars", (request, form) -> constant(List.of()));
     routes.addGet("/api/v1/metadata", (request, form) -> constant(metadata()));
     routes.addGet("/api/v1/status/buildinfo", (request, form) -> constant(BUILD));
-    new NameEndpoints(routes, history, new FleetNames(asker, routes.routes(), clock), (request, text) -> ask(request, text, false)).addRoutes();
+    new NameEndpoints(
+            routes,
+            history,
+            new FleetNames(asker, routes.routes(), clock),
+            (request, text) -> ask(request, text, false))
+        .addRoutes();
     new RuleEndpoints(routes, onsets).addRoutes();
   }
 
@@ -62,12 +86,20 @@ public final class PrometheusEndpoints {
     Steps steps = form.instant(nowUs);
     String text = form.text("query");
     if (text.replace(" ", "").equals(HEALTH_CHECK)) {
-      return routes.gateway().confirmUnlessAny(query -> true).compose(ready -> constant(Envelope.scalar(new Selection.Value(steps.startUs(), 2))));
+      return routes
+          .gateway()
+          .confirmUnlessAny(query -> true)
+          .compose(ready -> constant(Envelope.scalar(new Selection.Value(steps.startUs(), 2))));
     } else if (Topic.isAnswers(text)) {
       return routes.fromHistory(
-          request, () -> Envelope.of(Envelope.vector(linesOf(selectionOf(text).evaluateAt(history, steps.startUs()))), List.of()));
+          request,
+          () ->
+              Envelope.of(
+                  Envelope.vector(linesOf(selectionOf(text).evaluateAt(history, steps.startUs()))),
+                  List.of()));
     }
-    return ask(request, text, false).compose(series -> routes.offLoop(request, () -> series.instant(steps, nowUs, questions)));
+    return ask(request, text, false)
+        .compose(series -> routes.offLoop(request, () -> series.instant(steps, nowUs, questions)));
   }
 
   private Future<Reply> range(ApiRequest request, PrometheusForm form) {
@@ -75,13 +107,19 @@ public final class PrometheusEndpoints {
     String text = form.text("query");
     if (Topic.isAnswers(text)) {
       return routes.fromHistory(
-          request, () -> Envelope.of(Envelope.matrix(linesOf(selectionOf(text).evaluate(history, steps))), List.of()));
+          request,
+          () ->
+              Envelope.of(
+                  Envelope.matrix(linesOf(selectionOf(text).evaluate(history, steps))), List.of()));
     }
-    return ask(request, text, true).compose(series -> routes.offLoop(request, () -> series.range(steps, questions)));
+    return ask(request, text, true)
+        .compose(series -> routes.offLoop(request, () -> series.range(steps, questions)));
   }
 
   private Future<FleetSeries> ask(ApiRequest request, String text, boolean willRepeat) {
-    return asker.ask(request, text, willRepeat).compose(answered -> asker.roster().map(roster -> new FleetSeries(answered, roster)));
+    return asker
+        .ask(request, text, willRepeat)
+        .compose(answered -> asker.roster().map(roster -> new FleetSeries(answered, roster)));
   }
 
   private static Future<Reply> constant(Object data) {
@@ -99,7 +137,9 @@ public final class PrometheusEndpoints {
 
   private static Object metadata() {
     return MetricFamily.all().stream()
-        .collect(Collectors.toMap(MetricFamily::metricName, series -> List.of(Map.of("type", "gauge", "help", series.help(), "unit", ""))));
+        .collect(
+            Collectors.toMap(
+                MetricFamily::metricName,
+                series -> List.of(Map.of("type", "gauge", "help", series.help(), "unit", ""))));
   }
 }
-

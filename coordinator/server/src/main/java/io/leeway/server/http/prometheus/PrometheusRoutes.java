@@ -1,17 +1,19 @@
 package io.leeway.server.http.prometheus;
 
-import java.util.concurrent.Callable;
-import io.leeway.server.http.request.Routes;
-import io.leeway.server.http.request.Routes.Reply;
-import io.vertx.core.Future;
-import io.leeway.server.http.request.ApiRequest;
-import io.leeway.server.series.Selection;
-import io.leeway.server.http.gateway.CoordinatorGateway;
-import java.util.function.BiFunction;
-import io.leeway.server.http.request.ApiException;
-import io.leeway.model.work.WorkMeter;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
+
+import io.leeway.model.work.WorkMeter;
+import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.request.ApiException;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Routes;
+import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.series.Selection;
+import io.vertx.core.Future;
+import java.util.concurrent.Callable;
+import java.util.function.BiFunction;
+
 /** Adds endpoints that take Prometheus's parameters, and fail in its style. */
 record PrometheusRoutes(Routes routes, CoordinatorGateway gateway) {
   /** About two seconds of a worker, in which a request can test every series of a full history. */
@@ -38,7 +40,8 @@ record PrometheusRoutes(Routes routes, CoordinatorGateway gateway) {
     return gateway.confirmUnlessAny(query -> true).compose(ready -> offLoop(request, read));
   }
 
-  private Future<Reply> serve(ApiRequest request, BiFunction<ApiRequest, PrometheusForm, Future<Reply>> endpoint) {
+  private Future<Reply> serve(
+      ApiRequest request, BiFunction<ApiRequest, PrometheusForm, Future<Reply>> endpoint) {
     String inUrl = request.encodedParameters();
     return request
         .text(MAX_BODY_BYTES)
@@ -53,13 +56,16 @@ record PrometheusRoutes(Routes routes, CoordinatorGateway gateway) {
     Reply reply;
     if (failure instanceof ApiException refused) {
       int status = refused.code().httpStatus();
-      reply = Envelope.refusal(status, status < 500 ? "bad_data" : "unavailable", failure.getMessage());
+      reply =
+          Envelope.refusal(status, status < 500 ? "bad_data" : "unavailable", failure.getMessage());
     } else if (failure instanceof IllegalArgumentException) {
       reply = Envelope.refusal(400, "bad_data", failure.getMessage());
     } else if (failure instanceof Selection.NoUsableInterval) {
       reply = Envelope.refusal(422, "execution", failure.getMessage());
     } else if (failure instanceof WorkMeter.Overrun) {
-      reply = Envelope.refusal(422, "execution", "that takes too long; name a query, or use simpler patterns");
+      reply =
+          Envelope.refusal(
+              422, "execution", "that takes too long; name a query, or use simpler patterns");
     } else {
       return Future.failedFuture(failure);
     }

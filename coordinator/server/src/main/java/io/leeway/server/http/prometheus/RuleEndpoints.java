@@ -1,26 +1,28 @@
 package io.leeway.server.http.prometheus;
 
-import java.time.Instant;
-import io.leeway.server.series.ExportedLabels;
-import java.util.TreeMap;
-import io.leeway.server.alerting.ActiveAlerts;
-import io.leeway.protocol.time.Timetable;
-import io.leeway.server.http.request.Routes.Reply;
-import io.vertx.core.Future;
-import java.util.Map;
-import io.leeway.server.http.request.ApiRequest;
-import java.util.stream.Collectors;
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.StandingQuery;
-import java.util.List;
-import java.util.function.BiFunction;
-import java.util.Objects;
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.server.alerting.ActiveAlerts;
+import io.leeway.server.alerting.AlertOnsets;
 import io.leeway.server.alerting.AlertSnapshot;
 import io.leeway.server.http.question.Shortcomings;
-import io.leeway.server.alerting.AlertOnsets;
-import java.util.LinkedHashMap;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.series.ExportedLabels;
+import io.vertx.core.Future;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import static java.util.Objects.requireNonNull;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+
 /**
  * Shows the alerts as Prometheus shows its rules. Prometheus has no state for one that cannot be
  * decided, so that is pending, and its rule's health says why.
@@ -29,13 +31,25 @@ record RuleEndpoints(PrometheusRoutes routes, AlertOnsets onsets) {
   private static final int MAX_ALERTS_OF_A_STATE = 1_000;
 
   void addRoutes() {
-    routes.addGet("/api/v1/alerts", (request, form) -> reply(request, (snapshot, active) -> Map.of("alerts", alertsOf(active))));
+    routes.addGet(
+        "/api/v1/alerts",
+        (request, form) ->
+            reply(request, (snapshot, active) -> Map.of("alerts", alertsOf(active))));
     routes.addGet(
         "/api/v1/rules",
-        (request, form) -> reply(request, (snapshot, active) -> Map.of("groups", form.all("type").contains("record") ? List.of() : groupsOf(snapshot, active))));
+        (request, form) ->
+            reply(
+                request,
+                (snapshot, active) ->
+                    Map.of(
+                        "groups",
+                        form.all("type").contains("record")
+                            ? List.of()
+                            : groupsOf(snapshot, active))));
   }
 
-  private Future<Reply> reply(ApiRequest request, BiFunction<AlertSnapshot, List<ActiveAlerts.Item>, Object> data) {
+  private Future<Reply> reply(
+      ApiRequest request, BiFunction<AlertSnapshot, List<ActiveAlerts.Item>, Object> data) {
     return routes
         .gateway()
         .confirmUnlessAny(query -> query.query().alert() != null)
@@ -43,26 +57,47 @@ record RuleEndpoints(PrometheusRoutes routes, AlertOnsets onsets) {
         .compose(snapshot -> routes.offLoop(request, () -> envelop(snapshot, data)));
   }
 
-  private Reply envelop(AlertSnapshot snapshot, BiFunction<AlertSnapshot, List<ActiveAlerts.Item>, Object> data) {
+  private Reply envelop(
+      AlertSnapshot snapshot, BiFunction<AlertSnapshot, List<ActiveAlerts.Item>, Object> data) {
     ActiveAlerts active = ActiveAlerts.of(snapshot, onsets, "", MAX_ALERTS_OF_A_STATE);
     int unlisted = active.firing() + active.unknown() - active.alerts().size();
-    return Envelope.of(data.apply(snapshot, active.alerts()), unlisted == 0 ? List.of() : List.of(unlisted + " more alerts are not listed"));
+    return Envelope.of(
+        data.apply(snapshot, active.alerts()),
+        unlisted == 0 ? List.of() : List.of(unlisted + " more alerts are not listed"));
   }
 
   private static List<Object> groupsOf(AlertSnapshot snapshot, List<ActiveAlerts.Item> active) {
-    Map<String, List<ActiveAlerts.Item>> byQuery = active.stream().collect(Collectors.groupingBy(ActiveAlerts.Item::query));
+    Map<String, List<ActiveAlerts.Item>> byQuery =
+        active.stream().collect(Collectors.groupingBy(ActiveAlerts.Item::query));
     List<Object> rules =
-        new TreeMap<>(snapshot.alerts()).values().stream()
-            .map(alert -> ruleOf(alert, byQuery.getOrDefault(alert.query().id(), List.of())))
-            .toList();
+        new TreeMap<>(snapshot.alerts())
+            .values().stream()
+                .map(alert -> ruleOf(alert, byQuery.getOrDefault(alert.query().id(), List.of())))
+                .toList();
     return rules.isEmpty()
         ? List.of()
-        : List.of(Map.of("name", "leeway", "file", "leeway", "rules", rules, "interval", Timetable.DEFAULT.beatUs() / 1e6, "limit", 0, "evaluationTime", 0, "lastEvaluation", snapshot.now().toString()));
+        : List.of(
+            Map.of(
+                "name",
+                "leeway",
+                "file",
+                "leeway",
+                "rules",
+                rules,
+                "interval",
+                Timetable.DEFAULT.beatUs() / 1e6,
+                "limit",
+                0,
+                "evaluationTime",
+                0,
+                "lastEvaluation",
+                snapshot.now().toString()));
   }
 
   private static Object ruleOf(AlertSnapshot.Entry entry, List<ActiveAlerts.Item> active) {
     StandingQuery standing = entry.query();
-    AlertState state = Objects.requireNonNullElse(entry.answer().result().alert(), AlertState.UNKNOWN);
+    AlertState state =
+        Objects.requireNonNullElse(entry.answer().result().alert(), AlertState.UNKNOWN);
     Map<String, Object> rule = new LinkedHashMap<>();
     rule.put("type", "alerting");
     rule.put("name", standing.id());
@@ -74,7 +109,9 @@ record RuleEndpoints(PrometheusRoutes routes, AlertOnsets onsets) {
     rule.put("alerts", alertsOf(active));
     rule.put("health", state == AlertState.UNKNOWN ? "err" : "ok");
     if (state == AlertState.UNKNOWN) {
-      rule.put("lastError", "it cannot be decided: " + String.join("; ", Shortcomings.of(entry.answer())));
+      rule.put(
+          "lastError",
+          "it cannot be decided: " + String.join("; ", Shortcomings.of(entry.answer())));
     }
     rule.put("evaluationTime", 0);
     rule.put("lastEvaluation", timeOf(entry.answer().timestampUs()));
@@ -89,8 +126,19 @@ record RuleEndpoints(PrometheusRoutes routes, AlertOnsets onsets) {
     Map<String, String> labels = new TreeMap<>(Map.of("alertname", alert.query()));
     labels.putAll(alert.labels());
     labels.putAll(ExportedLabels.of(alert.group(), labels.keySet()));
-    Long sinceUs = alert.state() == AlertState.FIRING ? alert.firingSinceUs() : alert.unknownSinceUs();
-    return Map.of("labels", labels, "annotations", alert.annotations(), "state", spell(alert.state()), "activeAt", timeOf(Objects.requireNonNullElse(sinceUs, alert.timestampUs())), "value", "");
+    Long sinceUs =
+        alert.state() == AlertState.FIRING ? alert.firingSinceUs() : alert.unknownSinceUs();
+    return Map.of(
+        "labels",
+        labels,
+        "annotations",
+        alert.annotations(),
+        "state",
+        spell(alert.state()),
+        "activeAt",
+        timeOf(Objects.requireNonNullElse(sinceUs, alert.timestampUs())),
+        "value",
+        "");
   }
 
   private static String spell(AlertState state) {

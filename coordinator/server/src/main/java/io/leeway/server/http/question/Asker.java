@@ -1,14 +1,14 @@
 package io.leeway.server.http.question;
 
-import io.leeway.server.http.request.ApiRequest;
-import io.leeway.model.roster.Roster;
-import io.leeway.server.http.request.ApiException;
-import io.leeway.server.http.gateway.CoordinatorGateway;
-import io.leeway.model.query.Query;
 import io.leeway.coordinator.question.QuestionResult;
-import io.vertx.core.Future;
-import io.leeway.server.http.request.Routes;
 import io.leeway.coordinator.question.QuestionResult.Answered;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Roster;
+import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.request.ApiException;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Routes;
+import io.vertx.core.Future;
 
 /** Puts clients' questions to the coordinator. Use it on the API's loop. */
 public final class Asker {
@@ -24,7 +24,10 @@ public final class Asker {
   public Future<Answered> ask(ApiRequest request, String text, boolean willRepeat) {
     return routes
         .offLoop(request, () -> Query.parseQuestion(text))
-        .compose(query -> gateway.<QuestionResult>visitCostly(request, (api, reply) -> api.ask(query, willRepeat, reply)))
+        .compose(
+            query ->
+                gateway.<QuestionResult>visitCostly(
+                    request, (api, reply) -> api.ask(query, willRepeat, reply)))
         .map(Asker::requireAnswer);
   }
 

@@ -1,18 +1,18 @@
 package io.leeway.server.http.question;
 
-import java.util.function.ObjDoubleConsumer;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import io.leeway.coordinator.answer.Ranked;
-import java.util.TreeMap;
-import java.util.stream.DoubleStream;
-import io.leeway.protocol.number.Range;
-import java.util.List;
-import io.leeway.coordinator.answer.AlertState;
-import java.util.Map;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ObjDoubleConsumer;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /** An answer as plain numbers: the middle of each interval that may be acted on. */
 public final class Midpoints {
@@ -55,10 +55,10 @@ public final class Midpoints {
   }
 
   public int size() {
-return values.length;
-}
+    return values.length;
+  }
 
-public int missing() {
+  public int missing() {
     return missing;
   }
 
@@ -79,7 +79,11 @@ public int missing() {
       series = earlier.series;
       return bytes;
     }
-    return bytes + series.stream().flatMap(labels -> labels.values().stream()).mapToLong(value -> BYTES_PER_LABEL + 2L * value.length()).sum();
+    return bytes
+        + series.stream()
+            .flatMap(labels -> labels.values().stream())
+            .mapToLong(value -> BYTES_PER_LABEL + 2L * value.length())
+            .sum();
   }
 
   /** Returns whether the result could be acted on. */
@@ -94,7 +98,8 @@ public int missing() {
       Map<String, String> own = new TreeMap<>(labels);
       own.putAll(leader.labels().isEmpty() ? Map.of("instance", leader.source()) : leader.labels());
       series.add(own);
-      middles.add((isOfAll || leader.reported() == null ? leader.range() : leader.reported()).middle());
+      middles.add(
+          (isOfAll || leader.reported() == null ? leader.range() : leader.reported()).middle());
     }
     Range usable = isOfAll ? result.range() : result.reported();
     if (usable != null && result.ranking().isEmpty()) {

@@ -1,19 +1,20 @@
 package io.leeway.server.http.question;
 
-import java.util.Deque;
 import io.leeway.coordinator.answer.Answer;
-import java.util.HashMap;
+import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.server.series.Steps;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import io.leeway.server.series.Steps;
-import java.util.Comparator;
-import java.util.NavigableMap;
-import java.util.List;
-import java.util.ArrayDeque;
-import io.leeway.coordinator.answer.AnswerListener;
-import java.util.Collections;
-import java.util.Map;
+
 /** What each question has been answered since it was first asked. Any thread may call. */
 public final class QuestionHistory implements AnswerListener {
   private record Kept(Midpoints answer, long bytes) {}
@@ -42,7 +43,8 @@ public final class QuestionHistory implements AnswerListener {
       charge(track, bytes);
     }
     while (freeBytes < 0) {
-      Track largest = Collections.max(byQuestion.values(), Comparator.comparingLong(track -> track.bytes));
+      Track largest =
+          Collections.max(byQuestion.values(), Comparator.comparingLong(track -> track.bytes));
       charge(largest, -largest.answers.remove().bytes());
     }
   }
@@ -59,7 +61,8 @@ public final class QuestionHistory implements AnswerListener {
   /** Returns the answer that was current at each step which had one, up to a question's latest. */
   public SortedMap<Long, Midpoints> at(Steps steps, Answer latest) {
     NavigableMap<Long, Midpoints> byTimestamp = new TreeMap<>();
-    answersTo(latest.query()).forEach(kept -> byTimestamp.put(kept.answer().timestampUs(), kept.answer()));
+    answersTo(latest.query())
+        .forEach(kept -> byTimestamp.put(kept.answer().timestampUs(), kept.answer()));
     byTimestamp.put(latest.timestampUs(), new Midpoints(latest));
     SortedMap<Long, Midpoints> byStep = new TreeMap<>();
     for (long atUs = steps.startUs(); atUs <= steps.endUs(); atUs += steps.stepUs()) {
@@ -72,11 +75,11 @@ public final class QuestionHistory implements AnswerListener {
   }
 
   private void charge(Track track, long bytes) {
-track.bytes += bytes;
-freeBytes -= bytes;
-}
+    track.bytes += bytes;
+    freeBytes -= bytes;
+  }
 
-private synchronized List<Kept> answersTo(String question) {
+  private synchronized List<Kept> answersTo(String question) {
     Track track = byQuestion.get(question);
     return track == null ? List.of() : List.copyOf(track.answers);
   }

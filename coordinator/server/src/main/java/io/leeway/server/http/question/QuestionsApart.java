@@ -1,14 +1,16 @@
 package io.leeway.server.http.question;
 
-import java.util.stream.Stream;
-import io.leeway.coordinator.answer.Answer;
-import java.util.List;
-import io.leeway.coordinator.answer.Notice;
 import io.leeway.catalog.state.StandingQuery;
-import io.leeway.coordinator.answer.Estimate;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Estimate;
+import io.leeway.coordinator.answer.Notice;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Keeps the news of questions from those who follow the standing queries. */
-public record QuestionsApart(AnswerListener standing, AnswerListener questions) implements AnswerListener {
+public record QuestionsApart(AnswerListener standing, AnswerListener questions)
+    implements AnswerListener {
   @Override
   public void onAnswers(List<Answer> answers) {
     if (answers.stream().noneMatch(QuestionsApart::isOfQuestion)) {

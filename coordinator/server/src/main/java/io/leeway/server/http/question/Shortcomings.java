@@ -1,13 +1,15 @@
 package io.leeway.server.http.question;
 
-import java.util.Objects;
-import java.util.ArrayList;
-import io.leeway.coordinator.answer.Reason;
-import java.util.stream.Collectors;
-import java.util.Locale;
-import java.util.List;
-import io.leeway.coordinator.answer.Answer;
 import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
 /** Says in sentences what an answer lacks, for clients that are given only plain numbers. */
 public final class Shortcomings {
   private static final int NAMES_SHOWN = 10;
@@ -21,9 +23,13 @@ public final class Shortcomings {
           switch (Objects.requireNonNullElse(answer.reason(), Reason.TOO_WIDE)) {
             case NO_SERIES -> "no server that reported has such series (no_series)";
             case NO_MEMBERS -> "no server is selected (no_members)";
-            case TOO_MANY_GROUPS -> "there are more series than an answer lists (too_many_groups): select fewer, or aggregate them";
-            case TOO_WIDE -> "a value is not known closely enough, and is left out (too_wide): end the query with a looser bound, such as \"within 5% or 0.01\"";
-            default -> "a value has no usable interval, and is left out (%s)".formatted(spell(requireNonNull(answer.reason())));
+            case TOO_MANY_GROUPS ->
+                "there are more series than an answer lists (too_many_groups): select fewer, or aggregate them";
+            case TOO_WIDE ->
+                "a value is not known closely enough, and is left out (too_wide): end the query with a looser bound, such as \"within 5% or 0.01\"";
+            default ->
+                "a value has no usable interval, and is left out (%s)"
+                    .formatted(spell(requireNonNull(answer.reason())));
           });
     }
     if (answer.missing() > 0) {
@@ -33,7 +39,9 @@ public final class Shortcomings {
                   answer.missing(),
                   answer.members(),
                   spell(answer.result().coverage().missing().reason()),
-                  answer.missingSources().stream().limit(NAMES_SHOWN).collect(Collectors.joining(", ")),
+                  answer.missingSources().stream()
+                      .limit(NAMES_SHOWN)
+                      .collect(Collectors.joining(", ")),
                   answer.missing() > NAMES_SHOWN ? ", ..." : ""));
     }
     return sentences;
