@@ -17,6 +17,7 @@ import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /** The nodes of all the expressions that are evaluated, with one node for equal parts. */
 final class Graph {
@@ -61,11 +63,8 @@ final class Graph {
 
   void add(Feed feed) {
     feeds.add(feed);
-    for (Node node : nodes.values()) {
-      if (node instanceof SelectorNode leaf) {
-        leaf.follow(feed);
-      }
-    }
+    leaves().forEach(leaf -> leaf.follow(feed));
+    offerLoans();
   }
 
   /** Takes a feed out of use. A window that lacks its samples is unknown, even a later one. */
@@ -91,7 +90,7 @@ final class Graph {
     if (!closed.isEmpty()) {
       long nowUs = nowUs();
       closed.values().removeIf(untilUs -> untilUs < nowUs);
-      if (!feed.hasBeenRead()) {
+      if (feed.scrapes() == 0) {
         closed.keySet().forEach(feed::inheritFrom);
       }
     }
@@ -102,11 +101,7 @@ final class Graph {
     Map<Feed, List<SavedWindow>> windows = new LinkedHashMap<>();
     feeds.forEach(feed -> windows.put(feed, new ArrayList<>()));
     closed.keySet().forEach(feed -> windows.put(feed, new ArrayList<>()));
-    for (Node node : nodes.values()) {
-      if (node instanceof SelectorNode leaf) {
-        leaf.saveLongWindows(windows);
-      }
-    }
+    leaves().forEach(leaf -> leaf.saveLongWindows(windows));
     long oldestUs = nowUs() - MICROSECONDS.convert(SeriesSelector.LONGEST_HISTORY);
     windows.keySet().removeIf(feed -> feed.readAtUs() < oldestUs);
     windows.keySet().removeIf(feed -> feed.metrics().isEmpty() && feed.recording() == null);
@@ -127,6 +122,7 @@ final class Graph {
   /** Takes new labels of the server. Only leaves have history, so no other node is kept. */
   void relabel(Labels next) {
     server = next;
+    leaves().forEach(SelectorNode::stopBorrowing);
     nodes
         .values()
         .removeIf(node -> !(node instanceof SelectorNode leaf && leaf.tryToRelabel(next)));
@@ -135,8 +131,19 @@ final class Graph {
   /** Frees every node that none of these expressions uses, and its history with it. */
   void keepOnly(Collection<Root> roots) {
     Set<Node> used = new HashSet<>();
-    roots.forEach(root -> used.addAll(root.nodes()));
+    roots.forEach(root -> Collections.addAll(used, root.nodes()));
     nodes.values().retainAll(used);
+    offerLoans();
+  }
+
+  private void offerLoans() {
+    leaves().forEach(leaf -> leaf.borrowFrom((SelectorNode) nodes.get(leaf.withoutMatchers())));
+  }
+
+  private Stream<SelectorNode> leaves() {
+    return nodes.values().stream()
+        .filter(SelectorNode.class::isInstance)
+        .map(SelectorNode.class::cast);
   }
 
   private Node nodeOf(ServerExpression expression, Set<Node> parts) {
