@@ -1,7 +1,7 @@
 package io.leeway.cli;
 
-import io.leeway.cli.client.AskCommand;
 import io.leeway.cli.client.ApplyCommand;
+import io.leeway.cli.client.AskCommand;
 import io.leeway.cli.client.BackupCommand;
 import io.leeway.cli.client.DrainCommand;
 import io.leeway.cli.client.ExplainCommand;
@@ -71,7 +71,7 @@ public final class Leeway {
           QueryCommand.class,
           WatchCommand.class,
           AskCommand.class,
-ExplainCommand.class,
+          ExplainCommand.class,
           ApplyCommand.class,
           StatusCommand.class,
           MetricCommand.class,

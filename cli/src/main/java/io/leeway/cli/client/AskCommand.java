@@ -1,13 +1,13 @@
 package io.leeway.cli.client;
 
-import io.leeway.client.Asked;
-import java.util.concurrent.Callable;
-import java.util.StringJoiner;
-import picocli.CommandLine.Parameters;
 import io.leeway.cli.Exit;
-import picocli.CommandLine.Mixin;
 import io.leeway.client.Answer;
+import io.leeway.client.Asked;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "ask",
@@ -37,7 +37,11 @@ public final class AskCommand implements Callable<Integer> {
     StringJoiner parts = new StringJoiner(System.lineSeparator().repeat(2));
     parts.add(
         "%s%n%s  %s  %s"
-            .formatted(asked.question(), AnswerText.timeOfDay(answer.timestampUs()), answer.status(), AnswerText.headline(answer)));
+            .formatted(
+                asked.question(),
+                AnswerText.timeOfDay(answer.timestampUs()),
+                answer.status(),
+                AnswerText.headline(answer)));
     AnswerText.tables(answer).forEach(table -> parts.add(table.toString()));
     return parts.toString();
   }

@@ -25,7 +25,7 @@ final class ClientOptions {
   private static final String LOCAL_CLUSTER = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
 
   private static final Duration BULK_TIMEOUT = Duration.ofMinutes(2);
-private static final Duration QUESTION_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration QUESTION_TIMEOUT = Duration.ofSeconds(30);
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;

@@ -77,7 +77,9 @@ class QuestionsTest {
 
     assertThat(asked.question()).isEqualTo("sum(free) within 1% tolerate 5% or 1 missing");
     assertThat(asked.answer().missingSources()).containsExactly("dead");
-    assertThat(330.0).isBetween(asked.answer().usable().orElseThrow().lo(), asked.answer().usable().orElseThrow().hi());
+    assertThat(330.0)
+        .isBetween(
+            asked.answer().usable().orElseThrow().lo(), asked.answer().usable().orElseThrow().hi());
     assertThat(client.ask("sum(free) tolerate 0 missing").answer().usable()).isEmpty();
   }
 

@@ -1,6 +1,5 @@
 package io.leeway.bench;
 
-import io.leeway.protocol.time.Timetable;
 import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.SimulatedFleet;
@@ -15,6 +14,7 @@ import io.leeway.bench.local.Starvation;
 import io.leeway.bench.local.TemporaryFolder;
 import io.leeway.bench.role.Setup;
 import io.leeway.client.LeewayClient;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
 import io.leeway.workload.generator.Generator;
@@ -96,7 +96,7 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
       out.accept("Enrolling %,d simulated servers".formatted(sources));
       try (SimulatedFleet servers = startFleet(workload, cluster);
           Background<?> fleet = Background.run("fleet", () -> playForEver(servers));
-Background<?> exporters = Background.run("exporters", () -> exportForEver(servers));
+          Background<?> exporters = Background.run("exporters", () -> exportForEver(servers));
           LeewayClient client = LeewayClient.builder(cluster.urls()).build()) {
         Setup setup = new Setup(client, workload, Timeline.nowUs() + STARTUP_US);
         setup.declareMetrics();

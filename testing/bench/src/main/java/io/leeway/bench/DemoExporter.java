@@ -1,15 +1,15 @@
 package io.leeway.bench;
 
 import io.leeway.agent.series.Feed;
-import io.leeway.agent.series.SeriesStore;
-import io.leeway.bench.fleet.Timeline;
-import java.util.List;
-import java.time.Duration;
-import io.leeway.agent.series.Scrape;
-import java.util.ArrayList;
-import java.util.SplittableRandom;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.SeriesStore;
+import io.leeway.bench.fleet.Timeline;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 
 /** The few labelled series of one of the demonstration's servers. */
 final class DemoExporter {
@@ -36,7 +36,8 @@ final class DemoExporter {
   DemoExporter(SeriesStore store, int server) {
     feed = store.addFeed(FeedConfig.of(Duration.ofSeconds(5)).withLabels(Labels.of("job", "demo")));
     random = new SplittableRandom(server).split();
-    usualFreeShare = server % SHORT_ONE_IN == SHORT_ONE_IN - 1 ? 0.05 : random.nextDouble(0.25, 0.6);
+    usualFreeShare =
+        server % SHORT_ONE_IN == SHORT_ONE_IN - 1 ? 0.05 : random.nextDouble(0.25, 0.6);
     count("node_network_transmit_bytes_total", "device", "eth0", 1e8);
     count("node_network_transmit_bytes_total", "device", "eth1", 1e7);
     count("http_requests_total", "code", "200", 900);
@@ -54,13 +55,18 @@ final class DemoExporter {
     loadedSeconds += load * (nowUs - readAtUs) / 1e6;
     readAtUs = nowUs;
     Scrape.Builder page = new Scrape.Builder(metric -> true);
-    counters.forEach(one -> page.add(one.metric(), one.labels(), Math.floor(one.usualRate() * loadedSeconds)));
+    counters.forEach(
+        one -> page.add(one.metric(), one.labels(), Math.floor(one.usualRate() * loadedSeconds)));
     page.add("node_memory_MemTotal_bytes", Labels.NONE, MEMORY_BYTES);
-    page.add("node_memory_MemAvailable_bytes", Labels.NONE, Math.floor(MEMORY_BYTES * usualFreeShare / load));
+    page.add(
+        "node_memory_MemAvailable_bytes",
+        Labels.NONE,
+        Math.floor(MEMORY_BYTES * usualFreeShare / load));
     feed.publish(page.build(), nowUs);
   }
 
   private void count(String metric, String label, String value, double meanRate) {
-    counters.add(new Counter(metric, Labels.of(label, value), meanRate * random.nextDouble(0.5, 1.5)));
+    counters.add(
+        new Counter(metric, Labels.of(label, value), meanRate * random.nextDouble(0.5, 1.5)));
   }
 }

@@ -72,9 +72,13 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Unless a network.json places them. Default: ${DEFAULT-VALUE}.")
   int coordinators;
 
-  // Questions are off by default, since they add their traffic to the figures. Turn them on to see how
+  // Questions are off by default, since they add their traffic to the figures. Turn them on to see
+  // how
   // long they wait and what they cost the standing queries. See journal/questions.md.
-  @Option(names = "--questions", paramLabel = "N", description = "Also ask so many new questions a second, after a warm-up of over a minute.")
+  @Option(
+      names = "--questions",
+      paramLabel = "N",
+      description = "Also ask so many new questions a second, after a warm-up of over a minute.")
   int questions;
 
   @Option(names = "--record", paramLabel = "DIR", description = "Keep the run's record here.")
@@ -95,7 +99,8 @@ public final class ReplayCommand implements Callable<Integer> {
     Workload workload = asSeries.applyTo(workloadOption.read());
     Replay.Result result =
         recordDir == null
-            ? Replay.run(workload, setup, questions) : Replay.run(workload, setup, questions, RecordFolder.create(recordDir));
+            ? Replay.run(workload, setup, questions)
+            : Replay.run(workload, setup, questions, RecordFolder.create(recordDir));
     output.print(result, ReplayText::of);
     return (result.verdict().offences().isEmpty() ? Exit.OK : Exit.FAILED).code();
   }

@@ -1,9 +1,8 @@
 package io.leeway.bench.fleet;
 
-import io.leeway.agent.series.SeriesStore;
-import java.util.function.BiFunction;
 import io.leeway.agent.AgentLoop;
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Shard;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 

@@ -122,11 +122,11 @@ final class SimulatedServer implements Life.Agent {
   }
 
   /** Its agent must be running. */
-synchronized SeriesStore store() {
-return Objects.requireNonNull(agent).series();
-}
+  synchronized SeriesStore store() {
+    return Objects.requireNonNull(agent).series();
+  }
 
-synchronized List<AgentRow> runs() {
+  synchronized List<AgentRow> runs() {
     return life == null ? List.of() : life.rows();
   }
 
