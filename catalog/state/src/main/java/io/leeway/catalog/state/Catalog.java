@@ -430,23 +430,30 @@ public final class Catalog {
 
   /** What {@link CatalogLog#compact} keeps in place of the entries so far. */
   public byte[] toSnapshot() {
-    WireWriter out = new WireWriter().octet(Versions.STORED).unsigned(revision);
-    settings.write(out);
-    rosters.write(out, scanner);
-    placement.write(out);
-    out.list(queries.byId().values(), StandingQuery::write);
-    out.list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())));
-    out.optional(leaseChange, LeaseChange::write);
-    fleet.write(out);
+    return draftSnapshot().finish();
+  }
+
+  SnapshotDraft draftSnapshot() {
+    SnapshotDraft draft = new SnapshotDraft();
+    settings.write(draft.now().octet(Versions.STORED).unsigned(revision));
+    rosters.write(draft);
+    placement.write(draft.now());
+    draft.listLater(queries.byId().values(), StandingQuery::write);
+    draft
+        .now()
+        .list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())))
+        .optional(leaseChange, LeaseChange::write);
+    fleet.write(draft);
+    WireWriter out = draft.now();
     knownRelays.write(out);
     writeOrder.write(out);
     readInstants.write(out);
     pages.write(out);
-    return out.toBytes();
+    return draft;
   }
 
+  /** Only keeps the scanner for later, so any thread may call this. */
   static Catalog fromSnapshot(byte[] snapshot, RosterScanner scanner) {
-
     return WireReader.decode(ByteBuffer.wrap(snapshot), in -> read(in, scanner));
   }
 
@@ -454,11 +461,7 @@ public final class Catalog {
     in.requireVersion(Versions.STORED, Versions.STORED);
     Catalog catalog =
         new Catalog(
-            in.unsigned(),
-            Settings.read(in),
-            RosterHistory.read(in, scanner),
-            Placement.read(in),
-            scanner);
+            in.unsigned(), Settings.read(in), RosterHistory.read(in), Placement.read(in), scanner);
     catalog.queries.follow(catalog.rosters.latest().metrics());
     in.list(StandingQuery::read).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {

@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import java.util.function.Supplier;
+
 /**
  * The durable, totally ordered log from which the catalog is built, as one coordinator sees it.
  * Entries are opaque here, and indexed 1, 2, 3 and so on with no gaps.
@@ -26,6 +28,11 @@ public interface CatalogLog {
   /** Offers the state as of an index, of any size, so that the entries up to it can be dropped. */
   void compact(long index, byte[] snapshot);
 
+  /** The same for a state that is still to be encoded, which any thread may do. */
+  default void compactLater(long index, Supplier<byte[]> snapshot) {
+    compact(index, snapshot.get());
+  }
+
   /** Another coordinator has read a history that supersedes this view's. */
   default void onLaterHistory(HistoryId later) {}
 
@@ -36,6 +43,11 @@ public interface CatalogLog {
 
     /** Stands in for all entries up to the index, which is beyond the last one delivered. */
     void onSnapshot(long index, byte[] snapshot);
+
+    /** Does the part of {@link #onSnapshot} that any thread may do, and returns the rest. */
+    default Runnable prepare(long index, byte[] snapshot) {
+      return () -> onSnapshot(index, snapshot);
+    }
 
     /** The next committed entry. */
     void onEntry(long index, byte[] entry);

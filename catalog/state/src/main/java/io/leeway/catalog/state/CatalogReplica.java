@@ -305,10 +305,22 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   @Override
   public void onSnapshot(long index, byte[] snapshot) {
-    if (conversion.takeSnapshot(snapshot)) {
-      return;
+    prepare(index, snapshot).run();
+  }
+
+  @Override
+  public Runnable prepare(long index, byte[] snapshot) {
+    if (Conversion.isOld(snapshot)) {
+      return () -> conversion.takeOldSnapshot(snapshot);
     }
-    catalog = Catalog.fromSnapshot(snapshot, scanner);
+    Catalog read = Catalog.fromSnapshot(snapshot, scanner);
+    return () -> replaceBy(read);
+  }
+
+  private void replaceBy(Catalog read) {
+    conversion.onCurrentSnapshot();
+    scanner.startAgain();
+    catalog = read;
     writeSequence = catalog.writeSequence();
     compaction.onSnapshot();
     observer.onReplaced();
@@ -344,7 +356,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     }
     waits.poll(catalog, clock.monotonicUs());
     if (isCut || compaction.onEntry(entry.ticket(), bytes.length, catalog)) {
-      log.compact(index, catalog.toSnapshot());
+      log.compactLater(index, catalog.draftSnapshot()::finish);
     }
   }
 

@@ -34,12 +34,18 @@ final class Conversion {
     return old != null;
   }
 
-  /** Takes a snapshot and returns true, unless the snapshot is for today's catalog. */
-  boolean takeSnapshot(byte[] snapshot) {
-    boolean isOld = snapshot.length > 0 && Byte.toUnsignedInt(snapshot[0]) < Versions.STORED;
-    old = isOld ? OldCatalog.fromSnapshot(snapshot) : null;
-    isPastCut = !isOld;
-    return isOld;
+  static boolean isOld(byte[] snapshot) {
+    return snapshot.length > 0 && Byte.toUnsignedInt(snapshot[0]) < Versions.STORED;
+  }
+
+  void takeOldSnapshot(byte[] snapshot) {
+    old = OldCatalog.fromSnapshot(snapshot);
+    isPastCut = false;
+  }
+
+  void onCurrentSnapshot() {
+    old = null;
+    isPastCut = true;
   }
 
   /** Takes an entry and returns true, unless the entry is for today's catalog. */

@@ -15,7 +15,6 @@ import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.wire.WireReader;
-import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -352,12 +351,12 @@ public final class Fleet {
     return rosters.commit(edit, maintenance.untilUsBySource(), effect);
   }
 
-  void write(WireWriter out) {
-    maintenance.write(out);
-    retirements.write(out);
-    out.list(inventory.values(), Member::write);
-    outliers.write(out);
-    runs.write(out);
+  void write(SnapshotDraft draft) {
+    maintenance.write(draft.now());
+    retirements.write(draft.now());
+    draft.listLater(inventory.values(), Member::write);
+    outliers.write(draft.now());
+    runs.write(draft);
   }
 
   void read(WireReader in) {

@@ -9,6 +9,8 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -28,7 +30,8 @@ public final class RecordedRuns {
 
   private final RosterHistory rosters;
   private final Map<String, Member> inventory;
-  private final Map<String, Long> bySource = new LinkedHashMap<>();
+  private final Object2LongLinkedOpenHashMap<String> bySource =
+      new Object2LongLinkedOpenHashMap<>();
 
   /** Oldest first. */
   private final Map<RunId, Long> endedAtUs = new LinkedHashMap<>();
@@ -121,9 +124,8 @@ public final class RecordedRuns {
 
   /** Makes a source's record name a run, or none, and ends the run that it named. */
   void record(RunId run, long atUs) {
-    Long before = bySource.remove(run.source());
-    if (before != null) {
-      end(new RunId(run.source(), before), atUs);
+    if (bySource.containsKey(run.source())) {
+      end(new RunId(run.source(), bySource.removeLong(run.source())), atUs);
     }
     if (run.number() != RunId.UNKNOWN) {
       bySource.put(run.source(), run.number());
@@ -168,8 +170,14 @@ public final class RecordedRuns {
     return expected != null && !pinsOf(zone).allowsSomeoneLike(expected);
   }
 
-  void write(WireWriter out) {
-    out.list(bySource.keySet(), (source, to) -> of(source).write(to));
+  void write(SnapshotDraft draft) {
+    Object2LongMap<String> copy = bySource.clone();
+    draft.later(
+        later ->
+            later.list(
+                copy.object2LongEntrySet(),
+                (run, to) -> new RunId(run.getKey(), run.getLongValue()).write(to)));
+    WireWriter out = draft.now();
     out.list(
         endedAtUs.entrySet(),
         (ending, to) -> {
@@ -180,7 +188,12 @@ public final class RecordedRuns {
   }
 
   void read(WireReader in) {
-    in.list(RunId::read).forEach(run -> bySource.put(run.source(), run.number()));
+    int runs = in.length();
+    bySource.ensureCapacity(runs);
+    for (int left = runs; left > 0; left--) {
+      RunId run = RunId.read(in);
+      bySource.put(run.source(), run.number());
+    }
     for (int left = in.length(); left > 0; left--) {
       endedAtUs.put(RunId.read(in), in.signed());
     }

@@ -4,12 +4,10 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
-import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -196,13 +194,13 @@ public final class RosterHistory {
     return new Outcome(Kind.DONE, effect.revision(), latestStartUs(), "");
   }
 
-  void write(WireWriter out, RosterScanner scanner) {
-    schedule.write(out, scanner);
+  void write(SnapshotDraft draft) {
+    draft.later(schedule.copy()::write);
   }
 
-  static RosterHistory read(WireReader in, RosterScanner scanner) {
-    RosterHistory history = new RosterHistory(RosterSchedule.read(in, scanner));
-    for (Zone zone : scanner.scan(history.latest().zones())) {
+  static RosterHistory read(WireReader in) {
+    RosterHistory history = new RosterHistory(RosterSchedule.read(in));
+    for (Zone zone : history.latest().zones()) {
       history.zoneByName.put(zone.name(), zone.number());
       zone.members().forEach(member -> history.zoneBySource.put(member.id(), zone.number()));
     }

@@ -1,7 +1,7 @@
 package io.leeway.catalog.state;
 
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.RosterCodec;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
@@ -150,29 +150,37 @@ final class RosterSchedule {
     }
   }
 
-  void write(WireWriter out, RosterScanner scanner) {
+  RosterSchedule copy() {
+    RosterSchedule copy = new RosterSchedule(settled.firstKey(), settled.firstEntry().getValue());
+    copy.settled.putAll(settled);
+    copy.proposals.addAll(proposals);
+    copy.startsByRevision.putAll(startsByRevision);
+    return copy;
+  }
+
+  void write(WireWriter out) {
     Map.Entry<Long, Roster> first = settled.firstEntry();
     Roster previous = first.getValue();
-    scanner.write(previous, out.signed(first.getKey()));
+    RosterCodec.write(previous, out.signed(first.getKey()));
     out.unsigned(settled.size() - 1);
     for (Map.Entry<Long, Roster> next : settled.tailMap(first.getKey(), false).entrySet()) {
-      scanner.writeChanges(previous, next.getValue(), out.signed(next.getKey()));
+      RosterCodec.writeChanges(previous, next.getValue(), out.signed(next.getKey()));
       previous = next.getValue();
     }
     out.unsigned(proposals.size());
     for (Proposal next : proposals) {
       out.unsigned(next.firstRevision()).unsigned(next.lastRevision()).signed(next.startUs());
-      scanner.writeChanges(previous, next.roster(), out);
+      RosterCodec.writeChanges(previous, next.roster(), out);
       previous = next.roster();
     }
     out.list(
         startsByRevision.entrySet(), (one, o) -> o.unsigned(one.getKey()).signed(one.getValue()));
   }
 
-  static RosterSchedule read(WireReader in, RosterScanner scanner) {
-    RosterSchedule schedule = new RosterSchedule(in.signed(), scanner.read(in));
+  static RosterSchedule read(WireReader in) {
+    RosterSchedule schedule = new RosterSchedule(in.signed(), RosterCodec.read(in));
     for (int left = in.length(); left > 0; left--) {
-      schedule.settled.put(in.signed(), scanner.readChanges(schedule.latest(), in));
+      schedule.settled.put(in.signed(), RosterCodec.readChanges(schedule.latest(), in));
     }
     for (int left = in.length(); left > 0; left--) {
       schedule.proposals.add(
@@ -180,7 +188,7 @@ final class RosterSchedule {
               in.unsigned(),
               in.unsigned(),
               in.signed(),
-              scanner.readChanges(schedule.latest(), in)));
+              RosterCodec.readChanges(schedule.latest(), in)));
     }
     for (int left = in.length(); left > 0; left--) {
       schedule.startsByRevision.put(in.unsigned(), in.signed());

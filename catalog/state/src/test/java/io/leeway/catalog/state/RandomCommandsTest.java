@@ -57,12 +57,14 @@ class RandomCommandsTest {
   private static void check(Catalog replayed, Command command, long stampUs, String seed) {
     byte[] before = replayed.toSnapshot();
     Catalog restarted = read(before);
+    SnapshotDraft draft = replayed.draftSnapshot();
 
     Outcome outcome = apply(replayed, command, stampUs);
 
     assertThat(outcome.problem()).as("%s: %s", seed, command).doesNotContain("not be applied");
     assertThat(apply(restarted, command, stampUs)).as("%s: %s", seed, command).isEqualTo(outcome);
     assertThat(restarted.toSnapshot()).as("%s: %s", seed, command).isEqualTo(replayed.toSnapshot());
+    assertThat(draft.finish()).as("%s: a draft from before %s", seed, command).isEqualTo(before);
     if (outcome.kind() != Kind.DONE) {
       Catalog untouched = read(before);
       assertThat(apply(untouched, new Command.Refuse(), stampUs).kind()).isNotEqualTo(Kind.DONE);

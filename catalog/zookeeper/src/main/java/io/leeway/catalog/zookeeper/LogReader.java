@@ -37,6 +37,9 @@ final class LogReader {
 
   private static final long RETRY_MS = 50;
 
+  /** A snapshot, and what is left to do with it on the listener's thread. */
+  private record Prepared(long index, Runnable rest) {}
+
   private final Ensemble ensemble;
   private final Snapshots snapshots;
   private final HistoryCheck historyCheck;
@@ -131,15 +134,28 @@ final class LogReader {
     }
   }
 
-  private Snapshot fetchSnapshot(long index) {
+  private Prepared fetchSnapshot(long index) {
     try {
-      return snapshots.fetch(index);
+      return prepare(snapshots.fetch(index));
     } catch (KeeperException | IOException | InterruptedException e) {
       throw new CompletionException(e);
     }
   }
 
-  private void onSnapshot(Snapshot snapshot, @Nullable Throwable failure) {
+  /** A snapshot that cannot be read must stop the listener, and not be fetched again. */
+  private Prepared prepare(Snapshot snapshot) {
+    try {
+      return new Prepared(snapshot.index(), listener.prepare(snapshot.index(), snapshot.state()));
+    } catch (RuntimeException e) {
+      return new Prepared(
+          snapshot.index(),
+          () -> {
+            throw e;
+          });
+    }
+  }
+
+  private void onSnapshot(Prepared snapshot, @Nullable Throwable failure) {
     if (failure != null) {
       LOG.info("Will try again to fetch the catalog's snapshot: {}", failure.getMessage());
       loop.schedule(this::resume, RETRY_MS, MILLISECONDS);
@@ -147,7 +163,7 @@ final class LogReader {
     }
     deliveredIndex = snapshot.index();
     historyCheck.onSnapshot(deliveredIndex);
-    deliver(to -> to.onSnapshot(snapshot.index(), snapshot.state()));
+    deliver(to -> snapshot.rest().run());
     resume();
   }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.client.ConnectStringParser;
@@ -54,7 +55,8 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
 
   private final Semaphore appendPermits = new Semaphore(MAX_APPENDS_IN_FLIGHT);
 
-  private final AtomicReference<@Nullable Snapshot> offeredSnapshot = new AtomicReference<>();
+  private final AtomicReference<@Nullable Supplier<Snapshot>> offeredSnapshot =
+      new AtomicReference<>();
 
   private final CompletableFuture<String> abandoned = new CompletableFuture<>();
 
@@ -149,8 +151,13 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
 
   @Override
   public void compact(long index, byte[] snapshot) {
+    compactLater(index, () -> snapshot);
+  }
+
+  @Override
+  public void compactLater(long index, Supplier<byte[]> snapshot) {
     // At most one offer waits, and a later one takes its place.
-    if (offeredSnapshot.getAndSet(new Snapshot(index, snapshot)) == null) {
+    if (offeredSnapshot.getAndSet(() -> new Snapshot(index, snapshot.get())) == null) {
       snapshotThread.execute(this::storeOfferedSnapshot);
     }
   }
@@ -193,7 +200,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   }
 
   private void storeOfferedSnapshot() {
-    Snapshot snapshot = Objects.requireNonNull(offeredSnapshot.getAndSet(null));
+    Snapshot snapshot = Objects.requireNonNull(offeredSnapshot.getAndSet(null)).get();
     try {
       new Snapshots(ensemble).store(snapshot);
     } catch (KeeperException | IOException e) {

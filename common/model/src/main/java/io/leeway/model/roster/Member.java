@@ -31,8 +31,7 @@ public record Member(
     Names.checkText("source id", id);
     Names.checkLabels(labels);
     SortedMap<String, String> shared = new TreeMap<>();
-    // A large fleet repeats a few thousand strings a million times.
-    labels.forEach((name, value) -> shared.put(name.intern(), value.intern()));
+    labels.forEach((name, value) -> shared.put(SharedNames.of(name), SharedNames.of(value)));
     labels = Collections.unmodifiableSortedMap(shared);
   }
 

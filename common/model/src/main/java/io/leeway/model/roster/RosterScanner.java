@@ -2,26 +2,26 @@ package io.leeway.model.roster;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
-import io.leeway.protocol.wire.WireReader;
-import io.leeway.protocol.wire.WireWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Does the work on rosters that grows with the fleet: searching, encoding and decoding. A {@link
- * Roster} and a {@link MemberSet} are only values.
+ * Searches rosters, which is work that grows with the fleet. A {@link Roster} and a {@link
+ * MemberSet} are only values.
  *
  * <p>One scan of a large fleet can outlast a heartbeat, so it reports {@link Progress} after each
  * zone. It keeps an index for each label that it has searched by. Use it on one thread.
@@ -161,66 +161,26 @@ public final class RosterScanner {
         };
   }
 
-  public void write(Roster roster, WireWriter out) {
-    out.unsigned(roster.version()).list(roster.metrics(), Metric::write);
-    out.unsigned(roster.zones().size());
-    scan(roster.zones()).forEach(zone -> zone.write(out));
-  }
-
-  /** Drops the indexes, since the new roster shares no zone with those that they were built for. */
-  public Roster read(WireReader in) {
-    long version = in.unsigned();
-    List<Metric> metrics = in.list(Metric::read);
-    Zone[] zones = new Zone[in.length()];
-    for (int number = 0; number < zones.length; number++) {
-      zones[number] = Zone.read(in);
-      WireReader.require(zones[number].number() == number, "a zone is out of place");
-      progress.onStep();
-    }
+  /** Drops the indexes, for rosters that share no zone with those that they were built for. */
+  public void startAgain() {
     indexByLabel.clear();
     newestDifferences.clear();
     searched = Roster.EMPTY;
     lastFound = MemberSet.NONE;
-    return new Roster(version, metrics, zones);
-  }
-
-  /** Writes only the zones that differ from those of an earlier version. */
-  public void writeChanges(Roster earlier, Roster roster, WireWriter out) {
-    out.unsigned(roster.version()).list(roster.metrics(), Metric::write);
-    List<Zone> changed =
-        roster.zones().stream().filter(zone -> zone != earlier.zone(zone.number())).toList();
-    out.unsigned(changed.size());
-    scan(changed).forEach(zone -> zone.write(out));
-  }
-
-  /** Reads what {@link #writeChanges} wrote. The result shares the other zones with the earlier. */
-  public Roster readChanges(Roster earlier, WireReader in) {
-    long version = in.unsigned();
-    List<Metric> metrics = in.list(Metric::read);
-    List<Zone> zones = new ArrayList<>(earlier.zones());
-    for (int left = in.length(); left > 0; left--) {
-      Zone zone = Zone.read(in);
-      WireReader.require(zone.number() <= zones.size(), "a zone is out of place");
-      if (zone.number() == zones.size()) {
-        zones.add(zone);
-      } else {
-        zones.set(zone.number(), zone);
-      }
-      progress.onStep();
-    }
-    return new Roster(version, metrics, zones.toArray(Zone[]::new));
   }
 
   /** In this roster or a newer one, so that the indexes never move back. */
   private MemberSet search(Selector selector, Roster roster) {
     searched = roster.version() >= searched.version() ? roster : searched;
-    int[] zones = findCandidateZones(selector, searched);
+    List<Int2ObjectMap<Positions>> indexed = new ArrayList<>();
+    int[] zones = findCandidateZones(selector, indexed);
+    boolean isAllIndexed = !indexed.isEmpty() && indexed.size() == selector.matchers().size();
     Census census = new Census(selector, null, zones.length);
     // The members of a regular expression are kept, or it would run again during a beat.
     boolean keepsMembers = hasPattern(selector);
     for (int number : zones) {
       Zone zone = searched.zones().get(number);
-      Positions members = zone.select(selector);
+      Positions members = isAllIndexed ? inAll(indexed, number) : zone.select(selector);
       if (members != null) {
         census.append(number, members.size(), keepsMembers ? zone.intern(members) : null);
       }
@@ -285,35 +245,52 @@ public final class RosterScanner {
     return newestDifferences.getFirst();
   }
 
-  /** The numbers, rising, of some zones outside which the selector has no members. */
-  private int[] findCandidateZones(Selector selector, Roster roster) {
-    IntList fewest = null;
+  /**
+   * Returns the numbers, rising, of some zones outside which the selector has no members.
+   *
+   * @param indexed is given, by zone, those who pass each test that an index settles by itself
+   */
+  private int[] findCandidateZones(Selector selector, List<Int2ObjectMap<Positions>> indexed) {
+    IntSet fewest = null;
     for (Matcher matcher : selector.matchers()) {
       String value = matcher.onlyValue();
-      if (value != null && !roster.zones().isEmpty() && !isLeftToSeries(matcher, roster)) {
-        IntList having = findZonesWith(matcher, value, roster);
+      if (value != null && !searched.zones().isEmpty() && !isLeftToSeries(matcher, searched)) {
+        ZoneIndex index = indexOf(matcher.label());
+        IntSet having = index.membersWith(value).keySet();
+        if (index.membersWith("").isEmpty() || matcher.equals(matcher.asWritten())) {
+          indexed.add(index.membersWith(value));
+        } else {
+          having = new IntOpenHashSet(having);
+          having.addAll(index.membersWith("").keySet());
+        }
         fewest = fewest == null || having.size() < fewest.size() ? having : fewest;
       }
     }
-    return fewest == null
-        ? roster.zonesUnlike(Roster.EMPTY)
-        : fewest.intStream().sorted().distinct().toArray();
+    int[] zones = fewest == null ? searched.zonesUnlike(Roster.EMPTY) : fewest.toIntArray();
+    Arrays.sort(zones);
+    return zones;
   }
 
   /** An index is kept only for a label that some source has, since clients can make up names. */
-  private IntList findZonesWith(Matcher matcher, String value, Roster roster) {
-    String label = matcher.label();
+  private ZoneIndex indexOf(String label) {
     ZoneIndex index = indexByLabel.computeIfAbsent(label, ZoneIndex::new);
-    index.moveTo(roster, this);
+    index.moveTo(searched, this);
     if (index.hasOnlyEmptyValue()) {
       indexByLabel.remove(label);
     }
-    IntList zones = index.zonesWith(value);
-    if (matcher.passesAbsent() && !index.zonesWith("").isEmpty()) {
-      zones = new IntArrayList(zones);
-      zones.addAll(index.zonesWith(""));
+    return index;
+  }
+
+  private static @Nullable Positions inAll(List<Int2ObjectMap<Positions>> indexed, int zone) {
+    Positions common = null;
+    for (Int2ObjectMap<Positions> byZone : indexed) {
+      Positions some = byZone.getOrDefault(zone, Positions.NONE);
+      common = common == null ? some : common.alsoIn(some);
+      if (common.size() == 0) {
+        return null;
+      }
     }
-    return zones;
+    return common;
   }
 
   private static boolean isLeftToSeries(Matcher matcher, Roster roster) {

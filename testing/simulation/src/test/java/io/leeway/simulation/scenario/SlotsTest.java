@@ -11,9 +11,8 @@ import io.leeway.link.Assignment;
 import io.leeway.link.Reassignment;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Plan;
-import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.RosterCodec;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.wire.WireReader;
@@ -92,11 +91,10 @@ class SlotsTest {
     scene.startRun("a0", "a", 1);
     assertSettlesAt(8);
 
-    RosterScanner scanner = new RosterScanner(Progress.IGNORED);
     WireWriter out = new WireWriter();
-    scanner.write(scene.catalog().rosters().latest(), out);
+    RosterCodec.write(scene.catalog().rosters().latest(), out);
     Roster read =
-        WireReader.decode(ByteBuffer.wrap(out.toBytes()), Integer.MAX_VALUE, scanner::read);
+        WireReader.decode(ByteBuffer.wrap(out.toBytes()), Integer.MAX_VALUE, RosterCodec::read);
 
     Zone copy = read.versionOf(zone());
     assertThat(copy.slots()).isEqualTo(3);

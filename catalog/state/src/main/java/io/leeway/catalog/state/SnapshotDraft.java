@@ -1,0 +1,40 @@
+package io.leeway.catalog.state;
+
+import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * A snapshot that is begun on the catalog's thread, and can be finished on any other. The small
+ * parts are encoded at once. The large ones are immutable values or copies, and are encoded later.
+ */
+final class SnapshotDraft {
+  private final List<Consumer<WireWriter>> parts = new ArrayList<>();
+
+  /** Returns the writer of the next part. */
+  WireWriter now() {
+    WireWriter part = new WireWriter();
+    parts.add(out -> out.append(part));
+    return part;
+  }
+
+  /** Adds a part, which must read nothing that can still change. */
+  void later(Consumer<WireWriter> part) {
+    parts.add(part);
+  }
+
+  /** Adds a list of immutable items. */
+  <T> void listLater(Collection<T> items, BiConsumer<T, WireWriter> write) {
+    List<T> copy = new ArrayList<>(items);
+    later(out -> out.list(copy, write));
+  }
+
+  byte[] finish() {
+    WireWriter out = new WireWriter();
+    parts.forEach(part -> part.accept(out));
+    return out.toBytes();
+  }
+}
