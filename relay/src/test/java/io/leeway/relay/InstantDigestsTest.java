@@ -24,7 +24,6 @@ import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.keyed.EncodedExpression;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.number.Range;
@@ -60,7 +59,7 @@ class InstantDigestsTest {
               .mapToObj(source -> new Assignment.Enrolled("s" + source, 0, Limits.NONE))
               .toList());
   private final SourceTable sourceTable = new SourceTable();
-  private final DigestChecker checker = new DigestChecker(assignment, new KeyPool());
+  private final DigestChecker checker = new DigestChecker(assignment);
   private long instantUs;
   private InstantReports reports = new InstantReports(0, List.of(), List.of());
 
@@ -124,7 +123,7 @@ class InstantDigestsTest {
     Digest digest = beat(900, -400, 30, 700, -800);
 
     assertThat(digest.reports()).isOne();
-    Update update = Update.decode(digest.changes().updates(), new KeyPool()).get(0);
+    Update update = Update.decode(digest.changes().updates()).get(0);
     KeyedValue median = new Distribution(update.values()).quantile(new BigDecimal("0.5"));
     assertThat(requireNonNull(median).range()).isEqualTo(Range.exactly(1_030));
   }

@@ -3,11 +3,15 @@ package io.leeway.model.keyed;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,21 +25,42 @@ public final class Distribution {
   /** A summary has room for several times as many bins as this. */
   private static final int MOST_BINS = 500;
 
+  /** Missing members seldom add more bins than this. */
+  private static final int SPARE_BINS = 4;
+
   /** Stands for any number of values. It is more than all servers together can report. */
   private static final long COUNTLESS = 1L << 40;
 
-  private record Bin(Range range, long surely, long possibly) {}
+  private interface RankTest {
+    boolean passes(long below, long above);
+  }
 
-  private final List<Bin> bins = new ArrayList<>();
+  /** A double decides all but the closest calls, and is far quicker. */
+  private record Share(BigDecimal exactly, double roughly) {}
+
+  /* For each bin: its edges, and how many values it surely and possibly has. */
+  private final DoubleList lows;
+  private final DoubleList highs;
+  private final LongList sure;
+  private final LongList possible;
+
+  private long allSure;
+  private long allPossible;
 
   /** Takes a summary that {@link Combination#DISTRIBUTION} made. */
   public Distribution(KeyedSummary summary) {
-    for (KeyedValue count : summary.listed()) {
-      long surely = count.surely() == 0 ? 0 : countOf(Math.ceil(count.lo()));
+    int room = summary.size() + SPARE_BINS;
+    this.lows = new DoubleArrayList(room);
+    this.highs = new DoubleArrayList(room);
+    this.sure = new LongArrayList(room);
+    this.possible = new LongArrayList(room);
+    for (int cell = 0; cell < summary.size(); cell++) {
+      long surely = fewestOf(summary.lo(cell), summary.surely(cell));
       // A relay made the count, so it may hold no whole number.
-      bins.add(new Bin(Bins.rangeOf(count.key()), surely, Math.max(surely, countOf(count.hi()))));
+      long possibly = Math.max(surely, countOf(summary.hi(cell)));
+      add(Bins.rangeOf(summary.key(cell)), surely, possibly);
     }
-    if (summary.unlisted() != null) {
+    if (summary.hasRest()) {
       addUnknown(Range.ALL);
     }
   }
@@ -63,68 +88,101 @@ public final class Distribution {
   }
 
   /** Adds some values, of which so many certainly exist and so many may. */
-  public void add(Range range, int surely, int possibly) {
-    bins.add(new Bin(range, surely, possibly));
+  public void add(Range range, long surely, long possibly) {
+    lows.add(range.lo());
+    highs.add(range.hi());
+    sure.add(surely);
+    possible.add(possibly);
+    allSure += surely;
+    allPossible += possibly;
   }
 
   /** Adds any number of values. */
   public void addUnknown(Range range) {
-    bins.add(new Bin(range, 0, COUNTLESS));
+    add(range, 0, COUNTLESS);
   }
 
-  /** Returns how many values certainly exist. */
-  public long fewestValues() {
-    return bins.stream().mapToLong(Bin::surely).sum();
+  /** Returns how many values certainly exist, by a row of counts. */
+  public static long fewestValues(Rows counts, int row) {
+    long values = 0;
+    for (int cell = counts.start(row); cell < counts.end(row); cell++) {
+      values += fewestOf(counts.lo(cell), counts.surely(cell));
+    }
+    return values;
   }
 
   /** The value of nearest rank. Null if there is certainly no value. */
   public @Nullable KeyedValue quantile(BigDecimal q) {
-    long surely = fewestValues();
-    long possibly = bins.stream().mapToLong(Bin::possibly).sum();
-    if (possibly == 0) {
+    if (allPossible == 0) {
       return null;
     }
+    Share share = new Share(q, q.doubleValue());
+    // It is least if all the doubtful values below it exist, and none above it.
     return new KeyedValue(
         Key.NONE,
-        least(q, surely),
-        greatest(q, possibly),
-        (int) Math.min(surely, KeyedValue.MAX_HOLDERS),
-        (int) Math.min(possibly, KeyedValue.MAX_HOLDERS));
+        firstEdge(lows, possible, sure, allSure, (below, above) -> reaches(share, below, above)),
+        firstEdge(
+            highs,
+            sure,
+            possible,
+            allPossible,
+            (below, above) -> above == 0 || reaches(share, below, above)),
+        (int) Math.min(allSure, KeyedValue.MAX_HOLDERS),
+        (int) Math.min(allPossible, KeyedValue.MAX_HOLDERS));
   }
 
-  /** It is least if all the doubtful values below it exist, and none above it. */
-  private double least(BigDecimal q, long surely) {
-    bins.sort(Comparator.comparingDouble(bin -> bin.range().lo()));
+  /**
+   * Returns the lowest edge at which a test passes, by quickselect. The bins up to an edge have one
+   * kind of count, and those beyond it another. The test must pass at the highest edge.
+   */
+  private static double firstEdge(
+      DoubleList edges, LongList ifBelow, LongList ifAbove, long allIfAbove, RankTest test) {
+    int[] bins = new int[edges.size()];
+    Arrays.setAll(bins, bin -> bin);
+    double first = Double.NaN;
     long below = 0;
-    long above = surely;
-    for (Bin bin : bins) {
-      below += bin.possibly();
-      above -= bin.surely();
-      if (reaches(q, below, above)) {
-        return bin.range().lo();
+    long above = allIfAbove;
+    for (int left = bins.length; left > 0; ) {
+      double pivot = edges.getDouble(bins[Math.floorMod(HashCommon.mix(left), left)]);
+      long gained = 0;
+      long lost = 0;
+      for (int index = 0; index < left; index++) {
+        if (edges.getDouble(bins[index]) <= pivot) {
+          gained += ifBelow.getLong(bins[index]);
+          lost += ifAbove.getLong(bins[index]);
+        }
       }
-    }
-    return Range.ALL.lo();
-  }
-
-  private double greatest(BigDecimal q, long possibly) {
-    bins.sort(Comparator.comparingDouble(bin -> bin.range().hi()));
-    long below = 0;
-    long above = possibly;
-    for (Bin bin : bins) {
-      below += bin.surely();
-      above -= bin.possibly();
-      if (above == 0 || reaches(q, below, above)) {
-        return bin.range().hi();
+      boolean passes = test.passes(below + gained, above - lost);
+      if (passes) {
+        first = pivot;
+      } else {
+        below += gained;
+        above -= lost;
       }
+      int kept = 0;
+      for (int index = 0; index < left; index++) {
+        double edge = edges.getDouble(bins[index]);
+        if (passes ? edge < pivot : edge > pivot) {
+          bins[kept++] = bins[index];
+        }
+      }
+      left = kept;
     }
-    return Range.ALL.hi();
+    return first;
   }
 
   /** Whether the rank, which is at least 1, is among those below. */
-  private static boolean reaches(BigDecimal q, long below, long above) {
-    BigDecimal place = q.multiply(BigDecimal.valueOf(below + above));
+  private static boolean reaches(Share q, long below, long above) {
+    double beyond = below - q.roughly() * (below + above);
+    if (Math.abs(beyond) > 0x1p-40 * below) {
+      return beyond > 0;
+    }
+    BigDecimal place = q.exactly().multiply(BigDecimal.valueOf(below + above));
     return below > 0 && place.compareTo(BigDecimal.valueOf(below)) <= 0;
+  }
+
+  private static long fewestOf(double count, int holders) {
+    return holders == 0 ? 0 : countOf(Math.ceil(count));
   }
 
   private static long countOf(double count) {

@@ -61,6 +61,11 @@ public final class WireReader {
     }
   }
 
+  /** Returns a reader of bytes that this process wrote, for a caller that reads them bit by bit. */
+  public static WireReader ofTrusted(byte[] bytes) {
+    return new WireReader(ByteBuffer.wrap(bytes), Integer.MAX_VALUE);
+  }
+
   public static void require(boolean condition, String problem) {
     if (!condition) {
       throw new MalformedMessageException(problem);
@@ -162,6 +167,11 @@ public final class WireReader {
     byte[] value = new byte[lengthInBytes()];
     bytes.get(value);
     return value;
+  }
+
+  /** Returns the offset of the next byte. */
+  public int position() {
+    return bytes.position();
   }
 
   public boolean hasRemaining() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.simulation.evidence.AnyProposal;
+import io.leeway.simulation.evidence.RenewedKeys;
 import io.leeway.simulation.scenario.LateReports;
 import io.leeway.simulation.scenario.RareCases;
 import io.leeway.simulation.scenario.SteppedClocks;
@@ -40,16 +41,21 @@ class PlantedBugsTest {
         new Patch(
             "protocol.keyed.ReadingsDecoder",
             "edition = new Edition(encoded.edition());",
-            "var old = edition.keys; (edition = new Edition(encoded.edition())).keys.addAll(old.decodedIn(pool));")),
+            "var old = edition.keys; (edition = new Edition(encoded.edition())).keys.addAll(java.util.stream.IntStream.range(0, old.size()).mapToObj(name -> { var table = new KeyTable(); return table.key(old.numberOf(name, table)); }).toList());")),
+
+    /** An agent's keys keep the numbers that they had in the table of an earlier session. */
+    A_KEYS_NUMBER_OUTLASTS_ITS_TABLE(
+        "TrueSeries",
+        new Patch(
+            "protocol.keyed.SpeltKeys",
+            "Arrays.fill(numbers, -1);",
+            "for (int name = 0; name < size(); name++) { int right = table.numberOf(decode(name)); if (numbers[name] < 0 || numbers[name] >= table.size() || table.key(numbers[name]).length() != table.key(right).length()) numbers[name] = right; }")),
 
     /** A server that has no value of an expression is taken to have no such series. */
     UNKNOWN_IS_TAKEN_AS_NO_SERIES(
         "TrueSeries",
         new Patch(
-            "relay.evidence.TrueTallies",
-            "long extraBefore = running.extraSeries;",
-            "long extraBefore = running.extraSeries;"
-                + " if (columns.all().get(column).isEvaluatedByAgents()) reason = null;")),
+            "relay.evidence.Folder", "return ZoneReadings.reasonOf(reading);", "return null;")),
 
     /** A missing server is taken to add nothing to any key. */
     A_SILENT_SERVER_HOLDS_NO_KEY(
@@ -89,8 +95,8 @@ class PlantedBugsTest {
         "Containment|Lease|Membership",
         new Patch(
             "coordinator.evidence.ZoneEvidence",
-            "&& sources.allIn(present)",
-            "&& (sources.allIn(present) || latest.presence().complete())")),
+            "areAllPresent ||",
+            "latest.presence().complete() ||")),
 
     /** The catalog hears of the run all the same, so only the model of the fleet can tell. */
     A_DIGEST_LISTS_NO_UNDESCRIBED_RUN(
@@ -122,11 +128,36 @@ class PlantedBugsTest {
         "AnyProposal",
         new Patch(
             "coordinator.evidence.ZoneEvidence",
-            "&& tally.subject().equals(subject)",
-            "&& tally.subject().question().equals(subject.question())")),
+            "&& claimed.equals(subject)",
+            "&& claimed.question().equals(subject.question())")),
     A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_TALLY(
         "AnyProposal",
-        new Patch("coordinator.evidence.ZoneEvidence", "&& tally.subject().equals(subject)", "")),
+        new Patch("coordinator.evidence.ZoneEvidence", "&& claimed.equals(subject)", "")),
+    /** A session numbers its keys afresh in the table to which an earlier instant still refers. */
+    A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT(
+        "RenewedKeys",
+        new Patch(
+            "link.evidence.Layout",
+            "centres = kept;",
+            """
+            for (var field : KeyTable.class.getDeclaredFields()) {
+              try {
+                field.setAccessible(true);
+                field.set(centres.keys(), field.get(keys));
+              } catch (IllegalAccessException constant) {
+                continue;
+              }
+            }
+            centres = kept;
+            """)),
+    /** A key is given the number that it had in another instant's table. */
+    A_KEY_KEEPS_ITS_NUMBER_FROM_ANOTHER_TABLE(
+        "AnyProposal",
+        new Patch("protocol.keyed.KeyTable", "keys[hint] == other.keys[number]", "hint != NONE")),
+    /** A term goes on reading the number that its subject had at an earlier instant. */
+    A_REMEMBERED_NUMBER_IS_NOT_CHECKED(
+        "AnyProposal",
+        new Patch("coordinator.evidence.TallyNumbers", "== subjects[index]", "!= null")),
     /** A relay goes on combining the old subject's readings, until its layout next grows. */
     A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_COLUMN(
         "Containment|Membership",
@@ -167,11 +198,10 @@ while (layout.plans() < digest.changes().plans()) {
         "AnyProposal",
         new Patch(
             "relay.evidence.DigestChecker",
-            "requireNonNull(claims[number]).contains(truth.of(number))",
+            "space.claims.contains(number, truth.all(), space.index)",
             "true")),
     A_KEY_THAT_IS_LISTED_TWICE_PASSES_THE_CHECK(
-        "AnyProposal",
-        new Patch("model.keyed.KeyedSummary", "unmatched.size() < listed().size()", "false")),
+        "AnyProposal", new Patch("protocol.keyed.RowIndex", "return areDistinct;", "return true;")),
     ONLY_THE_RELAY_APPLIES_A_SCALE_FACTOR(
         "AnyProposal",
         new Patch(
@@ -180,7 +210,7 @@ while (layout.plans() < digest.changes().plans()) {
         "AnyProposal",
         new Patch(
             "coordinator.evidence.ZoneEvidence",
-            "requireNonNull(presentAtClaim[number])",
+            "requireNonNullElse(later, presentAtFirst)",
             "latest.presence().present()")),
 
     /** The two ends disagree: the coordinator keeps the centres from before a later digest. */
@@ -188,13 +218,13 @@ while (layout.plans() < digest.changes().plans()) {
         "Containment",
         new Patch(
             "coordinator.evidence.RelaySession",
-            "layout.apply(digest.changes(), digest.covered(), listener)",
+            "layout.apply(digest.changes(), digest.covered(), listener, claims)",
 """
 layout.apply(
     new Digest.Changes(digest.changes().plans(), digest.changes().factors(),
         digest.changes().updates(), digest.changes().recentres() && digest.first(),
         digest.changes().groups()),
-    digest.covered(), listener)
+    digest.covered(), listener, claims)
 """)),
 
     MEMBERS_COUNTED_IN_A_BIN_ARE_TAKEN_TO_BE_AT_ITS_LOWER_END(
@@ -207,58 +237,23 @@ layout.apply(
     A_TALLY_LEAVES_OUT_A_MEMBER(
         "Containment",
         new Patch(
-            "relay.evidence.SubjectsBySource",
-            "block[sources.get(member) - blockStart].add(numbers[subject]);",
-            "if (member > 0 || sources.size() <= 2) block[sources.get(member) - blockStart].add(numbers[subject]);")),
+            "relay.evidence.Folder",
+            "reports.isPresent(source) ? add(",
+            "reports.isPresent(source) && (member > 0 || members.size() <= 2) ? add(")),
 
     A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING(
         "Containment",
         new Patch(
             "coordinator.evidence.ZoneEvidence",
-            "int reporting = sources.size();",
-"""
-int reporting = sources.size();
-if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isSharp()) {
-  var ceilings = tally.summary().listed().stream()
-      .map(one -> new io.leeway.protocol.keyed.KeyedValue(
-          one.key(), one.hi(), one.hi(), one.surely(), one.possibly()))
-      .toList();
-  var summary = new io.leeway.model.keyed.KeyedSummary(ceilings, tally.summary().unlisted());
-  tally = new Tally(subject, summary, tally.unknown(), 0, tally.peak(), false);
-}
-""")),
-
-    /** A source that this coordinator has not heard of since it started is not a member. */
-    A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(
-        "Membership",
-        new Patch(
-            "coordinator.evidence.TermResults",
-            "if (missing == 0) {",
+            "int reporting = members - Absence.count(absences);",
             """
-            class Heard {
-              static final Map<Object, java.util.Set<String>> IDS = new java.util.WeakHashMap<>();
-            }
-            var heard = Heard.IDS.computeIfAbsent(outliers, life -> new java.util.HashSet<>());
-            var absent = new java.util.HashSet<String>();
-            for (Absence one : absences(summary, scope, new java.util.BitSet())) {
-              for (int i = 0; i < one.sources().size(); i++) {
-                absent.add(roster.zones().get(one.zone()).member(one.sources().get(i)).id());
+            int reporting = members - Absence.count(absences);
+            Rows rows = tallies.values();
+            if (subject(number).combination() == io.leeway.model.keyed.Combination.MAX && !tallies.isSharp(number)) {
+              for (int cell = rows.start(number); cell < rows.end(number); cell++) {
+                rows.set(cell, rows.hi(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
               }
             }
-            for (Slice slice : scope.slices()) {
-              for (int i = 0; i < slice.positions().size(); i++) {
-                String id = slice.zone().member(slice.positions().get(i)).id();
-                if (!absent.contains(id)) heard.add(id);
-              }
-            }
-            boolean neverHeard = absentZones == AbsentZones.SILENT && summary.givenUp() == missing
-                && summary.absences().stream().allMatch(one -> one.reason() == Reason.SOURCE_SILENT)
-                && java.util.Collections.disjoint(heard, absent);
-            if (neverHeard) {
-              return new TermResult(instantUs, summary.reporting(), summary, MissingMembers.NONE,
-                  true, overReported, overReported);
-            }
-            if (missing == 0) {
             """)),
 
     /** The partials of two coordinators that both have a zone are both added in. */
@@ -523,6 +518,7 @@ reports[source] = new SourceReport(
               entry(
                   Bug.A_GAUGE_HIDES_THE_SERIES_OF_OTHER_SOURCES,
                   new RareCases.SeriesBesideAGauge()),
+              entry(Bug.A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT, new RenewedKeys()),
               entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
               entry(
                   Bug.A_SHARE_IS_NOT_HELD_AGAINST_EACH_SUM_OF_A_RATIO,
