@@ -31,7 +31,8 @@ public record Member(
     Names.checkText("source id", id);
     Names.checkLabels(labels);
     SortedMap<String, String> shared = new TreeMap<>();
-    labels.forEach((name, value) -> shared.put(SharedNames.of(name), SharedNames.of(value)));
+    // A large fleet repeats a few thousand strings a million times.
+    labels.forEach((name, value) -> shared.put(name.intern(), value.intern()));
     labels = Collections.unmodifiableSortedMap(shared);
   }
 

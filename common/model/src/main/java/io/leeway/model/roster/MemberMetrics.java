@@ -1,7 +1,5 @@
 package io.leeway.model.roster;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
@@ -93,8 +91,7 @@ public record MemberMetrics(
           "a source can have at most " + Roster.MAX_METRICS + " metrics");
     }
     names.forEach(name -> Names.checkIdentifier("metric name", name));
-    SortedSet<String> sorted = new TreeSet<>();
-    names.forEach(name -> sorted.add(SharedNames.of(name)));
-    return List.copyOf(sorted);
+    // A large fleet repeats a few names many thousands of times.
+    return List.copyOf(names.stream().map(String::intern).distinct().sorted().toList());
   }
 }
