@@ -40,6 +40,21 @@ public final class ClockSync {
   private final Deque<Correction> corrections = new ArrayDeque<>(0);
   private final Clock clock;
   private final WallClock wall;
+
+  /** Whether the wall clock's error is an operator's promise, and not a measurement. */
+  private final boolean isPromised;
+
+  /**
+   * Whether the wall clock tells the time so much better than round trips that it is worth using.
+   */
+  private boolean isWallSharper;
+
+  /** Without its wall clock a relay must allow for this, even if a nearer one tells it the time. */
+  private long ownersRoundTripUs;
+
+  /** The clocks seem to have stood still, which the time service may not know until then. */
+  private long wallSuspectUntilUs = Long.MIN_VALUE;
+
   private @Nullable TimeFix measured;
 
   /** What the latest round trip alone gave. */
@@ -63,9 +78,12 @@ public final class ClockSync {
   /** Round trips begun before this may have spanned a halt of the monotonic clock. */
   private long awakeSinceUs;
 
+  private long knownSinceUs;
+
   public ClockSync(Clock clock, ClockError error) {
     this.clock = clock;
     this.wall = new WallClock(clock, error);
+    this.isPromised = error instanceof ClockError.Declared;
     this.awakeSinceUs = clock.monotonicUs();
     this.readAtUs = awakeSinceUs;
   }
@@ -81,6 +99,11 @@ public final class ClockSync {
     }
     TimeInterval byRoundTrip = measured.at(own.monotonicUs());
     wallRefuted |= wall.isErrorKnown() && !byRoundTrip.overlaps(own.time());
+    long sharpenedUs =
+        Math.min(byRoundTrip.latestUs(), own.time().latestUs())
+            - Math.max(byRoundTrip.earliestUs(), own.time().earliestUs());
+    long gainUs = Math.max(byRoundTrip.widthUs(), ownersRoundTripUs) - sharpenedUs;
+    isWallSharper = gainUs > ClockTimes.WORTHWHILE_GAIN_US / (isWallSharper ? 2 : 1);
     return new TimeFix(
         own.monotonicUs(), believesWall() ? byRoundTrip.intersect(own.time()) : byRoundTrip);
   }
@@ -91,6 +114,14 @@ public final class ClockSync {
    */
   public long awakeSinceUs() {
     return awakeSinceUs;
+  }
+
+  /**
+   * Returns the reading of the monotonic clock since which the time has been known. No round trip
+   * can show that both clocks stood still before it.
+   */
+  public long knownSinceUs() {
+    return knownSinceUs;
   }
 
   /** The reading of the monotonic clock by which {@link #read} is to be called again. */
@@ -130,6 +161,7 @@ public final class ClockSync {
    * seems to have been slow, since the clocks may be ahead.
    */
   public boolean onStamp(TimeInterval sent, long roundTripUs) {
+    ownersRoundTripUs = roundTripUs;
     TimeFix now = read();
     if (now == null || !isPlausible(sent)) {
       return false;
@@ -155,11 +187,21 @@ public final class ClockSync {
       raisedUs += lagUs;
       measured = new TimeFix(nowUs, new TimeInterval(sent.earliestUs(), known.latestUs() + lagUs));
     }
+    if (lagUs > ClockTimes.PROOF_MARGIN_US) {
+      suspectWall(nowUs);
+    }
     if (lagUs <= ReportTimes.SITE_ROUND_TRIP_US) {
       return false;
     }
     laggedAtUs = nowUs;
     return true;
+  }
+
+  /** The first round trips are slow, so at a start a faster one shows no lag. */
+  private void suspectWall(long nowUs) {
+    if (nowUs - awakeSinceUs > ClockTimes.SETTLING_US) {
+      wallSuspectUntilUs = nowUs + ClockTimes.TIME_SERVICE_POLL_US;
+    }
   }
 
   /**
@@ -180,9 +222,15 @@ public final class ClockSync {
     }
     TimeInterval fresh = echo.arrivingAt(nowUs).time();
     TimeInterval known = measured == null ? fresh : measured.at(nowUs);
+    knownSinceUs = measured == null ? nowUs : knownSinceUs;
     latestEcho = new TimeFix(nowUs, fresh);
     latestAskedAtUs = echo.askedAtUs();
     earliestOfTeller = echo.time().earliestUs() + fresh.latestUs() - echo.time().latestUs();
+    if (isOfRelay
+        && fresh.earliestUs() - known.earliestUs() > ClockTimes.UNSEEN_LAG_US
+        && fresh.latestUs() > known.latestUs()) {
+      suspectWall(nowUs);
+    }
     boolean knowsTooMuch =
         isOfRelay
             && !believesWall()
@@ -240,18 +288,17 @@ public final class ClockSync {
   }
 
   /**
-   * Returns the reading of the monotonic clock from which a report of an instant must cover all
-   * values. It allows for any lag with which that report would still be {@linkplain
-   * Dating#isCredible credible}, unless the lag breaks a declared clock error.
+   * Returns the reading of the monotonic clock before which an instant has not come, unless the
+   * clocks lag. A report's {@link Dating} shows any lag that does not break a declared clock error.
    *
    * @param now as {@link #read} last returned it
    */
-  public long coverFromUs(long instantUs, TimeFix now) {
+  public long beforeInstantUs(long instantUs, TimeFix now) {
     long fromUs = forInstant(instantUs, now).monotonicBefore(instantUs);
     if (!believesWall()) {
       fromUs = Math.min(fromUs, requireNonNull(latestEcho).monotonicBefore(instantUs));
     }
-    return fromUs - ClockTimes.UNSEEN_LAG_US;
+    return fromUs;
   }
 
   /**
@@ -276,9 +323,14 @@ public final class ClockSync {
     return new Dating(sent, doubted ? Dating.Basis.DOUBTED : Dating.Basis.EARLIER_ROUND_TRIPS);
   }
 
-  /** Whether the time rests on a declared error of the wall clock. */
+  /**
+   * Returns whether the time rests on the wall clock. A measured error knows nothing of a pause of
+   * the host, so it is relied on only where it gains much, and not after any sign of one.
+   */
   public boolean believesWall() {
-    return wall.isErrorKnown() && !wallRefuted;
+    return wall.isErrorKnown()
+        && !wallRefuted
+        && (isPromised || (isWallSharper && readAtUs >= wallSuspectUntilUs));
   }
 
   private static boolean isPlausible(TimeInterval time) {
