@@ -56,6 +56,7 @@ record CatalogChangeRouter(
       syncChangedQueries();
     } else if (command instanceof PageChange.Write write) {
       pages.onWritten(write);
+write.rows().forEach(row -> sharing.answered().onPageWritten(row.query()));
     } else if (!(command instanceof Refuse
         || command instanceof PageChange
         || command instanceof RecordRead
@@ -120,7 +121,7 @@ record CatalogChangeRouter(
       rounds.onQueryChanged(live, clock.monotonicUs());
     } else if (registry.remove(id)) {
       latestAnswers.delete(id);
-      pages.onDeleted(id);
+      pages.forget(id);
     }
   }
 

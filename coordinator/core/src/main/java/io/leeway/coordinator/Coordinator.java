@@ -164,6 +164,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             registry,
             latestAnswers,
             answerListener,
+            pages,
             wiring::answerTimes);
     this.retries = new Retries(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers);

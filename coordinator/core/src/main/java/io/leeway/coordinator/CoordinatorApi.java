@@ -1,4 +1,5 @@
 package io.leeway.coordinator;
+import java.util.stream.Collectors;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -231,7 +232,18 @@ public final class CoordinatorApi {
     sharing.awaitFirstAnswers(queries(ids), wallClock.read(), done);
   }
 
-  /** A coordinator of a large cluster has answers only to the queries that it is asked for. */
+  /** Returns whether this coordinator is among those that answer the query. */
+  public boolean answers(String queryId) {
+    LiveQuery query = registry.query(queryId);
+    return query != null && sharing.answered().includes(query);
+  }
+
+  /** Returns the ids of the queries of which it is the home. Each query has one. */
+  public Set<String> queriesAtHome() {
+    return sharing.answered().atHome().stream().map(query -> query.standing().id()).collect(Collectors.toSet());
+  }
+
+  /** Returns an unavailable answer unless this coordinator {@link #answers} the query. */
   public Answer latest(StandingQuery query) {
     return latestAnswers.serve(query, wallClock.read().time());
   }

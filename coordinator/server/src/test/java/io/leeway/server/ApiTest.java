@@ -303,6 +303,8 @@ class ApiTest {
           GET    | /healthz                     |                                     | 200 | alive
           GET    | /metrics                     |                                     | 200 | leeway_sources 3
           GET    | /metrics/queries?query=total |                                     | 200 | _status{query="total"}
+          GET    | /metrics/queries?share=own   |                                     | 200 | leeway_query_status
+          GET    | /metrics/queries?share=half  |                                     | 400 | share must be
           GET    | /api/v1/label/query/values   |                                     | 200 | total
           POST   | /api/v1/labels               |                                     | 200 | __name__
           GET    | /api/v1/labels?limit=1       |                                     | 200 | ["__name__"]

@@ -1,4 +1,5 @@
 package io.leeway.server;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import static io.leeway.server.Cluster.await;
 import static java.util.Objects.requireNonNull;
@@ -34,13 +35,19 @@ class LargeClusterTest {
               client::status,
               seen -> seen.sources() == 1 && seen.coordinators().size() == COORDINATORS);
       String home = requireNonNull(status.zones().get(0).owner());
-      hosts.remove(Integer.parseInt(home.substring(1)));
+      CoordinatorHost atHome = hosts.remove(Integer.parseInt(home.substring(1)));
 
       try (RawWatch early = new RawWatch(hosts.get(0).httpAddress(), "?query=total", 0)) {
         client.putQuery("total", "sum(load) within 1");
         await(() -> early.next("answer"), seen -> seen.get("status").asText().equals("bounded"));
       }
       await(cluster.client(hosts.get(1))::status, seen -> seen.answers().bounded() == 1);
+      assertThat(new Http(hosts.get(1).httpAddress()).get("/metrics/queries?share=own").text()).doesNotContain("\"total\"");
+      awaitReply(atHome, "/metrics/queries?share=own", "leeway_query_hi{query=\"total\"");
+client.putQuery("hot", "max(load) > 1");
+      for (CoordinatorHost host : hosts) {
+        awaitReply(host, "/v1/alerts", "\"firing\":1");
+      }
       awaitReply(hosts.get(1), "/v1/queries/total/answer", "\"bounded\"");
       awaitReply(hosts.get(2), "/v1/queries/total/history", "\"bounded\"");
       awaitReply(hosts.get(3), "/metrics/queries", "leeway_query_hi{query=\"total\"");

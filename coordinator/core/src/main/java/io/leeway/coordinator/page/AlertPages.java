@@ -57,7 +57,11 @@ final class AlertPages {
     }
   }
 
-  Review review(StandingQuery query, Answer answer, Catalog catalog, long nowUs) {
+  boolean hasUnwritten() {
+return !unwritten.isEmpty();
+}
+
+Review review(StandingQuery query, Answer answer, Catalog catalog, long nowUs) {
     Sightings sightings = new Sightings(query.query(), answer, catalog, absentees);
     List<Answer.Group> groups = sightings.groups();
     Collection<Page> rows = catalog.pages().of(query.id()).values();

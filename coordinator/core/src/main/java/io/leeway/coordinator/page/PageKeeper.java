@@ -1,4 +1,6 @@
 package io.leeway.coordinator.page;
+import io.leeway.model.query.Alert;
+import io.leeway.coordinator.share.AnsweredQueries;
 
 import static java.util.Objects.requireNonNull;
 
@@ -26,10 +28,10 @@ import java.util.function.LongSupplier;
 
 /**
  * Reviews every answer to an alert before clients get it, and writes the rows that follow from it.
- * Every coordinator does, and all but the first write of a row do nothing. No answer waits: one
+ * Each that answers it does, and all but the first write of a row do nothing. No answer waits: one
  * that a row or a missing value leaves unknown is offered again when that has come.
  */
-public final class PageKeeper {
+public final class PageKeeper implements AnsweredQueries.Pages {
   /** One write is under way at a time, and it takes no more rows once it has this much. */
   private static final long BYTES_PER_WRITE = 100_000;
 
@@ -115,7 +117,23 @@ public final class PageKeeper {
     }
   }
 
-  public void onDeleted(String query) {
+  /**
+   * A firing is followed until it is written. A wait of "for" is followed by every coordinator, so
+   * that a client finds its state at whichever it turns to.
+   */
+  @Override
+  public boolean mustFollow(StandingQuery query) {
+    Alert alert = query.query().alert();
+    if (alert == null) {
+      return false;
+    }
+    Followed followed = byQuery.get(query.id());
+    return (followed != null && followed.pages.hasUnwritten())
+        || (alert.forUs() > 0 && !replica.catalog().pages().of(query.id()).isEmpty());
+  }
+
+  @Override
+  public void forget(String query) {
     byQuery.remove(query);
     due.remove(query);
   }

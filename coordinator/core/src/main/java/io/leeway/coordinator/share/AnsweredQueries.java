@@ -1,4 +1,5 @@
 package io.leeway.coordinator.share;
+import io.leeway.catalog.state.StandingQuery;
 
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -19,21 +20,36 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * The queries that this coordinator answers. In a small cluster that is all of them. In a large one
- * it is those of which it is the {@link Homes home}, those that its clients want, and the alerts,
- * whose history a client must find at whichever coordinator it turns to. Over long links there is
+ * The queries that this coordinator answers. In a small cluster with few queries that is all of
+ * them. Otherwise it is its {@linkplain Homes share}, those that its clients want, and the alerts that
+ * their pages need it to follow. Over long links there is
  * no time to be told what to probe, so it also answers the queries that have members in its zones.
  */
 public final class AnsweredQueries {
 
-  /** Up to this many coordinators, sharing saves little, and each keeps every query's history. */
+  /**
+   * Up to this many coordinators and {@link #FEW_QUERIES}, sharing saves little, and each keeps every
+   * query's history.
+   */
   public static final int LARGEST_SMALL_CLUSTER = 5;
+
+  public static final int FEW_QUERIES = 500;
+
+  /** What the alerts' pages ask of the choice of queries. */
+  public interface Pages {
+    /** Returns whether this coordinator must answer the alert, whoever else does. */
+    boolean mustFollow(StandingQuery alert);
+
+    /** The query is no longer answered here. */
+    void forget(String query);
+  }
 
   private final String self;
   private final Supplier<AnswerTimes> times;
   private final TermRegistry registry;
   private final Homes homes;
   private final ClientInterest interest;
+private final Pages pages;
   private final OwnSubscription subscription;
 
   /** The numbers of the queries that are answered. It is not used while all are. */
@@ -52,10 +68,12 @@ public final class AnsweredQueries {
       String self,
       TermRegistry registry,
       AnswerListener clients,
+Pages pages,
       Supplier<AnswerTimes> times,
       Consumer<Subscription> peers) {
     this.self = self;
     this.times = times;
+this.pages = pages;
     this.registry = registry;
     this.homes = new Homes(self, registry);
     this.interest = new ClientInterest(clients);
@@ -109,6 +127,14 @@ public final class AnsweredQueries {
     return !requested.isEmpty();
   }
 
+  /** A row of the query's pages has been written. */
+  public void onPageWritten(String id) {
+    LiveQuery query = registry.query(id);
+    if (query != null && !includes(query) && pages.mustFollow(query.standing())) {
+      requested.set(query.number());
+    }
+  }
+
   public void onPlacementChanged() {
     placementChanged = true;
   }
@@ -120,9 +146,9 @@ public final class AnsweredQueries {
 
   /** Brings the subscription up to date, and returns the queries that are newly answered. */
   BitSet update(Roster roster, Placement placement, long nowUs) {
-    boolean isSmall = placement.coordinators().size() <= LARGEST_SMALL_CLUSTER;
+    boolean isSmall = placement.coordinators().size() <= LARGEST_SMALL_CLUSTER && registry.queries().size() <= FEW_QUERIES;
     registry.setShared(!isSmall);
-    if (!isSmall && nowUs >= mayReviewAtUs && areHomesStale(roster)) {
+    if (nowUs >= mayReviewAtUs && areHomesStale(roster)) {
       mayReviewAtUs = nowUs + SharingTimes.reviewGapUs(registry.queries().size());
       placementChanged = false;
       homesRegistryVersion = registry.version();
@@ -156,14 +182,19 @@ public final class AnsweredQueries {
         .filter(number -> !numbers().get(number))
         .mapToObj(registry::withNumber)
         .filter(Objects::nonNull)
-        .forEach(dropped -> registry.time().forget(dropped.standing()));
+        .forEach(this::forget);
     BitSet added = (BitSet) numbers().clone();
     added.andNot(before);
     return added;
   }
 
-  List<LiveQuery> atHome() {
+  public List<LiveQuery> atHome() {
     return homes.queries();
+  }
+
+  private void forget(LiveQuery dropped) {
+    registry.time().forget(dropped.standing());
+    pages.forget(dropped.standing().id());
   }
 
   private boolean areHomesStale(Roster roster) {
@@ -173,10 +204,9 @@ public final class AnsweredQueries {
   }
 
   private BitSet findShare() {
-    BitSet found = new BitSet();
-    homes.queries().forEach(query -> found.set(query.number()));
+    BitSet found = homes.numbers();
     for (LiveQuery query : registry.queries()) {
-      if (query.standing().query().alert() != null || interest.includes(query.standing().id())) {
+      if (interest.includes(query.standing().id()) || pages.mustFollow(query.standing())) {
         found.set(query.number());
       }
     }

@@ -1,4 +1,5 @@
 package io.leeway.coordinator.share;
+import java.util.BitSet;
 
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -19,12 +20,16 @@ import java.util.List;
  * zone needs nothing from any peer, a regional query has a home in its region, and homes fail over
  * with their zones. Coordinators may disagree about a home for a while. That costs only messages,
  * or a probe that is not made.
+ *
+ * <p>An alert is also answered by that zone's successor, so that it misses no beat when its home
+ * fails. If the zone has no successor, every coordinator stands in for one.
  */
 final class Homes {
   private final String self;
   private final TermRegistry registry;
   private final List<LiveQuery> queries = new ArrayList<>();
-  private final LongSet terms = new LongOpenHashSet();
+  private final BitSet numbers = new BitSet();
+private final LongSet terms = new LongOpenHashSet();
 
   Homes(String self, TermRegistry registry) {
     this.self = self;
@@ -35,6 +40,11 @@ final class Homes {
     return queries;
   }
 
+  /** Returns the numbers of its own queries, and of the alerts that it answers beside their homes. */
+  BitSet numbers() {
+    return (BitSet) numbers.clone();
+  }
+
   boolean includes(LiveTerm term) {
     return terms.contains(term.key());
   }
@@ -42,10 +52,16 @@ final class Homes {
   void update(Roster roster, Placement placement) {
     queries.clear();
     terms.clear();
+    numbers.clear();
     for (LiveQuery query : registry.queries()) {
-      if (placement.owns(self, zoneOf(query, roster))) {
+      int zone = zoneOf(query, roster);
+      if (placement.ownerOf(zone) == null || placement.owns(self, zone)) {
         queries.add(query);
+        numbers.set(query.number());
         query.terms().forEach(term -> terms.add(term.key()));
+      } else if (query.standing().query().alert() != null) {
+        String successor = placement.of(roster.zones().get(zone)).successor();
+        numbers.set(query.number(), successor.equals(self) || !placement.isActive(successor));
       }
     }
   }

@@ -44,9 +44,10 @@ public final class Sharing {
       TermRegistry registry,
       LatestAnswers latestAnswers,
       AnswerListener clients,
+AnsweredQueries.Pages pages,
       Supplier<AnswerTimes> times) {
     this.peers = peers;
-    this.answered = new AnsweredQueries(self, registry, clients, times, peers::broadcast);
+    this.answered = new AnsweredQueries(self, registry, clients, pages, times, peers::broadcast);
     if (answering == Answering.ALL) {
       answered.keepAnswering(Set.of(), Long.MAX_VALUE);
     }

@@ -20,13 +20,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** In a large cluster, each coordinator measures only the queries that it answers. */
-class SharedSuspensionTest implements AnswerListener {
+class SharedSuspensionTest implements AnswerListener, AnsweredQueries.Pages {
   private static final long READ_LAPSES_US = 300_000_000;
 
   private final Placement placement = Fixtures.placementOf(7);
   private final TermRegistry registry = Fixtures.registry();
   private final AnsweredQueries answered =
-      new AnsweredQueries("b", registry, this, () -> new AnswerTimes(0, 0, 0), changed -> {});
+      new AnsweredQueries("b", registry, this, this, () -> new AnswerTimes(0, 0, 0), changed -> {});
 
   @Test
   void queriesThatAReadMakesTooSlowHereAreStillSummarisedAndRecoverOnceItLapses() {
@@ -47,7 +47,13 @@ class SharedSuspensionTest implements AnswerListener {
     assertThat(queries).noneMatch(registry::isTooSlow);
   }
 
-  private LiveQuery put(int number) {
+  @Override
+public boolean mustFollow(StandingQuery alert) { return false; }
+
+@Override
+public void forget(String query) {}
+
+private LiveQuery put(int number) {
     Query query = Query.parse("count(load > " + number + ") within 1");
     return registry.put(new StandingQuery("q" + number, query, 1 + number, 0, "team"));
   }

@@ -1,4 +1,7 @@
 package io.leeway.server.alerting;
+import io.leeway.coordinator.answer.AlertState;
+import java.util.stream.Collectors;
+import java.util.HashSet;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problem why this coordinator may know less than the others, if it may
  * @param hasCatalog false until it has loaded the catalog, and so knows which alerts there are
- * @param alerts by query id
+ * @param alerts those that this coordinator answers, by query id
+ * @param pagingElsewhere the ids of the other alerts that have active pages
  * @param rankings the queries that {@link ServerRankings} has registered, by their own ids
  */
 public record AlertSnapshot(
@@ -33,8 +37,9 @@ public record AlertSnapshot(
     boolean hasCatalog,
     Instant now,
     Map<String, Entry> alerts,
-    Map<String, Entry> rankings,
-    List<PageEnds.End> ends,
+    Set<String> pagingElsewhere,
+Map<String, Entry> rankings,
+List<PageEnds.End> ends,
     Roster roster) {
 
   /** A query, its latest answer and its active pages. */
@@ -52,13 +57,18 @@ public record AlertSnapshot(
     Catalog catalog = api.catalog();
     Map<String, Entry> alerts = new HashMap<>();
     Map<String, Entry> rankings = new HashMap<>();
+    Set<String> pagingElsewhere = new HashSet<>();
     for (StandingQuery query : catalog.queries().values()) {
-      if (query.query().alert() != null) {
+      if (query.query().alert() != null && !api.answers(query.id())) {
+        if (catalog.pages().of(query.id()).values().stream().anyMatch(Page::isSent)) {
+          pagingElsewhere.add(query.id());
+        }
+      } else if (query.query().alert() != null) {
         List<Page> pages =
             catalog.pages().of(query.id()).values().stream().filter(Page::isSent).toList();
         alerts.put(query.id(), new Entry(query, api.latest(query), pages));
       } else if (query.isAlertRanking()) {
-        api.keepAnswering(Set.of(query.id()));
+        
         rankings.put(query.id(), new Entry(query, api.latest(query), List.of()));
       }
     }
@@ -67,10 +77,16 @@ public record AlertSnapshot(
         api.problem(),
         catalog.revision() > 0,
         instantOf(api.nowUs()),
-        alerts,
-        rankings,
-        catalog.pages().ends().all(),
+        alerts, pagingElsewhere, rankings, catalog.pages().ends().all(),
         catalog.rosters().latest());
+  }
+
+  /** Returns the ids of the alerts that have pages, or are not clear. */
+  Set<String> troubled() {
+    return alerts.values().stream()
+        .filter(alert -> !alert.pages().isEmpty() || alert.answer().result().alert() != AlertState.CLEAR)
+        .map(alert -> alert.query().id())
+        .collect(Collectors.toSet());
   }
 
   /** Returns a recorded time, or the present if a wrong clock has put that in the future. */

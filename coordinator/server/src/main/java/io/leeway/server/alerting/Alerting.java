@@ -76,7 +76,12 @@ public final class Alerting implements MeterBinder, AutoCloseable {
 
   private void look(CoordinatorAccess coordinator) throws InterruptedException {
     try {
-      AlertSnapshot snapshot = coordinator.snapshot();
+      AlertSnapshot snapshot = notifiers.isEmpty() ? coordinator.snapshot() : coordinator.snapshotOfAllPages();
+      coordinator.keepAnswering(ServerRankings.neededBy(snapshot));
+      if (!notifiers.isEmpty()) {
+        // A sender that stopped answering an alert would end what it had posted about it.
+        coordinator.keepAnswering(snapshot.troubled());
+      }
       notifiers.forEach(notifier -> notifier.offer(snapshot));
       List<String> problems =
           notifiers.stream().flatMap(notifier -> Stream.ofNullable(notifier.problem())).toList();

@@ -1,4 +1,7 @@
 package io.leeway.server.alerting;
+import io.leeway.coordinator.answer.Reason;
+import java.util.HashSet;
+import java.util.Set;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Outcome;
@@ -13,6 +16,32 @@ import java.util.concurrent.Executor;
 record CoordinatorAccess(CoordinatorApi api, Executor thread) {
   AlertSnapshot snapshot() throws ExecutionException, InterruptedException {
     return CompletableFuture.supplyAsync(() -> AlertSnapshot.take(api), thread).get();
+  }
+
+  /**
+   * Returns a snapshot for a sender, which posts every page and so needs the answers to all the
+   * alerts that have some.
+   */
+  AlertSnapshot snapshotOfAllPages() throws ExecutionException, InterruptedException {
+    AlertSnapshot first = snapshot();
+    Set<String> paging = new HashSet<>(first.pagingElsewhere());
+    first.alerts().values().stream()
+        .filter(alert -> !alert.pages().isEmpty() && alert.answer().reason() == Reason.NO_CURRENT_ANSWER)
+        .forEach(alert -> paging.add(alert.query().id()));
+    if (paging.isEmpty()) {
+      return first;
+    }
+    CompletableFuture<Boolean> answered = new CompletableFuture<>();
+    thread.execute(() -> api.whenAnswered(paging, () -> answered.complete(true)));
+    answered.get();
+    return snapshot();
+  }
+
+  /** Has some queries answered here for the next few minutes. */
+  void keepAnswering(Set<String> ids) {
+    if (!ids.isEmpty()) {
+      thread.execute(() -> api.keepAnswering(ids));
+    }
   }
 
   /** Returns whether the catalog now holds all that was committed before this call. */

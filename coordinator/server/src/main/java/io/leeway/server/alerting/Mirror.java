@@ -95,6 +95,7 @@ final class Mirror {
       Map<Map<String, String>, Posted> left = LabelOrder.newMap();
       left.putAll(posted);
       wanted.keySet().forEach(left::remove);
+      left.keySet().removeIf(labels -> snapshot.pagingElsewhere().contains(queryOf(labels)));
       snapshot.ends().forEach(end -> left.remove(labelsOf(end)));
       left.values().stream()
           .filter(last -> last.needsEnd(now))
@@ -115,7 +116,7 @@ final class Mirror {
   List<PageEnds.End> dueEnds(AlertSnapshot snapshot) {
     Set<String> queries =
         posted.keySet().stream()
-            .map(labels -> labels.getOrDefault(AlertmanagerAlert.QUERY_LABEL, ""))
+            .map(Mirror::queryOf)
             .collect(toSet());
     return snapshot.ends().stream()
         .filter(
@@ -201,7 +202,11 @@ final class Mirror {
             end.query(), end.metadata(), end.page(), PageFacts.ofEnded(end.page()), snapshot);
   }
 
-  private Map<String, String> labelsOf(PageEnds.End end) {
+  private static String queryOf(Map<String, String> labels) {
+return labels.getOrDefault(AlertmanagerAlert.QUERY_LABEL, "");
+}
+
+private Map<String, String> labelsOf(PageEnds.End end) {
     return messages.labels(end.query(), end.metadata(), end.page());
   }
 }

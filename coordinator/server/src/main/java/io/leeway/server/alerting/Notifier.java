@@ -103,7 +103,7 @@ final class Notifier implements AutoCloseable {
     BooleanSupplier sinceConfirmation = lifetimeFromNow();
     boolean isConfirmed = coordinator.confirmCatalog();
     BooleanSupplier isCurrent = isConfirmed ? sinceConfirmation : lifetimeFromNow();
-    AlertSnapshot snapshot = coordinator.snapshot();
+    AlertSnapshot snapshot = coordinator.snapshotOfAllPages();
     for (List<AlertmanagerAlert> batch : batchesOf(mirror.due(snapshot, isConfirmed))) {
       if (!isCurrent.getAsBoolean()) {
         break;

@@ -1,4 +1,5 @@
 package io.leeway.server.alerting;
+import java.util.stream.Collectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Names the servers behind a firing alert in its rows. An aggregate does not say who they are, so a
  * ranking of them is registered as an ordinary query for as long as the alert fires, and a count of
- * them too if a list is full. Every coordinator asks for the same ones, and a quiet alert costs
+ * them too if a list is full. Each coordinator that answers it asks for the same ones, and a quiet alert costs
  * nothing.
  */
 final class ServerRankings {
@@ -63,7 +64,7 @@ final class ServerRankings {
 
   /** Returns the results of an alert's count of its servers, by group, if it has one. */
   static Map<Labels, Result> countsOf(StandingQuery alert, AlertSnapshot snapshot) {
-    return resultsOf(countIdOf(alert), ServerRanking::countOf, alert, snapshot);
+    return resultsOf(countIdOf(alert.id()), ServerRanking::countOf, alert, snapshot);
   }
 
   /** Returns whether an alert on each series has so many groups that its answer may lack some. */
@@ -82,6 +83,15 @@ final class ServerRankings {
         && ServerRanking.isOfAShortfall(alert);
   }
 
+  /** Returns the ids of the registered queries that this coordinator's alerts need answers to. */
+  static Set<String> neededBy(AlertSnapshot snapshot) {
+    return snapshot.alerts().values().stream()
+        .filter(alert -> !alert.pages().isEmpty())
+        .flatMap(alert -> idsOf(alert.query().id()))
+        .filter(snapshot.rankings()::containsKey)
+        .collect(Collectors.toSet());
+  }
+
   /** Returns the writes that name servers, and that put and delete the queries that find them. */
   List<Command> changes(AlertSnapshot snapshot) {
     Instant now = snapshot.now();
@@ -95,15 +105,18 @@ final class ServerRankings {
     for (AlertSnapshot.Entry alert : snapshot.alerts().values()) {
       StandingQuery query = alert.query();
       if (alert.answer().result().alert() == AlertState.FIRING) {
-        require(idOf(query), ServerRanking::of, query, snapshot).ifPresent(changes::add);
+        require(idOf(query.id()), ServerRanking::of, query, snapshot).ifPresent(changes::add);
         if (listsTooFew(alert)
             || alert.pages().stream()
                 .anyMatch(page -> page.servers().size() >= ServerRanking.SERVERS)) {
-          require(countIdOf(query), ServerRanking::countOf, query, snapshot)
+          require(countIdOf(query.id()), ServerRanking::countOf, query, snapshot)
               .ifPresent(changes::add);
         }
         name(alert, snapshot).ifPresent(changes::add);
       }
+    }
+    for (String alert : snapshot.pagingElsewhere()) {
+      idsOf(alert).forEach(id -> neededAt.put(id, now));
     }
     for (String id : snapshot.rankings().keySet()) {
       if (neededAt.computeIfAbsent(id, unused -> now).plus(PAUSE).isBefore(now)) {
@@ -120,7 +133,7 @@ final class ServerRankings {
       return Optional.empty();
     }
     Map<Labels, Result> results = alert.results();
-    Map<Labels, Result> ranked = resultsOf(idOf(query), ServerRanking::of, query, snapshot);
+    Map<Labels, Result> ranked = resultsOf(idOf(query.id()), ServerRanking::of, query, snapshot);
     List<PageChange.Row> rows = new ArrayList<>();
     for (Page page : alert.pages()) {
       Result result = results.get(page.labels());
@@ -214,15 +227,17 @@ final class ServerRankings {
         query -> new Command.PutQuery(id, query, StandingQuery.RANKING_OWNER, Metadata.NONE));
   }
 
-  private static String idOf(StandingQuery alert) {
-    byte[] id = (StandingQuery.RANKING_PREFIX + alert.id()).getBytes(UTF_8);
-    return StandingQuery.RANKING_PREFIX
-        + (id.length <= Names.MAX_LENGTH ? alert.id() : UUID.nameUUIDFromBytes(id));
+  private static Stream<String> idsOf(String alert) {
+    return Stream.of(idOf(alert), countIdOf(alert));
   }
 
-  private static String countIdOf(StandingQuery alert) {
+  private static String idOf(String alert) {
+    byte[] id = (StandingQuery.RANKING_PREFIX + alert).getBytes(UTF_8);
     return StandingQuery.RANKING_PREFIX
-        + "count:"
-        + UUID.nameUUIDFromBytes(alert.id().getBytes(UTF_8));
+        + (id.length <= Names.MAX_LENGTH ? alert : UUID.nameUUIDFromBytes(id));
+  }
+
+  private static String countIdOf(String alert) {
+    return StandingQuery.RANKING_PREFIX + "count:" + UUID.nameUUIDFromBytes(alert.getBytes(UTF_8));
   }
 }

@@ -721,6 +721,7 @@ paths:
       summary: The current answers as series. With no query, those of all queries.
       parameters:
         - {name: query, in: query, schema: {type: array, items: {type: string}}}
+        - {name: share, in: query, description: Only the queries of which this coordinator is the home., schema: {type: string, enum: [own]}}
       responses:
         "200": {$ref: "#/components/responses/Scrape"}
         default: {$ref: "#/components/responses/Refusal"}

@@ -1,4 +1,5 @@
 package io.leeway.server.alerting;
+import java.util.Set;
 
 import static io.leeway.coordinator.answer.AlertState.CLEAR;
 import static io.leeway.coordinator.answer.AlertState.FIRING;
@@ -104,7 +105,7 @@ class ActiveAlertsTest {
     Map<String, AlertSnapshot.Entry> alerts =
         Map.of("Hot", new AlertSnapshot.Entry(QUERY, answer, List.of()));
     return new AlertSnapshot(
-        "c1", null, true, Instant.EPOCH, alerts, Map.of(), List.of(), Roster.EMPTY);
+        "c1", null, true, Instant.EPOCH, alerts, Set.of(), Map.of(), List.of(), Roster.EMPTY);
   }
 
   private static Answer answer(long timestampUs, AlertState ams, AlertState fra) {

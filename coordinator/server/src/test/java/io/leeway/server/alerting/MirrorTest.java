@@ -33,7 +33,8 @@ class MirrorTest {
   private List<Page> pages = List.of(page(Map.of()));
   private List<PageEnds.End> ends = List.of();
   private @Nullable String problem;
-  private int second = 110;
+  private boolean isAnswered = true;
+private int second = 110;
 
   @Test
   void aPageIsPostedAtOnceAndThenEveryFifteenSecondsButOnlyFromAConfirmedCatalog() {
@@ -137,6 +138,14 @@ class MirrorTest {
   }
 
   @Test
+  void aPageIsNotEndedBecauseItsAlertIsNoLongerAnsweredHere() {
+    post(Fate.TAKEN);
+    isAnswered = false;
+
+    assertThat(post(Fate.TAKEN)).isEmpty();
+  }
+
+  @Test
   void everyPageGetsItsTurnThoughOnlySomeFitInEachRound() {
     pages = IntStream.range(0, 500).mapToObj(site -> page(Map.of("site", "s" + site))).toList();
     Set<Map<String, String>> received = new HashSet<>();
@@ -215,7 +224,8 @@ class MirrorTest {
         problem,
         true,
         Instant.ofEpochSecond(second),
-        Map.of("Hot", Snapshots.entry(query, result, pages)),
+        isAnswered ? Map.of("Hot", Snapshots.entry(query, result, pages)) : Map.of(),
+isAnswered ? Set.of() : Set.of("Hot"),
         Map.of(),
         ends,
         Roster.EMPTY);

@@ -1,4 +1,5 @@
 package io.leeway.server.alerting;
+import java.util.Set;
 
 import static io.leeway.server.alerting.Snapshots.FIRING;
 import static io.leeway.server.alerting.Snapshots.result;
@@ -94,7 +95,7 @@ class ServerRankingsTest {
             Snapshots.entry(
                 Snapshots.query(alert, Map.of()),
                 result(FIRING, List.of(), missing),
-                List.of(Snapshots.page(Map.of()).naming(named)))),
+                List.of(Snapshots.page(Map.of()).naming(named)))), Set.of(),
         Map.of(ranking.id(), Snapshots.entry(ranking, result(null, leaders, missing), List.of())),
         List.of(),
         Roster.EMPTY.withZone(

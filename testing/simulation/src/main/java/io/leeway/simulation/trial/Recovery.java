@@ -140,15 +140,16 @@ final class Recovery {
   }
 
   private Stream<String> complaints(StandingQuery query, long beatUs) {
-    return context.world().coordinators().stream()
-            .anyMatch(host -> isGood(host.coordinatorApi().latest(query), query, beatUs))
+    List<CoordinatorHost> hosts = context.world().coordinators();
+    long answerers = hosts.stream().filter(host -> isGood(host.coordinatorApi().latest(query), query, beatUs)).count();
+    return answerers >= (query.query().alert() == null ? 1 : Math.min(2, hosts.size()))
         ? Stream.empty()
-        : Stream.of("no coordinator answers " + query.query() + " well");
+        : Stream.of("too few coordinators answer " + query.query() + " well");
   }
 
   private boolean mustAnswer(CoordinatorHost host, StandingQuery query) {
     return context.world().coordinators().size() <= ClusterSize.SMALL.most()
-        || query.query().alert() != null
+        || (query.query().alert() != null && query.query().alert().forUs() > 0 && !context.catalog().pages().of(query.id()).isEmpty())
         || watchers.isWatched(host, query.id());
   }
 

@@ -1,4 +1,6 @@
 package io.leeway.simulation.scenario;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.share.AnsweredQueries;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
@@ -143,11 +145,43 @@ class SharingTest {
   }
 
   @Test
-  void everyCoordinatorFollowsAnAlert() {
-    scene.put("high", "max(load) > 50 for 4s within 1");
+  void twoCoordinatorsFollowAQuietAlertAndItMissesNoBeatWhenEitherDies() {
+    scene.put("high", "max(load) > 5000 for 4s within 1");
     scene.run(2 * BEAT_US);
+    List<Host> both = answerers(scene.run(BEAT_US), "high");
+    assertThat(both).hasSize(2);
 
-    assertThat(answerers(scene.run(BEAT_US), "high")).hasSize(COORDINATORS);
+    both.get(0).kill();
+
+    assertThat(answersTo("high", scene.run(4 * BEAT_US)).stream().map(Answer::timestampUs).distinct()).hasSize(4);
+    assertThat(answerers(scene.run(BEAT_US), "high")).hasSize(2);
+  }
+
+  @Test
+  void everyCoordinatorFollowsAWaitAndFiresAtTheSameBeat() {
+    scene.put("joined", "sum(load{run='r1'}) > -1 for 4s within 1");
+    scene.run(3 * BEAT_US);
+    assertThat(answerers(scene.run(BEAT_US), "joined")).hasSize(2);
+
+    scene.startRun("new", "a", 1);
+    List<Told> firing =
+        scene.run(8 * BEAT_US).stream().filter(one -> one.answer().result().alert() == AlertState.FIRING).toList();
+
+    long firstUs = firing.get(0).answer().timestampUs();
+    assertThat(answerers(firing.stream().filter(one -> one.answer().timestampUs() == firstUs).toList(), "joined")).hasSize(COORDINATORS);
+  }
+
+  @Test
+  void aSmallClusterSharesItsQueriesOnceTheyAreMany() {
+    ScenarioCluster small = new ScenarioCluster();
+    assertThat(answerers(small.run(BEAT_US), "all")).hasSameSizeAs(small.world.coordinators());
+
+    IntStream.range(0, AnsweredQueries.FEW_QUERIES).forEach(index -> small.put("q" + index, "sum(load) within 50%"));
+    small.run(2 * BEAT_US);
+
+    assertThat(small.run(BEAT_US))
+        .hasSize(AnsweredQueries.FEW_QUERIES + 5)
+        .allMatch(one -> one.answer().status() == Status.BOUNDED);
   }
 
   @Test

@@ -65,7 +65,8 @@ public final class ConsoleEndpoints {
     }
     return gateway
         .confirmUnlessAny(query -> query.query().alert() != null)
-        .compose(ready -> gateway.askCostly(request, AlertSnapshot::take))
+        .compose(ready -> gateway.snapshotOfAlerts(request))
+.compose(answered -> gateway.askCostly(request, AlertSnapshot::take))
         .compose(
             snapshot ->
                 routes.offLoop(

@@ -1,4 +1,5 @@
 package io.leeway.server.http.gateway;
+import java.util.stream.Collectors;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
@@ -136,6 +137,27 @@ public final class CoordinatorGateway {
   /** No ids means all. */
   public Future<Snapshot> snapshot(Set<String> ids) {
     return ids.isEmpty() ? allAnswers.ask() : readAnswers(ids);
+  }
+
+  /** Returns the answers to the queries of which this coordinator is the home. */
+  public Future<Snapshot> snapshotAtHome(ApiRequest request) {
+    return askCostly(request, CoordinatorApi::queriesAtHome).compose(this::snapshotOfOnly);
+  }
+
+  /** Has every alert answered here for the next few minutes, and completes once they are. */
+  public Future<Snapshot> snapshotOfAlerts(ApiRequest request) {
+    return askCostly(
+            request,
+            coordinatorApi ->
+                coordinatorApi.queries(Set.of()).stream()
+                    .filter(query -> query.query().alert() != null)
+                    .map(StandingQuery::id)
+                    .collect(Collectors.toSet()))
+        .compose(this::snapshotOfOnly);
+  }
+
+  private Future<Snapshot> snapshotOfOnly(Set<String> ids) {
+    return ids.isEmpty() ? Future.succeededFuture(new Snapshot(List.of(), List.of(), null)) : readAnswers(ids);
   }
 
   /** Has every query answered here for the next few minutes. */

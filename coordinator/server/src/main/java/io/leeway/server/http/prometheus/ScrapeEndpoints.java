@@ -1,4 +1,5 @@
 package io.leeway.server.http.prometheus;
+import io.leeway.server.http.request.ApiException;
 
 import static io.vertx.core.http.HttpMethod.GET;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -60,10 +61,14 @@ public final class ScrapeEndpoints {
   }
 
   private Future<Reply> answers(ApiRequest request, Routes routes) {
-    Set<String> ids = new HashSet<>(request.allowing("query").parameters("query"));
+    Set<String> ids = new HashSet<>(request.allowing("query", "share").parameters("query"));
+    String share = request.parameter("share");
+    if (share != null && !(share.equals("own") && ids.isEmpty())) {
+      throw ApiException.badRequest("share must be 'own', and cannot be given with a query");
+    }
     return gateway
         .confirmUnlessAny(query -> true)
-        .compose(ready -> gateway.snapshot(ids))
+        .compose(ready -> share == null ? gateway.snapshot(ids) : gateway.snapshotAtHome(request))
         .compose(
             now ->
                 render(request, routes, () -> Exposition.of(now.answersByOwner(), clock.nowUs())));
