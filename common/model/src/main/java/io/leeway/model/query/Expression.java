@@ -1,4 +1,5 @@
 package io.leeway.model.query;
+import io.leeway.model.formula.HistogramQuantile;
 
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Ranking;
@@ -28,6 +29,12 @@ public final class Expression {
   private final boolean isOfGroup;
   private final Map<Term, Pick> picks;
 
+/* These follow from the formula, and are asked for each group at each beat. */
+private final List<Formula> parts;
+private final List<String> labelsOfSeries;
+private final boolean hasHistogram;
+
+
   /** The expression as it is split for the members that lack some labels, by those labels. */
   private final Map<List<String>, Expression> byLacked = new HashMap<>(0);
 
@@ -44,25 +51,31 @@ public final class Expression {
       List<Term> terms,
       List<Use> uses,
       List<String> by) {
-    this(syntax, schema, formula, terms, uses, by, false);
-  }
-
-  private Expression(
-      Syntax syntax,
-      Schema schema,
-      Formula formula,
-      List<Term> terms,
-      List<Use> uses,
-      List<String> by,
-      boolean isOfGroup) {
-    this.isOfGroup = isOfGroup;
+    this.isOfGroup = false;
     this.syntax = syntax;
     this.schema = schema;
     this.formula = formula;
     this.terms = terms;
     this.uses = uses;
     this.by = by;
-    this.picks = isOfGroup || !by.isEmpty() ? Map.of() : picksBy(schema.sharedLabel(), terms);
+    this.picks = by.isEmpty() ? picksBy(schema.sharedLabel(), terms) : Map.of();
+    this.parts = formula.parts().toList();
+    this.labelsOfSeries = formula.labels();
+    this.hasHistogram = parts.stream().anyMatch(HistogramQuantile.class::isInstance);
+  }
+
+  private Expression(Expression whole, List<Term> narrowed) {
+    this.isOfGroup = whole.isOfGroup || whole.isGrouped();
+    this.syntax = whole.syntax;
+    this.schema = whole.schema;
+    this.formula = whole.formula;
+    this.terms = narrowed;
+    this.uses = whole.uses;
+    this.by = List.of();
+    this.picks = isOfGroup ? Map.of() : picksBy(schema.sharedLabel(), terms);
+    this.parts = whole.parts;
+    this.labelsOfSeries = whole.labelsOfSeries;
+    this.hasHistogram = whole.hasHistogram;
   }
 
   /** Returns the expression as it was written. */
@@ -79,7 +92,15 @@ public final class Expression {
     return formula;
   }
 
-  /** Returns the terms, which apart from guards are all of gauges or all of series. */
+  /** Returns the formula and all those inside it. */
+public List<Formula> parts() { return parts; }
+
+/** Returns the names of the labels that the formula's groups may have, sorted. */
+public List<String> labelsOfSeries() { return labelsOfSeries; }
+
+public boolean hasHistogram() { return hasHistogram; }
+
+/** Returns the terms, which apart from guards are all of gauges or all of series. */
   public List<Term> terms() {
     return terms;
   }
@@ -150,7 +171,7 @@ public final class Expression {
 
   /** Whether its answers have groups, by the labels of servers or of series. */
   public boolean hasLabels() {
-    return isGrouped() || isOfGroup || !formula.labels().isEmpty();
+    return isGrouped() || isOfGroup || !labelsOfSeries.isEmpty();
   }
 
   public boolean isRanking() {
@@ -205,8 +226,7 @@ public final class Expression {
   /** Returns the same question, asked of all the members that pass some further tests together. */
   public Expression narrowed(List<Matcher> tests) {
     List<Term> narrowed = terms.stream().map(term -> term.narrowed(tests)).toList();
-    return new Expression(
-        syntax, schema, formula, narrowed, uses, List.of(), isOfGroup || isGrouped());
+    return new Expression(this, narrowed);
   }
 
   /**

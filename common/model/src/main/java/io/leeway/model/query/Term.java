@@ -76,14 +76,22 @@ public record Term(
     return !keys().isEmpty() || reduction instanceof TopK;
   }
 
-  /** The labels of the group that has this key in the term's result. */
+  /** Returns whether {@link #labelsOf} gives any two keys different labels. */
+public boolean namesKeysApart() {
+return isOfGauge() || (expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY && !(reduction instanceof TopK));
+}
+
+/** The labels of the group that has this key in the term's result. */
   public Labels labelsOf(List<String> key) {
     boolean isBy =
         expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY;
     if (isBy && !(reduction instanceof TopK)) {
       return Labels.of(keys(), key);
     }
-    // A ranking's key is a server's id, and then the values of the labels in "by", or else the name
+    if (key.size() == 1 && !isBy) {
+return Labels.of(List.of(Schema.INSTANCE), key);
+}
+// A ranking's key is a server's id, and then the values of the labels in "by", or else the name
     // and the value of each label of a series.
     SortedMap<String, String> labels = new TreeMap<>();
     if (isBy) {

@@ -53,8 +53,8 @@ public final class AnswerAssembler {
       return assemble(parts, part -> undecided(part.evaluation()));
     }
     SortedMap<Labels, Page> rows = pages.of(standing.id());
-    Map<Labels, Map<Labels, Page>> byMembers = shareOut(rows.values(), parts);
-    boolean hasOverflowed = rows.containsKey(Labels.of(Page.OVERFLOW));
+    Map<Labels, Map<Labels, Page>> byMembers = rows.isEmpty() ? Map.of() : shareOut(rows.values(), parts);
+    boolean hasOverflowed = !rows.isEmpty() && rows.containsKey(Labels.of(Page.OVERFLOW));
     return assemble(
         parts,
         part ->
@@ -87,7 +87,7 @@ public final class AnswerAssembler {
   private Map<Labels, Map<Labels, Page>> shareOut(Collection<Page> rows, List<Part> parts) {
     Map<Labels, Map<Labels, Page>> byMembers = new TreeMap<>();
     GroupOwners owners =
-        new GroupOwners(rows.isEmpty() ? List.of() : parts.stream().map(Part::labels).toList());
+        new GroupOwners(parts.stream().map(Part::labels).toList());
     for (Page row : rows) {
       SortedMap<String, String> ofServers = owners.ownerOf(row.group());
       if (ofServers != null && !row.group().equals(Page.OVERFLOW) && row.isAGroupOf(expression)) {
@@ -193,11 +193,11 @@ public final class AnswerAssembler {
   }
 
   private SortedMap<String, String> labelsOf(Part part, Value value) {
-    if (expression.formula().labels().isEmpty() && hasAllLabels(part)) {
+    if (expression.labelsOfSeries().isEmpty() && hasAllLabels(part)) {
       return part.labels();
     }
     SortedMap<String, String> labels = value.labels().toMap();
-    expression.formula().labels().forEach(name -> labels.putIfAbsent(name, ""));
+    expression.labelsOfSeries().forEach(name -> labels.putIfAbsent(name, ""));
     expression.by().forEach(name -> labels.putIfAbsent(name, ""));
     labels.putAll(part.labels());
     return Collections.unmodifiableSortedMap(labels);

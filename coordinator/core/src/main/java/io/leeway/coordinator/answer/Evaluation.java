@@ -58,7 +58,7 @@ public final class Evaluation {
     List<Operand> operands = new ArrayList<>(terms.size());
     for (int index = 0; index < terms.size(); index++) {
       KeyedSummary keys = terms.get(index).overAll();
-      meter.charge(keys.listed().size() + STEPS_PER_EXTRA_KEY * TermSummary.extraKeysOf(keys));
+      meter.charge(keys.size() + STEPS_PER_EXTRA_KEY * TermSummary.extraKeysOf(keys));
       operands.add(Operand.of(terms.get(index), query.expression(), index));
     }
     if (query.expression().isPlain() && !query.expression().isOfGauges() && terms.size() > 1) {

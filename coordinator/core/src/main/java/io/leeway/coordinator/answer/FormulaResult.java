@@ -1,4 +1,6 @@
 package io.leeway.coordinator.answer;
+import java.util.Arrays;
+import io.leeway.model.formula.Standings;
 
 import static java.util.Objects.requireNonNull;
 
@@ -78,19 +80,13 @@ final class FormulaResult {
     this.termsAgree = termsAgree;
     this.instantUs = instantUs;
     this.meter = meter;
-    this.parts =
-        expression.formula() instanceof Formula.Leaf leaf
-            ? List.of(leaf)
-            : expression.formula().parts().toList();
+    this.parts = expression.parts();
     // A part finds its labels by asking the parts inside it.
     meter.charge((long) parts.size() * parts.size() / 2);
     this.coverage = Coverage.ofTerms(operands, members, query.tolerance());
     this.overAll = evaluate(Operand::overAll, false);
     this.overReported = coverage.isComplete() ? overAll : evaluate(Operand::overReported, false);
-    boolean hasBuckets =
-        parts.size() > 1
-            && !expression.isRanking()
-            && parts.stream().anyMatch(HistogramQuantile.class::isInstance);
+    boolean hasBuckets = expression.hasHistogram() && !expression.isRanking();
     this.buckets = hasBuckets ? evaluate(Operand::overAll, true) : Vector.EMPTY;
   }
 
@@ -106,8 +102,9 @@ final class FormulaResult {
       return new Evaluation(List.of(valueOf(Labels.NONE)), null, withData);
     }
     List<Labels> listed = listedGroups();
-    return new Evaluation(
-        listed.stream().map(this::valueOf).toList(), restBesides(Set.copyOf(listed)), withData);
+    List<Value> values = new ArrayList<>(listed.size());
+listed.forEach(labels -> values.add(valueOf(labels)));
+return new Evaluation(values, restBesides(Set.copyOf(listed)), withData);
   }
 
   private Vector evaluate(Function<Operand, Vector> part, boolean wholeBuckets) {
@@ -127,24 +124,22 @@ final class FormulaResult {
    * servers that are all silent stays.
    */
   private List<Labels> listedGroups() {
-    if (expression.formula().labels().isEmpty() && isAnyBlank()) {
+    if (expression.labelsOfSeries().isEmpty() && isAnyBlank()) {
       return List.of(Labels.NONE);
     } else if (expression.formula() instanceof Ranking) {
-      return Sample.presenceOf(overReported.anyGroup()) == Truth.FALSE
+      return overReported.presence() == Truth.FALSE
           ? List.of()
           : List.of(Labels.NONE);
     } else if (expression.terms().get(0).reduction() instanceof TopK top
-        && overReported.listed().size() > top.k()) {
+        && overReported.size() > top.k()) {
       return foremostSeries(top);
     }
-    return overReported.listed().entrySet().stream()
-        .filter(
-            group ->
-                group.getValue().presence() != Truth.FALSE
-                    || (query.alert() != null && group.getValue().range() != null))
-        .map(Map.Entry::getKey)
-        .sorted()
-        .toList();
+    List<Labels> listed = new ArrayList<>(overReported.size());
+for (int place = 0; place < overReported.size(); place++) {
+Sample sample = overReported.sample(place);
+if (sample.presence() != Truth.FALSE || (query.alert() != null && sample.range() != null)) { listed.add(overReported.labels(place)); } }
+listed.sort(null);
+return listed;
   }
 
   /**
@@ -153,7 +148,7 @@ final class FormulaResult {
    * while the values move, so it also gets the first k by name.
    */
   private List<Labels> foremostSeries(TopK top) {
-    Ranking all = new Ranking(overReported.listed().size(), top.direction(), expression.formula());
+    Ranking all = new Ranking(overReported.size(), top.direction(), expression.formula());
     List<Labels> kept = new ArrayList<>();
     Set<String> servers = new HashSet<>();
     for (Labels series : all.leaders(overReported)) {
@@ -225,50 +220,51 @@ final class FormulaResult {
   }
 
   private Result rank(Ranking ranking) {
-    List<Labels> leaders = ranking.leaders(overReported);
-    if (leaders.isEmpty()) {
+    Standings ofReported = new Standings(ranking, overReported);
+    int[] leaders = ofReported.leaders();
+    if (leaders.length == 0) {
       return Result.unavailable(whyNoValue(overReported.anyGroup()), coverage);
     }
-    Vector contenders = ranking.contenders(overAll, leaders);
-    meter.charge((long) leaders.size() * contenders.listed().size() / COMPARISONS_PER_STEP);
+    Standings ofAll = coverage.isComplete() ? ofReported : new Standings(ranking, overAll);
+    int[] amongAll = new int[leaders.length];
+    Arrays.setAll(amongAll, index -> overAll.placeOf(overReported, leaders[index]));
+    int[] contenders = ofAll.contenders(amongAll);
+    meter.charge((long) leaders.length * contenders.length / COMPARISONS_PER_STEP);
     Aggregate aggregate = query.aggregate();
     boolean ranksOneGauge = aggregate != null && aggregate.isRanking();
-    List<Ranked> ranked = new ArrayList<>();
-    for (Labels leader : leaders) {
+    Range values = operands.get(0).result().counts().overAll();
+    // A missing member that has one value can pass a leader only once.
+    boolean passesOnce = expression.isOfGauges() && !values.isOpen();
+    int[] rivals = passesOnce ? ofReported.contenders(leaders) : contenders;
+    List<Ranked> ranked = new ArrayList<>(leaders.length);
+    for (int index = 0; index < leaders.length; index++) {
+      long worstRank =
+          passesOnce
+              ? Math.min((int) values.hi(), (long) ofReported.worstRank(rivals, leaders[index]) + coverage.missing().count())
+              : ofAll.worstRank(rivals, amongAll[index]);
       Ranked group =
           Ranked.ofGroup(
-              leader.toMap(),
-              Objects.requireNonNullElse(rangeOf(overAll.get(leader)), Range.ALL),
-              hasReported() ? rangeOf(overReported.get(leader)) : null,
-              ranking.bestRank(contenders, leader),
-              worstRank(ranking, contenders, leader));
+              overReported.labels(leaders[index]),
+              Objects.requireNonNullElse(rangeOf(overAll.at(amongAll[index])), Range.ALL),
+              hasReported() ? rangeOf(overReported.at(leaders[index])) : null,
+              ofAll.bestRank(contenders, amongAll[index]),
+              (int) worstRank);
       ranked.add(ranksOneGauge && group.labels().size() == 1 ? group.withoutLabels() : group);
     }
-    if (mayLackLeaders(ranking, leaders.size())) {
+    if (mayLackLeaders(ranking, ofReported, leaders.length)) {
       // The last place is not among those listed, and an open interval has it probed for.
       Result open = measure(Range.ALL, hasReported() ? Range.ALL : null, ranked);
       return coverage.isComplete() ? open.withReason(Reason.TOO_WIDE) : open;
     }
-    Range reported = hasReported() ? ranking.cutOff(overReported, leaders) : null;
-    return measure(ranking.cutOff(overAll, leaders), reported, ranked);
+    return measure(ofAll.cutOff(amongAll), hasReported() ? ofReported.cutOff(leaders) : null, ranked);
   }
 
   /** Returns whether a ranking lists fewer than k, although more may have been reported. */
-  private boolean mayLackLeaders(Ranking ranking, int listed) {
+  private boolean mayLackLeaders(Ranking ranking, Standings ofReported, int listed) {
     if (expression.isOfGauges()) {
       return listed < Math.min(ranking.k(), operands.get(0).result().counts().overReported().lo());
     }
-    return listed < ranking.k() && ranking.mayHaveOthers(overReported);
-  }
-
-  /** A missing member that has one value can pass a leader only once. */
-  private int worstRank(Ranking ranking, Vector contenders, Labels leader) {
-    Range values = operands.get(0).result().counts().overAll();
-    if (!expression.isOfGauges() || values.isOpen()) {
-      return ranking.worstRank(contenders, leader);
-    }
-    long amongReported = ranking.worstRank(overReported, leader);
-    return (int) Math.min((int) values.hi(), amongReported + coverage.missing().count());
+    return listed < ranking.k() && ofReported.mayHaveMoreThan(listed);
   }
 
   private Result measure(Range range, @Nullable Range reported, List<Ranked> ranking) {
@@ -362,6 +358,7 @@ final class FormulaResult {
 
   /** False if the test fails for all, and otherwise unknown, since the result stands for each. */
   private static Truth anyOf(List<Sample> samples, Function<Sample, Truth> test) {
-    return samples.stream().map(test).reduce(Truth.FALSE, Truth::or).and(Truth.UNKNOWN);
+    for (Sample sample : samples) { if (test.apply(sample) != Truth.FALSE) { return Truth.UNKNOWN; } }
+return Truth.FALSE;
   }
 }

@@ -1,4 +1,5 @@
 package io.leeway.coordinator.answer;
+import java.util.function.Function;
 
 import static java.util.Objects.requireNonNull;
 
@@ -36,27 +37,13 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
       Vector zero = Vector.of(Sample.certain(Range.exactly(0)));
       return new Operand(zero, zero, result);
     }
-    boolean isHistogram =
-        !term.isOfHistogram()
-            && term.keys().contains(HistogramQuantile.EDGE)
-            && expression.formula().parts().anyMatch(HistogramQuantile.class::isInstance);
-    Set<Key> doubted = keysThatMayBeNaN(result, term, expression.isRanking());
-    UnaryOperator<KeyedSummary> prepare =
-        summary ->
-            opened(
-                isHistogram ? HistogramQuantile.doubtPartialBuckets(summary, term.keys()) : summary,
-                doubted);
+    Reader reader = new Reader(result, term, expression);
     boolean averages = aggregate == Aggregate.AVG;
-    Vector overAll =
-        vectorOf(
-            prepare.apply(result.overAll()), term, averages ? result.counts().overAll() : null);
+    Vector overAll = reader.vectorOf(result.overAll(), averages ? result.counts().overAll() : null);
     Vector overReported =
         result.missing() == 0
             ? overAll
-            : vectorOf(
-                prepare.apply(result.overReported()),
-                term,
-                averages ? result.counts().overReported() : null);
+            : reader.vectorOf(result.overReported(), averages ? result.counts().overReported() : null);
     return new Operand(overAll, overReported, result);
   }
 
@@ -122,66 +109,52 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
     return result.isBlank();
   }
 
-  private static Vector vectorOf(KeyedSummary summary, Term term, @Nullable Range divisor) {
-    if (!term.hasKeys()) {
-      KeyedValue only = summary.get(Key.NONE);
-      return Vector.of(only == null ? null : sampleOf(only, term, divisor));
-    }
-    Map<Labels, Sample> listed = new HashMap<>(2 * summary.listed().size());
-    for (KeyedValue value : summary.listed()) {
-      listed.put(term.labelsOf(value.key().values()), sampleOf(value, term, divisor));
-    }
-    return new Vector(
-        listed, summary.unlisted() == null ? null : sampleOf(summary.unlisted(), term, divisor));
-  }
+  /** Turns the summaries of one term's result into vectors. */
+  private static final class Reader {
+    private final Term term;
+    private final Function<Key, Labels> naming;
+    private final boolean isOfClassicBuckets;
+    private final @Nullable ReportedNaN nan;
 
-  private static Sample sampleOf(KeyedValue value, Term term, @Nullable Range divisor) {
-    Range range = divisor == null ? value.range() : meanOf(value.range(), divisor);
-    Sample sample = value.surely() > 0 ? Sample.certain(range) : Sample.possible(range);
-    return carriesNaN(term) && ReportedNaN.of(term.expression()).isIn(range)
-        ? sample.asNaN()
-        : sample;
-  }
+    /** The keys whose filters leave it open whether they are numbers. They may have any value. */
+    private final Set<Key> doubted = new HashSet<>();
 
-  /**
-   * Returns the keys whose filters leave it open whether they are numbers. Those that a ranking
-   * only keeps under a ceiling are left out, since they are behind either way.
-   */
-  private static Set<Key> keysThatMayBeNaN(TermResult result, Term term, boolean isRanked) {
-    if (!carriesNaN(term)
-        || term.reduction() instanceof TopK
-        || (isRanked && !term.reduction().combination().adds())) {
-      return Set.of();
-    }
-    ReportedNaN nan = ReportedNaN.of(term.expression());
-    Set<Key> keys = new HashSet<>();
-    for (KeyedValue value : result.overReported().listed()) {
-      if (nan.mayBeIn(value.range())
-          && !nan.isIn(value.range())
-          && (!isRanked || value.surely() > 0)) {
-        keys.add(value.key());
+    Reader(TermResult result, Term term, Expression expression) {
+      this.term = term;
+      this.naming = key -> term.labelsOf(key.values());
+      this.isOfClassicBuckets = expression.hasHistogram() && !term.isOfHistogram() && term.keys().contains(HistogramQuantile.EDGE);
+      this.nan = term.isOfGauge() || term.isOfHistogram() ? null : ReportedNaN.of(term.expression());
+      boolean isRanked = expression.isRanking();
+      // The keys that a ranking only keeps under a ceiling are behind, whether or not they are numbers.
+      if (nan == null || term.reduction() instanceof TopK || (isRanked && !term.reduction().combination().adds())) {
+        return;
+      }
+      KeyedSummary reported = result.overReported();
+      for (int cell = 0; cell < reported.size(); cell++) {
+        Range range = reported.range(cell);
+        if (nan.mayBeIn(range) && !nan.isIn(range) && (!isRanked || reported.surely(cell) > 0)) {
+          doubted.add(reported.key(cell));
+        }
       }
     }
-    return keys;
-  }
 
-  private static boolean carriesNaN(Term term) {
-    return !term.isOfGauge() && !term.isOfHistogram();
-  }
-
-  /** Lets these keys have any value. */
-  private static KeyedSummary opened(KeyedSummary summary, Set<Key> keys) {
-    if (keys.isEmpty()) {
-      return summary;
+    Vector vectorOf(KeyedSummary given, @Nullable Range divisor) {
+      KeyedSummary summary = isOfClassicBuckets ? HistogramQuantile.doubtPartialBuckets(given, term.keys()) : given;
+      if (!term.hasKeys()) {
+        int only = summary.find(Key.NONE);
+        return Vector.of(only == summary.rest() && !summary.hasRest() ? null : sampleOf(summary, only, divisor));
+      }
+      Vector vector = Vector.of(summary, naming, cell -> sampleOf(summary, cell, divisor));
+      return term.namesKeysApart() ? vector : new Vector(new HashMap<>(vector.listed()), vector.unlisted());
     }
-    List<KeyedValue> listed = new ArrayList<>(summary.listed());
-    listed.replaceAll(
-        it ->
-            keys.contains(it.key())
-                ? new KeyedValue(
-                    it.key(), Range.ALL.lo(), Range.ALL.hi(), it.surely(), it.possibly())
-                : it);
-    return new KeyedSummary(listed, summary.unlisted());
+
+    private Sample sampleOf(KeyedSummary summary, int cell, @Nullable Range divisor) {
+      boolean isDoubted = !doubted.isEmpty() && cell < summary.size() && doubted.contains(summary.key(cell));
+      Range whole = isDoubted ? Range.ALL : summary.range(cell);
+      Range range = divisor == null ? whole : meanOf(whole, divisor);
+      Sample sample = summary.surely(cell) > 0 ? Sample.certain(range) : Sample.possible(range);
+      return nan != null && nan.isIn(range) ? sample.asNaN() : sample;
+    }
   }
 
   /** A mean exists only where there is at least one value. */

@@ -1,4 +1,5 @@
 package io.leeway.coordinator.answer;
+import io.leeway.model.formula.Labels;
 
 import io.leeway.protocol.number.Range;
 import java.util.Map;
@@ -19,13 +20,13 @@ public record Ranked(
     int bestRank,
     int worstRank) {
 
-  static Ranked ofGroup(
-      Map<String, String> labels,
+  static Ranked ofGroup(Labels group,
       Range range,
       @Nullable Range reported,
       int bestRank,
       int worstRank) {
-    String name = String.join(" ", labels.values());
+    Map<String, String> labels = group.inOrder();
+String name = labels.size() == 1 ? group.firstValue() : String.join(" ", labels.values());
     return new Ranked(name, labels, range, reported, bestRank, worstRank);
   }
 
