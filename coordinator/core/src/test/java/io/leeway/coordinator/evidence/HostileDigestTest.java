@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leeway.coordinator.Fixtures;
 import io.leeway.coordinator.ScriptedRelay;
 import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.evidence.Digest;
@@ -24,6 +25,7 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.expression.Unknown;
@@ -168,7 +170,14 @@ class HostileDigestTest {
   }
 
   private TermSummary summaryOf(LiveTerm term, Claims claims) {
-    return new ZoneEvidence(claims).summarise(term, Positions.of(relay.everyone()));
+    LocalEvidence evidence = new LocalEvidence(claims.digest().instantUs(), roster);
+    evidence.add(claims);
+    evidence.amend(
+        List.of(new LocalEvidence.Request(term, Listing.ALL, false, 0)),
+        new OutlierRegistry(),
+        FailureListener.RETHROW,
+        Progress.IGNORED);
+    return evidence.summaryOf(term);
   }
 
   private Digest honest() {

@@ -12,6 +12,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
@@ -49,7 +50,7 @@ class UncountedServersTest {
                             partial.rosterVersion(),
                             partial.first(),
                             partial.zones(),
-                            List.of())
+                            new Summaries())
                         : sent));
     List<String> itsSources =
         Stream.of("a", "b", "c", "d")
