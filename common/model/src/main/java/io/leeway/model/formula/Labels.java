@@ -1,4 +1,5 @@
 package io.leeway.model.formula;
+import java.util.Map;
 
 import java.util.ArrayList;
 import java.util.Arrays;

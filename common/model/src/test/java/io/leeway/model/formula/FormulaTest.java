@@ -115,15 +115,17 @@ class FormulaTest {
 
     List<Labels> leaders = ranking.leaders(known);
 
-    for (Labels leader : leaders) {
-      double value = sign * valueOf(exact.get(leader));
+    Standings standings = new Standings(ranking, known);
+int[] places = standings.leaders();
+for (int leader : places) {
+double value = sign * valueOf(exact.get(known.labels(leader)));
       int rank = 1 + (int) descending.stream().filter(other -> other > value).count();
-      Vector contenders = ranking.contenders(known, leaders);
+      int[] contenders = standings.contenders(places);
       assertThat(rank)
-          .isBetween(ranking.bestRank(contenders, leader), ranking.worstRank(contenders, leader));
+          .isBetween(standings.bestRank(contenders, leader), standings.worstRank(contenders, leader));
     }
     if (!leaders.isEmpty()) {
-      Range cutOff = ranking.cutOff(known, leaders);
+      Range cutOff = standings.cutOff(places);
       double last = sign * descending.get(Math.min(ranking.k(), descending.size()) - 1);
       assertThat(cutOff.lo() <= last && last <= cutOff.hi()).isTrue();
       double limit = sign > 0 ? cutOff.hi() : -cutOff.lo();

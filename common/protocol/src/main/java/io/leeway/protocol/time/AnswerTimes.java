@@ -17,6 +17,9 @@ import static io.leeway.protocol.time.Timetable.PREVIOUS_EXPIRY_US;
  * @param catalogRoundTripUs the least that a confirmation of the catalog takes
  */
 public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long catalogRoundTripUs) {
+  /** After a pause, an alert's condition must hold for this long, or for all of a shorter "for". */
+  public static final long UNBROKEN_WAIT_US = 10_000_000;
+
   /** All of a beat's evidence is due by then if every link is short: the last lease has ended. */
   public static final long LOCAL_DUE_US = ReportTimes.WIDEST_SPREAD_US + GRACE_US;
 

@@ -1,4 +1,5 @@
 package io.leeway.coordinator.answer;
+import java.util.ArrayList;
 
 import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Zone;
@@ -21,11 +22,13 @@ public record Coverage(int members, MissingMembers missing, boolean tolerated, i
 
   /** Of the groups of a query, to each of which the tolerance applies by itself. */
   static Coverage ofGroups(List<Coverage> groups) {
-    return new Coverage(
-        groups.stream().mapToInt(Coverage::members).sum(),
-        MissingMembers.ofDisjoint(groups.stream().map(Coverage::missing).toList()),
-        groups.stream().allMatch(Coverage::tolerated),
-        groups.stream().mapToInt(Coverage::excluded).sum());
+    if (groups.size() == 1) { return groups.get(0); }
+int members = 0;
+List<MissingMembers> missing = new ArrayList<>(groups.size());
+boolean tolerated = true;
+int excluded = 0;
+for (Coverage group : groups) { members += group.members; missing.add(group.missing); tolerated &= group.tolerated; excluded += group.excluded; }
+return new Coverage(members, MissingMembers.ofDisjoint(missing), tolerated, excluded);
   }
 
   /**
@@ -36,8 +39,9 @@ public record Coverage(int members, MissingMembers missing, boolean tolerated, i
     if (terms.size() == 1) {
       return of(inAny, terms.get(0).missingMembers(), tolerance);
     }
-    MissingMembers missing =
-        MissingMembers.ofOverlapping(terms.stream().map(Operand::missingMembers).toList(), inAny);
+    List<MissingMembers> ofEach = new ArrayList<>(terms.size());
+terms.forEach(term -> ofEach.add(term.missingMembers()));
+MissingMembers missing = MissingMembers.ofOverlapping(ofEach, inAny);
     boolean tolerated = tolerance.allows(missing.count(), inAny);
     for (Operand term : terms) {
       tolerated &= tolerance.allows(term.missingMembers().count(), term.members());

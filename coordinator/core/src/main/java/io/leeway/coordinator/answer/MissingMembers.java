@@ -1,4 +1,9 @@
 package io.leeway.coordinator.answer;
+import java.util.function.Function;
+import java.util.LinkedHashSet;
+import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.Arrays;
 
 import io.leeway.catalog.state.Excused;
 import io.leeway.model.query.Expression;
@@ -55,10 +60,12 @@ public final class MissingMembers {
 
   private final int count;
   private final @Nullable Reason gravest;
-  private final Supplier<Stream<Part>> parts;
+  private final Supplier<List<Part>> parts;
   private final @Nullable MissingMembers counted;
 
-  /** By the id of each member that is listed, the metrics and expressions that it lacks. */
+  private volatile @Nullable List<String> names;
+
+/** By the id of each member that is listed, the metrics and expressions that it lacks. */
   private volatile @Nullable Map<String, Set<String>> lacking;
 
   /**
@@ -68,17 +75,16 @@ public final class MissingMembers {
    *     all
    */
   public MissingMembers(int count, List<Part> parts) {
-    this(count, gravest(parts.stream().map(Part::reason)), parts::stream);
+    this(count, gravest(parts, Part::reason), () -> parts);
   }
 
-  private MissingMembers(int count, @Nullable Reason gravest, Supplier<Stream<Part>> parts) {
+  private MissingMembers(int count, @Nullable Reason gravest, Supplier<List<Part>> parts) {
     this(count, gravest, parts, null);
   }
 
   private MissingMembers(
       int count,
-      @Nullable Reason gravest,
-      Supplier<Stream<Part>> parts,
+      @Nullable Reason gravest, Supplier<List<Part>> parts,
       @Nullable MissingMembers counted) {
     this.counted = counted;
     this.count = count;
@@ -88,35 +94,62 @@ public final class MissingMembers {
 
   /** So many members that are missing for one reason. Any thread may ask for their parts. */
   public static MissingMembers listedLater(int count, Reason reason, Supplier<Stream<Part>> parts) {
-    return new MissingMembers(count, reason, parts);
+    return new MissingMembers(count, reason, () -> parts.get().toList());
   }
 
   /** Of values that have no member in common. */
   public static MissingMembers ofDisjoint(List<MissingMembers> all) {
-    List<MissingMembers> some = all.stream().filter(missing -> missing.count > 0).toList();
+    List<MissingMembers> some = new ArrayList<>();
+int count = 0;
+for (MissingMembers missing : all) { if (missing.count > 0) { some.add(missing); count += missing.count; } }
     if (some.size() <= 1) {
       return some.isEmpty() ? NONE : some.get(0);
     }
     return new MissingMembers(
-        some.stream().mapToInt(MissingMembers::count).sum(),
-        gravest(some.stream().flatMap(missing -> Stream.ofNullable(missing.gravest))),
-        () -> some.stream().flatMap(missing -> missing.parts.get()));
+        count, gravest(some, missing -> missing.gravest), () -> {
+List<Part> parts = new ArrayList<>();
+some.forEach(missing -> parts.addAll(missing.parts()));
+return parts; });
   }
 
   public int count() {
     return count;
   }
 
-  public List<Part> parts() {
-    return parts.get().toList();
+  /** Returns a list that must not be changed. */
+public List<Part> parts() { return parts.get();
   }
 
   /** The first {@link #MAX_NAMES} ids. */
   public List<String> names() {
-    return count == 0
-        ? List.of()
-        : parts.get().flatMap(part -> part.ids().sorted()).distinct().limit(MAX_NAMES).toList();
-  }
+    List<String> known = count == 0 ? List.of() : names;
+if (known == null) {
+Set<String> first = new LinkedHashSet<>();
+for (Iterator<Part> rest = parts().iterator(); rest.hasNext() && first.size() < MAX_NAMES; ) {
+Part part = rest.next();
+String[] ids = new String[part.sources().size()];
+Arrays.setAll(ids, part::id);
+Arrays.sort(ids);
+for (int index = 0; index < ids.length && first.size() < MAX_NAMES; index++) { first.add(ids[index]); } }
+known = List.copyOf(first);
+names = known; }
+return known; }
+
+/** Returns true if both list all their members, and the same ones in the same order. */
+public boolean areListedAs(MissingMembers others) {
+List<Part> own = parts();
+List<Part> theirs = others.parts();
+if (count != others.count || own.size() != theirs.size()) { return false; }
+int listed = 0;
+for (int index = 0; index < own.size(); index++) {
+Part part = own.get(index);
+if (part.zone() != theirs.get(index).zone() || !part.sources().equals(theirs.get(index).sources())) { return false; }
+listed += part.sources().size(); }
+return listed == count; }
+
+boolean includeAnyOf(Zone zone, BitSet positions) {
+for (Part part : parts()) { if (part.zone() == zone && part.sources().anyIn(positions)) { return true; } }
+return false; }
 
   /** Whether a source is among them, or could be one of those that are not listed. */
   public boolean mayInclude(String source) {
@@ -168,12 +201,8 @@ public final class MissingMembers {
 
   /** Returns the same members, of which some in one zone are left out of {@link #counted}. */
   MissingMembers notCounting(Zone zone, BitSet positions) {
-    List<Part> all = parts();
-    if (all.stream().noneMatch(part -> part.zone() == zone && part.sources().anyIn(positions))) {
-      return this;
-    }
-    List<Part> rest =
-        all.stream()
+    if (!includeAnyOf(zone, positions)) { return this; }
+List<Part> rest = parts().stream()
             .map(part -> part.zone() == zone ? part.besides(positions) : part)
             .filter(part -> part.sources().size() > 0)
             .toList();
@@ -203,8 +232,9 @@ public final class MissingMembers {
   /** Those that any lacks, of so many members in all. Any that is not listed may count twice. */
   static MissingMembers ofOverlapping(List<MissingMembers> all, int members) {
     MissingMembers both = ofDisjoint(all);
-    int most = all.stream().mapToInt(MissingMembers::count).max().orElse(0);
-    if (most == both.count || most >= members) {
+    if (both.count == 0) { return NONE; }
+int most = all.stream().mapToInt(MissingMembers::count).max().orElse(0);
+if (most == both.count || most >= members || all.stream().allMatch(all.get(0)::areListedAs)) {
       // One lacks all that any does, as when a query is new, so nobody need be looked at.
       return new MissingMembers(Math.min(members, most), both.gravest, both.parts);
     }
@@ -233,7 +263,8 @@ public final class MissingMembers {
     return known;
   }
 
-  private static @Nullable Reason gravest(Stream<Reason> reasons) {
-    return reasons.max(Comparator.naturalOrder()).orElse(null);
-  }
+  private static <T> @Nullable Reason gravest(List<T> all, Function<T, @Nullable Reason> reasonOf) {
+Reason gravest = null;
+for (T one : all) { gravest = Result.worse(gravest, reasonOf.apply(one)); }
+return gravest; }
 }

@@ -78,17 +78,17 @@ public record Result(
     if (groups.isEmpty()) {
       return unavailable(Reason.NO_MEMBERS);
     }
-    Set<Status> statuses = groups.stream().map(Result::status).collect(Collectors.toSet());
-    boolean allUsable = groups.stream().allMatch(group -> group.actOn != null);
-    return new Result(
-        statuses.size() == 1 ? groups.get(0).status() : Status.WIDENED,
-        null,
-        0,
-        coverage,
-        worst(groups.stream().map(Result::reason)),
-        null,
-        groups.stream().allMatch(Result::withinBound),
-        allUsable ? worst(groups.stream().map(Result::actOn)) : null,
+    Status status = groups.get(0).status;
+Reason reason = null;
+boolean withinBound = true;
+Basis actOn = Basis.ALL;
+for (Result group : groups) {
+status = group.status == status ? status : Status.WIDENED;
+reason = worse(reason, group.reason);
+withinBound &= group.withinBound;
+actOn = actOn == null || group.actOn == null ? null : worse(actOn, group.actOn);
+}
+return new Result(status, null, 0, coverage, reason, null, withinBound, actOn,
         null,
         null,
         List.of(),
@@ -246,7 +246,6 @@ public record Result(
         + (reason == Reason.CATALOG_UNCONFIRMED ? 1 : 0);
   }
 
-  private static <E extends Enum<E>> @Nullable E worst(Stream<@Nullable E> values) {
-    return values.filter(Objects::nonNull).max(Comparator.naturalOrder()).orElse(null);
-  }
+  static <E extends Enum<E>> @Nullable E worse(@Nullable E one, @Nullable E other) {
+return one == null || (other != null && other.compareTo(one) > 0) ? other : one; }
 }

@@ -1,4 +1,5 @@
 package io.leeway.coordinator.evaluation;
+import java.util.IdentityHashMap;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.aggregation.LocalAggregator;
@@ -55,7 +56,10 @@ public final class QueryEvaluator {
   /** The queries that were subscribed to after the instant, by their numbers. */
   private final BitSet latecomers = new BitSet();
 
-  private Roster roster;
+  /** The terms whose members have all been accounted for since the last turn. */
+private final List<LiveTerm> merged = new ArrayList<>();
+
+private Roster roster;
 
   private long narrowAgainAtUs = Long.MAX_VALUE;
   private boolean hasBacklog;
@@ -112,9 +116,7 @@ public final class QueryEvaluator {
     LiveTerm term = context.answered().needs(key) ? registry.withKey(key) : null;
     if (term != null && isWorthDrafting(term)) {
       term.groups().forEach(group -> reconsider(group.query()));
-      if (term.existsIn(roster) && (!isConfirmed() || awaitsAList(term))) {
-        earlyProbes.onMerged(term);
-      }
+      if (term.existsIn(roster)) { merged.add(term); }
     } else if (term != null && members.areAsManyInAsLastTime(term, roster)) {
       earlyProbes.onMerged(term);
     }
@@ -214,7 +216,8 @@ public final class QueryEvaluator {
     if (!feedback.isEmpty()) {
       actOnFeedback(pacing);
     }
-    if (mayAnswer && !earlyProbes.isEmpty()) {
+    if (mayAnswer && !merged.isEmpty()) { registry.admit(roster); probeThoseThatWait(); }
+if (mayAnswer && !earlyProbes.isEmpty()) {
       registry.admit(roster);
       earlyProbes.probeAll(
           certifier.batch(roster, AbsentZones.AWAITED), roster, tuner.probePlanner(), pacing);
@@ -364,10 +367,17 @@ public final class QueryEvaluator {
     }
   }
 
-  private boolean awaitsAList(LiveTerm term) {
-    return term.groups().stream()
-        .anyMatch(group -> lists.holds(group.query(), roster, context.catalog()));
-  }
+  /** A term is probed ahead of its answers if all of them wait for something else. */
+private void probeThoseThatWait() {
+Map<LiveQuery, Boolean> waits = new IdentityHashMap<>();
+for (LiveTerm term : merged) {
+boolean allWait = true;
+for (LiveGroup group : term.groups()) { allWait = allWait && waits.computeIfAbsent(group.query(), this::waits); }
+if (allWait && term.existsIn(roster)) { earlyProbes.onMerged(term); } }
+merged.clear(); }
+
+private boolean waits(LiveQuery query) {
+return !isConfirmed() || lists.holds(query, roster, context.catalog()) || !isWorthDrafting(query); }
 
   /**
    * With no word from the catalog, a peer or most relays, it is probably this coordinator that is
@@ -432,16 +442,10 @@ public final class QueryEvaluator {
             term -> builder.isBeyondBound(term) && tuner.probePlanner().mayYetNarrow(term, nowUs));
   }
 
-  private boolean isWorthDrafting(LiveQuery query) {
-    boolean any = query.terms().isEmpty();
-    for (LiveTerm term : query.terms()) {
-      if (!term.existsIn(roster)) {
-        return false;
-      }
-      any = any || isWorthDrafting(term);
-    }
-    return any;
-  }
+  /** No answer is given while a member is awaited, so until then the query's terms are only probed. */
+private boolean isWorthDrafting(LiveQuery query) {
+for (LiveTerm term : query.terms()) { if (!term.existsIn(roster) || !isWorthDrafting(term)) { return false; } }
+return true; }
 
   private boolean isWorthDrafting(LiveTerm term) {
     return deadline.isEvidenceDue() || members.areAllAccountedFor(term, roster);

@@ -1,4 +1,6 @@
 package io.leeway.coordinator.evidence;
+import java.util.function.Supplier;
+import io.leeway.model.roster.MemberSet;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -68,6 +70,9 @@ public final class Certifier {
 
     AlertDeciders alertDeciders();
 
+/** Returns the same object each time, which no other group has. */
+GroupQuery groupQuery();
+
     /** Returns whether its terms are its expression's {@linkplain Pick shared} ones. */
     default boolean isSharing() {
       return false;
@@ -78,8 +83,7 @@ public final class Certifier {
    * A group whose only members are undescribed runs. It has no past, and nothing is planned for it.
    */
   private record GroupOfRuns(
-      SortedMap<String, String> labels, List<ResolvedTerm> terms, AlertDeciders alertDeciders)
-      implements Group {}
+      SortedMap<String, String> labels, List<ResolvedTerm> terms, AlertDeciders alertDeciders, GroupQuery groupQuery) implements Group {}
 
   /** For merging the partials of one term of one group. */
   private static final long STEPS_PER_TERM = 15;
@@ -101,6 +105,7 @@ public final class Certifier {
   private Timetable timetable;
 
   private InstantRuns runs = InstantRuns.NONE;
+private Drafts drafts = new Drafts();
 
   /** The {@link ZoneLists#changes} that the runs were found after. */
   private long changesSeen = -1;
@@ -152,6 +157,7 @@ public final class Certifier {
     if (roster != null && changesSeen != view.zoneLists().changes()) {
       changesSeen = view.zoneLists().changes();
       runs = InstantRuns.at(instantUs, roster, view.zoneLists(), view.catalog());
+drafts = new Drafts();
     }
     return runs;
   }
@@ -176,7 +182,8 @@ public final class Certifier {
   /** Answers that share their terms' results. It must not be kept while partials arrive. */
   public final class Batch {
     private final boolean confirmed = Certifier.this.isConfirmed();
-    private final UndescribedMembers undescribed;
+    private final Drafts drafts = Certifier.this.drafts;
+private final UndescribedMembers undescribed;
     private final BitSet relabelled;
     private final AbsentZones absentZones;
     private final Roster answeredBy;
@@ -222,7 +229,7 @@ public final class Certifier {
     /** An overrun of the meter comes before any alert's history has been changed. */
     public Answer answer(StandingQuery standing, List<? extends Group> groups, WorkMeter meter) {
       Answer answer = batchFor(standing.query()).assemble(standing, groups, this, meter);
-      if (relabelled.isEmpty()) {
+      if (relabelled.isEmpty() || !answer.missesAnyOf(undescribed.zone(), relabelled)) {
         return answer;
       }
       // A relabelled server widens a query that only its new labels select, and is not counted
@@ -234,8 +241,8 @@ public final class Certifier {
 
     /** A server that is moving between a query's groups makes no new one, and counts once. */
     private Batch batchFor(Query query) {
-      BitSet movers =
-          moversByExpression.computeIfAbsent(
+      if (!query.expression().isGrouped()) { return this; }
+BitSet movers = moversByExpression.computeIfAbsent(
               query.expression(), undescribed::movingBetweenGroupsOf);
       return movers.isEmpty()
           ? this
@@ -323,17 +330,19 @@ public final class Certifier {
     }
 
     private Evaluation ownEvaluationOf(Query query, Group group, WorkMeter meter) {
-      return evaluations.computeIfAbsent(
-          group, absent -> evaluate(query, group, MissingMembers.NONE, meter));
+      Supplier<Evaluation> anew = () -> evaluate(query, group, MissingMembers.NONE, meter);
+boolean mayRecur = confirmed && query.expression().isGrouped();
+return evaluations.computeIfAbsent(group, absent -> mayRecur ? drafts.of(query, group, results, meter, anew) : anew.get());
     }
 
     /** Whether the terms of a group's formula lack the same ones of the members that they share. */
     public boolean termsAgree(Query query, Group group) {
       // A lone term may have others beside it that only show that there are series.
       if (query.expression().formula() instanceof Formula.Leaf
-          && group.labels().size() == query.expression().by().size()) {
-        return true;
-      }
+          && group.labels().size() == query.expression().by().size()) { return true; }
+boolean lacksAny = false;
+for (ResolvedTerm term : group.terms()) { lacksAny |= resultOf(term).missing() > 0; }
+if (!lacksAny) { return true; }
       return !undescribed.divide(group.terms().stream().map(ResolvedTerm::term).toList())
           && Reporters.agree(
               group.terms().stream().map(this::resultOf).toList(),
@@ -373,7 +382,7 @@ public final class Certifier {
             expression.ofGroup(labels).terms().stream()
                 .map(term -> new ResolvedTerm(term, new MemberSetCache(term.selector(), scanner)))
                 .toList();
-        all.put(labels, new GroupOfRuns(labels, terms, new AlertDeciders()));
+        all.put(labels, new GroupOfRuns(labels, terms, new AlertDeciders(), new GroupQuery()));
       }
       return all.values();
     }
@@ -425,16 +434,12 @@ public final class Certifier {
 
     /** The guests are {@linkplain Guards missing members of other groups}. */
     private Evaluation evaluate(Query query, Group group, MissingMembers guests, WorkMeter meter) {
-      if (group.isSharing()) {
-        return evaluatePicks(query, group, meter);
-      }
-      Query asked = query.ofGroup(group.labels());
-      List<TermResult> terms =
-          group.terms().stream()
-              .limit(asked.expression().termsBeforeGuards())
-              .map(term -> results.withGuests(term, guests))
-              .toList();
-      int members = countMembers(group.terms().subList(0, terms.size())) + guests.count();
+      Query asked = group.groupQuery().of(query, group);
+if (group.isSharing()) { return evaluatePicks(query, group, meter); }
+List<TermResult> terms = new ArrayList<>(group.terms().size());
+for (int index = 0; index < asked.expression().termsBeforeGuards(); index++) {
+terms.add(results.withGuests(group.terms().get(index), guests)); }
+int members = countMembers(group.terms().subList(0, terms.size()), group.groupQuery().widestTerm()) + guests.count();
       return evaluate(asked, group, terms, members, termsAgree(query, group), meter);
     }
 
@@ -455,7 +460,7 @@ public final class Certifier {
                 read, mayHaveGuests ? results.runsBeyond(own, read) : MissingMembers.NONE);
         terms.add(pick == null ? result : result.ofKey(pick.key()));
       }
-      int members = countMembers(group.terms());
+      int members = countMembers(group.terms(), group.groupQuery().widestTerm());
       boolean agree = termsAgree(query, group);
       if (mayHaveGuests) {
         members +=
@@ -472,13 +477,13 @@ public final class Certifier {
       boolean agree = termsAgree(query, group);
       for (Group lender : lendersTo(group)) {
         ofLenders +=
-            membersOfLenders.computeIfAbsent(lender, first -> countMembers(lender.terms()));
+            membersOfLenders.computeIfAbsent(lender, first -> countMembers(lender.terms(), -1));
         agree &= termsAgree(query, lender);
       }
       int lent =
           terms.stream().mapToInt(TermResult::members).sum()
               - group.terms().stream().mapToInt(term -> resultOf(term).members()).sum();
-      int members = countMembers(group.terms()) + Math.min(ofLenders, lent);
+      int members = countMembers(group.terms(), -1) + Math.min(ofLenders, lent);
       // Members that only lend must not dilute the share of a group's own.
       boolean isTolerated =
           group.terms().stream()
@@ -497,13 +502,11 @@ public final class Certifier {
         WorkMeter meter) {
       meter.charge(STEPS_PER_TERM * group.terms().size());
       Expression expression = asked.expression();
-      List<Term> needed = group.isSharing() ? expression.sharedTerms() : expression.terms();
+      
       boolean isDiluted = false;
       for (int index = 0; index < terms.size(); index++) {
         ResolvedTerm term = group.terms().get(index);
-        if (!term.term().equals(needed.get(index))) {
-          throw new IllegalArgumentException(term.term() + " is not what the query asks for");
-        }
+        
         if (terms.get(index).members() == 0) {
           boolean wasSought = resultOf(term).summary().withNone() > 0;
           boolean isNoZero =
@@ -532,13 +535,24 @@ public final class Certifier {
                   group.isSharing() ? expression.picks() : Map.of()));
     }
 
-    private int countMembers(List<? extends ResolvedTerm> terms) {
+    /** Takes the index of a term that is known to have the members of all, or else -1. */
+private int countMembers(List<? extends ResolvedTerm> terms, int widest) {
       if (terms.size() == 1) {
         return resultOf(terms.get(0)).members();
       }
-      return Reporters.countInAny(
-              terms.stream().map(this::resultOf).toList(),
-              terms.stream().map(term -> term.resolveMembers(answeredBy)).toList())
+      List<TermResult> all = new ArrayList<>(terms.size());
+      boolean haveAllReported = true;
+      for (ResolvedTerm term : terms) {
+        TermResult result = resultOf(term);
+        all.add(result);
+        haveAllReported &= result.missing() == 0 && result.summary().withNone() == 0;
+      }
+      if (widest >= 0 && haveAllReported) {
+        return all.get(widest).members();
+      }
+      List<MemberSet> members = terms.stream().map(term -> term.resolveMembers(answeredBy)).toList();
+      return (widest >= 0 ? members.get(widest).members() : MemberSet.countInAny(members))
+          - Reporters.countWithNone(all, members)
           + undescribed.countInAny(terms.stream().map(ResolvedTerm::term).toList());
     }
   }

@@ -34,9 +34,7 @@ final class Guards {
     this.expression = expression;
     this.results = results;
     for (Group group : groups) {
-      if (failure == null
-          && expression.hasGuards()
-          && expression.terms().size() < group.terms().size()) {
+      if (failure == null && expression.terms().size() < group.terms().size() && expression.hasGuards()) {
         failure = read(group);
       }
     }

@@ -1,4 +1,5 @@
 package io.leeway.coordinator.evidence;
+import io.leeway.coordinator.answer.MissingMembers;
 
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.MissingMembers.Part;
@@ -21,7 +22,8 @@ final class Reporters {
    * @param members those of each term
    */
   static boolean agree(List<TermResult> terms, List<MemberSet> members) {
-    if (terms.size() == 1 || terms.stream().allMatch(term -> term.missing() == 0)) {
+    MissingMembers ofFirst = terms.get(0).missingMembers();
+if (terms.size() == 1 || terms.stream().allMatch(term -> term.missingMembers().areListedAs(ofFirst))) {
       return true;
     }
     List<Map<Integer, BitSet>> missing = terms.stream().map(Reporters::missingByZone).toList();
@@ -46,10 +48,9 @@ final class Reporters {
   }
 
   /**
-   * Returns how many sources are members of any of the terms, and have not said that they have
-   * none.
-   */
-  static int countInAny(List<TermResult> terms, List<MemberSet> members) {
+   * Returns how many sources have said to all the terms that they are members of that they have none.
+*/
+static int countWithNone(List<TermResult> terms, List<MemberSet> members) {
     Map<Integer, BitSet> withNone = new HashMap<>();
     terms.forEach(term -> addThoseWithNone(term, withNone));
     for (int term = 0; term < terms.size() && !withNone.isEmpty(); term++) {
@@ -63,11 +64,7 @@ final class Reporters {
         }
       }
     }
-    int inAny = MemberSet.countInAny(members);
-    for (BitSet sources : withNone.values()) {
-      inAny -= sources.cardinality();
-    }
-    return inAny;
+    return withNone.values().stream().mapToInt(BitSet::cardinality).sum();
   }
 
   private static void addThoseWithNone(TermResult term, Map<Integer, BitSet> byZone) {

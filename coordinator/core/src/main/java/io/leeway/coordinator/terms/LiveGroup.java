@@ -1,4 +1,5 @@
 package io.leeway.coordinator.terms;
+import io.leeway.coordinator.evidence.GroupQuery;
 
 import static java.util.Objects.requireNonNull;
 
@@ -41,6 +42,7 @@ public final class LiveGroup implements Certifier.Group {
   private final Expression expression;
   private final List<LiveTerm> terms;
   private final boolean isSharing;
+private final GroupQuery groupQuery = new GroupQuery();
   private @Nullable AlertDeciders alertDeciders;
 
   LiveGroup(
@@ -77,7 +79,10 @@ public final class LiveGroup implements Certifier.Group {
   }
 
   @Override
-  public boolean isSharing() {
+public GroupQuery groupQuery() { return groupQuery; }
+
+@Override
+public boolean isSharing() {
     return isSharing;
   }
 

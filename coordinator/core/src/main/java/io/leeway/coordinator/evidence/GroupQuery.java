@@ -1,0 +1,56 @@
+package io.leeway.coordinator.evidence;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.List;
+import io.leeway.model.query.Term;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Query;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * What a query asks of one of its groups. It is worked out, and held against the group's terms, once
+ * for each revision of the query and not at each beat.
+ */
+public final class GroupQuery {
+  private @Nullable Query whole;
+  private @Nullable Query asked;
+  private int widest = -1;
+
+  /** Returns the query as it is asked of the group that owns this. Throws if the group has other terms. */
+  Query of(Query query, Certifier.Group group) {
+    if (query != whole) {
+      Query narrowed = query.ofGroup(group.labels());
+      Expression expression = narrowed.expression();
+      List<Term> needed = group.isSharing() ? expression.sharedTerms() : expression.terms();
+      needed = needed.subList(0, expression.termsBeforeGuards());
+      for (int index = 0; index < needed.size(); index++) {
+        Term term = group.terms().get(index).term();
+        if (!term.equals(needed.get(index))) {
+          throw new IllegalArgumentException(term + " is not what the query asks for");
+        }
+      }
+      whole = query;
+      asked = narrowed;
+      widest = findWidest(needed);
+    }
+    return requireNonNull(asked);
+  }
+
+  /** Returns the index of a term that has all the members of the others, or else -1. */
+  int widestTerm() {
+    return widest;
+  }
+
+  private static int findWidest(List<Term> terms) {
+    return IntStream.range(0, terms.size())
+        .filter(index -> terms.stream().allMatch(other -> includes(terms.get(index), other)))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private static boolean includes(Term term, Term other) {
+    return Objects.equals(term.metricOfMembers(), other.metricOfMembers())
+        && other.selector().matchers().containsAll(term.selector().matchers());
+  }
+}
