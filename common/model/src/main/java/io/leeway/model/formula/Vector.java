@@ -1,4 +1,5 @@
 package io.leeway.model.formula;
+import java.util.Objects;
 import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.function.IntFunction;
 import java.util.AbstractMap;
@@ -149,6 +150,13 @@ if (groups.isEmpty() || !groups.contains(labels(place))) { others.add(samples[pl
   }
 
   @Override
+public boolean equals(@Nullable Object other) {
+return other instanceof Vector that && listed().equals(that.listed()) && Objects.equals(unlisted, that.unlisted); }
+
+@Override
+public int hashCode() { return Objects.hash(listed(), unlisted); }
+
+@Override
 public String toString() { return listed() + " and " + unlisted; }
 
 long stepsToRead() { return names.stepsToRead();

@@ -55,7 +55,7 @@ private final LongSet terms = new LongOpenHashSet();
     numbers.clear();
     for (LiveQuery query : registry.queries()) {
       int zone = zoneOf(query, roster);
-      if (placement.ownerOf(zone) == null || placement.owns(self, zone)) {
+      if (zone >= roster.zones().size() || placement.ownerOf(zone) == null || placement.owns(self, zone)) {
         queries.add(query);
         numbers.set(query.number());
         query.terms().forEach(term -> terms.add(term.key()));
