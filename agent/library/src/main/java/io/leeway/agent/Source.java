@@ -15,6 +15,7 @@ import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
+import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
@@ -439,9 +440,12 @@ public final class Source implements StateMachine {
             time.awakeSinceUs());
     long spikesSinceUs = instantUs == lastBeatUs ? previousBeatUs : NEVER;
     List<Reading> readings = new ArrayList<>(filters.size());
+    long steadyUs = Long.MAX_VALUE;
     for (Filter filter : filters) {
       readings.add(filter.read(fromUs, untilUs, spikesSinceUs));
+      steadyUs = Math.min(steadyUs, filter.gauge().history().steadyUs(fromUs));
     }
+    EncodedReadings ofSeries = expressions.read(fromUs, untilUs);
     reportedForUs = instantUs;
     reportedAtUs = clock.monotonicUs();
     Report report =
@@ -454,8 +458,8 @@ public final class Source implements StateMachine {
             wantsTime,
             leaving,
             readings,
-            expressions.read(fromUs, untilUs),
-            time.date(instantUs, now));
+            ofSeries,
+            time.date(instantUs, now).steadyFor(ofSeries == null ? steadyUs : 0));
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
   }
 

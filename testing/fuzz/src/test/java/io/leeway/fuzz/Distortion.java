@@ -8,7 +8,6 @@ import io.leeway.model.membership.Pins;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Bytes;
@@ -116,7 +115,7 @@ record Distortion(Choices choices) {
   private Digest.Changes distortUpdates(Digest.Changes changes) {
     try {
       List<Update> updates = new ArrayList<>();
-      for (Update update : Update.decode(changes.updates(), new KeyPool())) {
+      for (Update update : Update.decode(changes.updates())) {
         updates.add(choices.below(2) == 0 ? (Update) distort(update) : update);
       }
       return new Digest.Changes(

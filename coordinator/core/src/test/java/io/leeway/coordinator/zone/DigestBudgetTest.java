@@ -17,7 +17,6 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ReportTimes;
@@ -50,7 +49,6 @@ class DigestBudgetTest {
           0,
           ReportTimes.SPREAD_US,
           () -> 1,
-          new KeyPool(),
           new Decisions("c1", new LoneReplica(Clock.SYSTEM).replica),
           0);
   private final List<KeyedValue> values =
