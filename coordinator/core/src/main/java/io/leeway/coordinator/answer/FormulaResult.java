@@ -238,9 +238,8 @@ return listed;
     int[] rivals = passesOnce ? ofReported.contenders(leaders) : contenders;
     List<Ranked> ranked = new ArrayList<>(leaders.length);
     for (int index = 0; index < leaders.length; index++) {
-      long worstRank =
-          passesOnce
-              ? Math.min((int) values.hi(), (long) ofReported.worstRank(rivals, leaders[index]) + coverage.missing().count())
+      long amongReported = passesOnce ? ofReported.worstRank(rivals, leaders[index]) : 0;
+long worstRank = passesOnce ? Math.min((int) values.hi(), amongReported + coverage.missing().count())
               : ofAll.worstRank(rivals, amongAll[index]);
       Ranked group =
           Ranked.ofGroup(

@@ -1,4 +1,5 @@
 package io.leeway.simulation.scenario;
+import java.util.Set;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
@@ -213,6 +214,7 @@ class ScenariosTest {
 
   @Test
   void queriesTooManyForOneTurnAreEachAnsweredOnceABeat() {
+scene.world.coordinators().forEach(host -> host.request(api -> api.keepAnswering(Set.of())));
     int queries = 3_500;
     for (int query = 0; query < queries; query++) {
       scene.put("q" + query, "max(load) within " + (1 + query));
