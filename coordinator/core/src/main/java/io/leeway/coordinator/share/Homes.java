@@ -18,7 +18,7 @@ import java.util.List;
  *
  * <p>A query's home is the owner of one of the zones that it has members in. So a query over one
  * zone needs nothing from any peer, a regional query has a home in its region, and homes fail over
- * with their zones. Coordinators may disagree about a home for a while. That costs only messages,
+ * with their zones. The first coordinator stands in for an owner while there is none. Coordinators may disagree about a home for a while. That costs only messages,
  * or a probe that is not made.
  *
  * <p>An alert is also answered by that zone's successor, so that it misses no beat when its home
@@ -53,14 +53,16 @@ private final LongSet terms = new LongOpenHashSet();
     queries.clear();
     terms.clear();
     numbers.clear();
+boolean isFirst = placement.coordinators().stream().limit(1).anyMatch(first -> first.id().equals(self));
     for (LiveQuery query : registry.queries()) {
       int zone = zoneOf(query, roster);
-      if (zone >= roster.zones().size() || placement.ownerOf(zone) == null || placement.owns(self, zone)) {
+      boolean isOwned = zone < roster.zones().size() && placement.ownerOf(zone) != null;
+if (isOwned ? placement.owns(self, zone) : isFirst) {
         queries.add(query);
         numbers.set(query.number());
         query.terms().forEach(term -> terms.add(term.key()));
       } else if (query.standing().query().alert() != null) {
-        String successor = placement.of(roster.zones().get(zone)).successor();
+        String successor = isOwned ? placement.of(roster.zones().get(zone)).successor() : self;
         numbers.set(query.number(), successor.equals(self) || !placement.isActive(successor));
       }
     }
