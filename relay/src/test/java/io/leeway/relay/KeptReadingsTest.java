@@ -9,10 +9,10 @@ import io.leeway.link.Probe;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.keyed.Decoded;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.keyed.ReadingsEncoder;
@@ -60,15 +60,14 @@ class KeptReadingsTest {
     sourceTable.assign(assignment.sources(), 0);
     ReportSchedule slots = ReportSchedule.of("z", 1, ReportTimes.SPREAD_US);
     collectors.attach(
-        new Session(
-            assignment, sourceTable.roster(), slots, new DigestChecker(assignment, new KeyPool())));
+        new Session(assignment, sourceTable.roster(), slots, new DigestChecker(assignment)));
   }
 
   @Test
   void aReportOutlastsTheNextHoweverManyCome() {
     IntStream.rangeClosed(1, INSTANTS).forEach(this::pollAndReport);
 
-    assertThat(kept).allMatch(readings -> !readings.decode().isEmpty());
+    assertThat(kept).allMatch(readings -> !Decoded.of(readings).isEmpty());
   }
 
   @ParameterizedTest
@@ -81,7 +80,7 @@ class KeptReadingsTest {
     }
 
     assertThat(kept)
-        .filteredOn(readings -> !readings.decode().isEmpty())
+        .filteredOn(readings -> !Decoded.of(readings).isEmpty())
         .hasSizeBetween(10, 20)
         .contains(kept.get(INSTANTS - 1));
   }
@@ -95,7 +94,7 @@ class KeptReadingsTest {
             .toList();
     EncodedReadings encoded = encoder.encode(Map.of(7L, ExpressionReading.of(values)));
     Report report = new Report("s", 1, instantUs, instantUs, 0, false, false, List.of(), encoded);
-    Readings readings = requireNonNull(agent.accept(report, new KeyPool()));
+    Readings readings = requireNonNull(agent.accept(report));
     kept.add(readings);
     SourceReport said =
         new SourceReport(report, new Member("s", new TreeMap<>()), 0, List.of(), readings);

@@ -12,12 +12,13 @@ import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.expression.WindowCall;
-import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.time.Clock;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates the expressions that read only the present values of gauges, over the values that those
@@ -70,9 +71,9 @@ final class GaugesAtInstant implements GaugeValues {
         : Family.within(Gauge.valueOf(hull.lo()), Gauge.valueOf(hull.hi()));
   }
 
-  /** Returns the result of the last evaluation. */
-  ExpressionReading read(ServerExpression expression) {
-    return store.read(expression, clock.nowUs + 1, clock.nowUs + 1);
+  /** Adds the result of the last evaluation to a row, or returns why it is unknown. */
+  @Nullable Unknown read(ServerExpression expression, Rows into) {
+    return store.readerOf(expression).read(clock.nowUs + 1, clock.nowUs + 1, into);
   }
 
   /** It is asked of every expression at every order, so it stops at the first part that fails. */
