@@ -56,7 +56,7 @@ record CatalogChangeRouter(
       syncChangedQueries();
     } else if (command instanceof PageChange.Write write) {
       pages.onWritten(write);
-write.rows().forEach(row -> sharing.answered().onPageWritten(row.query()));
+      write.rows().forEach(row -> sharing.answered().onPageWritten(row.query()));
     } else if (!(command instanceof Refuse
         || command instanceof PageChange
         || command instanceof RecordRead

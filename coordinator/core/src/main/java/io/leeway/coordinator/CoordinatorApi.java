@@ -1,5 +1,4 @@
 package io.leeway.coordinator;
-import java.util.stream.Collectors;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -52,6 +51,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** All that clients and operators can ask of a coordinator. Use it on the coordinator's thread. */
@@ -240,7 +240,9 @@ public final class CoordinatorApi {
 
   /** Returns the ids of the queries of which it is the home. Each query has one. */
   public Set<String> queriesAtHome() {
-    return sharing.answered().atHome().stream().map(query -> query.standing().id()).collect(Collectors.toSet());
+    return sharing.answered().atHome().stream()
+        .map(query -> query.standing().id())
+        .collect(Collectors.toSet());
   }
 
   /** Returns an unavailable answer unless this coordinator {@link #answers} the query. */

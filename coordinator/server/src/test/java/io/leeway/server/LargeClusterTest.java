@@ -1,8 +1,8 @@
 package io.leeway.server;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import static io.leeway.server.Cluster.await;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.client.ClusterStatus;
 import io.leeway.client.LeewayClient;
@@ -42,9 +42,10 @@ class LargeClusterTest {
         await(() -> early.next("answer"), seen -> seen.get("status").asText().equals("bounded"));
       }
       await(cluster.client(hosts.get(1))::status, seen -> seen.answers().bounded() == 1);
-      assertThat(new Http(hosts.get(1).httpAddress()).get("/metrics/queries?share=own").text()).doesNotContain("\"total\"");
+      assertThat(new Http(hosts.get(1).httpAddress()).get("/metrics/queries?share=own").text())
+          .doesNotContain("\"total\"");
       awaitReply(atHome, "/metrics/queries?share=own", "leeway_query_hi{query=\"total\"");
-client.putQuery("hot", "max(load) > 1");
+      client.putQuery("hot", "max(load) > 1");
       for (CoordinatorHost host : hosts) {
         awaitReply(host, "/v1/alerts", "\"firing\":1");
       }

@@ -43,10 +43,10 @@ public record Arithmetic(Operator operator, Formula left, Formula right, List<St
   private static Vector join(
       Vector many, Vector one, List<String> matched, BinaryOperator<Sample> combine) {
     Sample only = matched.isEmpty() ? one.get(Labels.NONE) : null;
-if (only != null && many.unlisted() == null) {
-return many.map(sample -> combine.apply(sample, only));
-}
-Map<Labels, Sample> joined = new HashMap<>();
+    if (only != null && many.unlisted() == null) {
+      return many.map(sample -> combine.apply(sample, only));
+    }
+    Map<Labels, Sample> joined = new HashMap<>();
     many.listed()
         .forEach(
             (group, sample) -> {

@@ -1,12 +1,14 @@
 package io.leeway.model.formula;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Arrays;
+
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.Key;
-import static java.util.Objects.requireNonNull;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The labels of a vector's groups, by their places. Vectors of the same groups share one. Most keys

@@ -1,9 +1,9 @@
 package io.leeway.model.formula;
-import java.util.Map;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -64,30 +64,32 @@ public final class Labels implements Comparable<Labels> {
   }
 
   /** Returns a map that is in the order of the names, and must not be changed. */
-public Map<String, String> inOrder() {
-return pairs.length == 2 ? Map.of(pairs[0], pairs[1]) : toMap();
-}
+  public Map<String, String> inOrder() {
+    return pairs.length == 2 ? Map.of(pairs[0], pairs[1]) : toMap();
+  }
 
-public String firstValue() { return pairs[1]; }
+  public String firstValue() {
+    return pairs[1];
+  }
 
-/** What it costs to look this name up, to compare it, or to make another from it. */
+  /** What it costs to look this name up, to compare it, or to make another from it. */
   public int stepsToRead() {
     int characters = 0;
     for (String text : pairs) {
       characters += text.length();
     }
     return stepsToRead(pairs.length / 2, characters);
-}
+  }
 
-static int stepsToRead(int labels, int characters) {
-return 1 + labels + characters / CHARACTERS_PER_STEP;
-}
+  static int stepsToRead(int labels, int characters) {
+    return 1 + labels + characters / CHARACTERS_PER_STEP;
+  }
 
   /** The names must be sorted. */
   Labels only(List<String> names) {
-if (names.isEmpty()) {
-return NONE;
-}
+    if (names.isEmpty()) {
+      return NONE;
+    }
     List<String> values = new ArrayList<>(names.size());
     names.forEach(name -> values.add(get(name)));
     return of(names, values);

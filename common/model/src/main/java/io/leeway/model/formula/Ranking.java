@@ -1,13 +1,7 @@
 package io.leeway.model.formula;
 
-import io.leeway.protocol.number.Range;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The k highest or lowest groups. It can only be the outermost part of a formula. It evaluates to
@@ -35,7 +29,7 @@ public record Ranking(int k, int direction, Formula operand) implements Formula 
   }
 
   /** Returns the labels of the {@linkplain Standings#leaders leaders}. */
-public List<Labels> leaders(Vector groups) {
-return Arrays.stream(new Standings(this, groups).leaders()).mapToObj(groups::labels).toList();
-}
+  public List<Labels> leaders(Vector groups) {
+    return Arrays.stream(new Standings(this, groups).leaders()).mapToObj(groups::labels).toList();
+  }
 }

@@ -1,13 +1,17 @@
 package io.leeway.model.formula;
-import io.leeway.protocol.number.Range;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
-import java.util.Arrays;
+
 import static java.util.Objects.requireNonNullElse;
 
-/** The order of one vector's groups in a ranking. Groups are known by their places in the vector. */
+import io.leeway.protocol.number.Range;
+import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+
+/**
+ * The order of one vector's groups in a ranking. Groups are known by their places in the vector.
+ */
 public final class Standings {
   private final Ranking ranking;
   private final Vector groups;
@@ -81,7 +85,9 @@ public final class Standings {
     return Arrays.stream(presences).filter(presence -> presence != Truth.FALSE).count() > count;
   }
 
-  /** Returns the listed groups that are not behind every leader. No others change a leader's ranks. */
+  /**
+   * Returns the listed groups that are not behind every leader. No others change a leader's ranks.
+   */
   public int[] contenders(int[] leaders) {
     double least = Double.POSITIVE_INFINITY;
     for (int leader : leaders) {

@@ -1,25 +1,25 @@
 package io.leeway.model.formula;
-import java.util.Objects;
-import it.unimi.dsi.fastutil.objects.ObjectArraySet;
-import java.util.function.IntFunction;
-import java.util.AbstractMap;
-import java.util.Arrays;
+
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.Key;
-
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
+import java.util.AbstractMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What is known of the groups of an expression at one instant: PromQL's instant vector. Each listed
- * group has a place. The place after the last stands for each of any number of other groups, such as
- * those that a silent server may have.
+ * group has a place. The place after the last stands for each of any number of other groups, such
+ * as those that a silent server may have.
  */
 public final class Vector {
   public static final Vector EMPTY = new Vector(Map.of(), null);
@@ -30,7 +30,10 @@ public final class Vector {
 
   /** Takes null as the unlisted groups' sample if there are none. */
   public Vector(Map<Labels, Sample> listed, @Nullable Sample unlisted) {
-    this(new GroupNames(listed.keySet().toArray(new Labels[0])), listed.values().toArray(new Sample[0]), unlisted);
+    this(
+        new GroupNames(listed.keySet().toArray(new Labels[0])),
+        listed.values().toArray(new Sample[0]),
+        unlisted);
   }
 
   private Vector(GroupNames names, Sample[] samples, @Nullable Sample unlisted) {
@@ -45,12 +48,16 @@ public final class Vector {
   }
 
   /** Returns a group for each cell of a summary. Different keys must be given different labels. */
-  public static Vector of(KeyedSummary cells, Function<Key, Labels> naming, IntFunction<Sample> sampleOfCell) {
+  public static Vector of(
+      KeyedSummary cells, Function<Key, Labels> naming, IntFunction<Sample> sampleOfCell) {
     Sample[] samples = new Sample[cells.size()];
     for (int cell = 0; cell < samples.length; cell++) {
       samples[cell] = sampleOfCell.apply(cell);
     }
-    return new Vector(new GroupNames(cells, naming), samples, cells.hasRest() ? sampleOfCell.apply(cells.rest()) : null);
+    return new Vector(
+        new GroupNames(cells, naming),
+        samples,
+        cells.hasRest() ? sampleOfCell.apply(cells.rest()) : null);
   }
 
   /** Returns how many groups are listed. */
@@ -122,8 +129,11 @@ public final class Vector {
   /** Whether some group certainly has series behind it. */
   public boolean hasSeries() {
     for (Sample sample : samples) {
-if (sample.exists() == Truth.TRUE) { return true; } }
-return false;
+      if (sample.exists() == Truth.TRUE) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** As it would be if each closed range were known to be its middle. */
@@ -134,15 +144,21 @@ return false;
   /** The groups that are NaN fail here, as they do a threshold, a ranking, a max and a min. */
   public Vector withoutNaN() {
     for (Sample one : samples) {
-if (one.isNaN()) { return map(sample -> sample.isNaN() ? sample.onlyIf(Truth.FALSE) : sample); } }
-return this;
+      if (one.isNaN()) {
+        return map(sample -> sample.isNaN() ? sample.onlyIf(Truth.FALSE) : sample);
+      }
+    }
+    return this;
   }
 
   /** Those of the other groups, listed or not. */
   public List<Sample> samplesBesides(Set<Labels> groups) {
     List<Sample> others = new ArrayList<>(samples.length + 1);
-for (int place = 0; place < samples.length; place++) {
-if (groups.isEmpty() || !groups.contains(labels(place))) { others.add(samples[place]); } }
+    for (int place = 0; place < samples.length; place++) {
+      if (groups.isEmpty() || !groups.contains(labels(place))) {
+        others.add(samples[place]);
+      }
+    }
     if (unlisted != null) {
       others.add(unlisted);
     }
@@ -150,16 +166,24 @@ if (groups.isEmpty() || !groups.contains(labels(place))) { others.add(samples[pl
   }
 
   @Override
-public boolean equals(@Nullable Object other) {
-return other instanceof Vector that && listed().equals(that.listed()) && Objects.equals(unlisted, that.unlisted); }
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Vector that
+        && listed().equals(that.listed())
+        && Objects.equals(unlisted, that.unlisted);
+  }
 
-@Override
-public int hashCode() { return Objects.hash(listed(), unlisted); }
+  @Override
+  public int hashCode() {
+    return Objects.hash(listed(), unlisted);
+  }
 
-@Override
-public String toString() { return listed() + " and " + unlisted; }
+  @Override
+  public String toString() {
+    return listed() + " and " + unlisted;
+  }
 
-long stepsToRead() { return names.stepsToRead();
+  long stepsToRead() {
+    return names.stepsToRead();
   }
 
   /** The listed ones, and the one that stands for the rest. */
@@ -169,14 +193,19 @@ long stepsToRead() { return names.stepsToRead();
 
   Vector map(UnaryOperator<Sample> change) {
     Sample[] changed = new Sample[samples.length];
-Arrays.setAll(changed, place -> change.apply(samples[place]));
-return new Vector(names, changed, unlisted == null ? null : change.apply(unlisted));
+    Arrays.setAll(changed, place -> change.apply(samples[place]));
+    return new Vector(names, changed, unlisted == null ? null : change.apply(unlisted));
   }
 
   /** Divides the groups by their values of these labels. An unlisted group may be in any part. */
   Map<Labels, Vector> partition(List<String> labels) {
     Map<Labels, Map<Labels, Sample>> members = new HashMap<>();
-    listed().forEach((group, sample) -> members.computeIfAbsent(group.only(labels), key -> new HashMap<>()).put(group, sample));
+    listed()
+        .forEach(
+            (group, sample) ->
+                members
+                    .computeIfAbsent(group.only(labels), key -> new HashMap<>())
+                    .put(group, sample));
     Map<Labels, Vector> parts = new HashMap<>();
     members.forEach((key, part) -> parts.put(key, new Vector(part, unlisted)));
     return parts;
@@ -201,11 +230,13 @@ return new Vector(names, changed, unlisted == null ? null : change.apply(unliste
   /** Whether there are series behind any group. */
   Truth existence() {
     return holdsOfAny(Sample::exists);
-}
+  }
 
-private Truth holdsOfAny(Function<Sample, Truth> test) {
-Truth any = unlisted == null ? Truth.FALSE : test.apply(unlisted);
-for (Sample sample : samples) { any = any.or(test.apply(sample)); }
-return any;
+  private Truth holdsOfAny(Function<Sample, Truth> test) {
+    Truth any = unlisted == null ? Truth.FALSE : test.apply(unlisted);
+    for (Sample sample : samples) {
+      any = any.or(test.apply(sample));
+    }
+    return any;
   }
 }

@@ -1,7 +1,7 @@
 package io.leeway.model.query;
-import io.leeway.model.formula.HistogramQuantile;
 
 import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.formula.Ranking;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import java.util.ArrayList;
@@ -29,11 +29,10 @@ public final class Expression {
   private final boolean isOfGroup;
   private final Map<Term, Pick> picks;
 
-/* These follow from the formula, and are asked for each group at each beat. */
-private final List<Formula> parts;
-private final List<String> labelsOfSeries;
-private final boolean hasHistogram;
-
+  /* These follow from the formula, and are asked for each group at each beat. */
+  private final List<Formula> parts;
+  private final List<String> labelsOfSeries;
+  private final boolean hasHistogram;
 
   /** The expression as it is split for the members that lack some labels, by those labels. */
   private final Map<List<String>, Expression> byLacked = new HashMap<>(0);
@@ -93,14 +92,20 @@ private final boolean hasHistogram;
   }
 
   /** Returns the formula and all those inside it. */
-public List<Formula> parts() { return parts; }
+  public List<Formula> parts() {
+    return parts;
+  }
 
-/** Returns the names of the labels that the formula's groups may have, sorted. */
-public List<String> labelsOfSeries() { return labelsOfSeries; }
+  /** Returns the names of the labels that the formula's groups may have, sorted. */
+  public List<String> labelsOfSeries() {
+    return labelsOfSeries;
+  }
 
-public boolean hasHistogram() { return hasHistogram; }
+  public boolean hasHistogram() {
+    return hasHistogram;
+  }
 
-/** Returns the terms, which apart from guards are all of gauges or all of series. */
+  /** Returns the terms, which apart from guards are all of gauges or all of series. */
   public List<Term> terms() {
     return terms;
   }

@@ -77,11 +77,14 @@ public record Term(
   }
 
   /** Returns whether {@link #labelsOf} gives any two keys different labels. */
-public boolean namesKeysApart() {
-return isOfGauge() || (expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY && !(reduction instanceof TopK));
-}
+  public boolean namesKeysApart() {
+    return isOfGauge()
+        || (expression instanceof Aggregation root
+            && root.by().mode() == LabelChoice.Mode.ONLY
+            && !(reduction instanceof TopK));
+  }
 
-/** The labels of the group that has this key in the term's result. */
+  /** The labels of the group that has this key in the term's result. */
   public Labels labelsOf(List<String> key) {
     boolean isBy =
         expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY;
@@ -89,9 +92,9 @@ return isOfGauge() || (expression instanceof Aggregation root && root.by().mode(
       return Labels.of(keys(), key);
     }
     if (key.size() == 1 && !isBy) {
-return Labels.of(List.of(Schema.INSTANCE), key);
-}
-// A ranking's key is a server's id, and then the values of the labels in "by", or else the name
+      return Labels.of(List.of(Schema.INSTANCE), key);
+    }
+    // A ranking's key is a server's id, and then the values of the labels in "by", or else the name
     // and the value of each label of a series.
     SortedMap<String, String> labels = new TreeMap<>();
     if (isBy) {

@@ -116,13 +116,14 @@ class FormulaTest {
     List<Labels> leaders = ranking.leaders(known);
 
     Standings standings = new Standings(ranking, known);
-int[] places = standings.leaders();
-for (int leader : places) {
-double value = sign * valueOf(exact.get(known.labels(leader)));
+    int[] places = standings.leaders();
+    for (int leader : places) {
+      double value = sign * valueOf(exact.get(known.labels(leader)));
       int rank = 1 + (int) descending.stream().filter(other -> other > value).count();
       int[] contenders = standings.contenders(places);
       assertThat(rank)
-          .isBetween(standings.bestRank(contenders, leader), standings.worstRank(contenders, leader));
+          .isBetween(
+              standings.bestRank(contenders, leader), standings.worstRank(contenders, leader));
     }
     if (!leaders.isEmpty()) {
       Range cutOff = standings.cutOff(places);

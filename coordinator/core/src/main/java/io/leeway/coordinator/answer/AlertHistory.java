@@ -1,7 +1,7 @@
 package io.leeway.coordinator.answer;
-import io.leeway.protocol.time.AnswerTimes;
 
 import io.leeway.catalog.state.Page;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A beat that lacks evidence, or that this coordinator missed, is left out of the window, if the
  * group's row in the catalog is older than that beat. Any coordinator that saw the condition fail
  * then has removed the row. A history that is new begins with the wait that the row records. No
- * beat is left out of the last {@link AnswerTimes#UNBROKEN_WAIT_US} of a window, since the trouble may have ended
- * unseen.
+ * beat is left out of the last {@link AnswerTimes#UNBROKEN_WAIT_US} of a window, since the trouble
+ * may have ended unseen.
  *
  * <p>Late reports can change a beat's verdict, so the latest few are kept, and the state is worked
  * out from them each time.
@@ -44,8 +44,6 @@ final class AlertHistory {
 
   private static final long NEVER = Long.MIN_VALUE;
   private static final int REVISABLE_BEATS = 8;
-
-  
 
   /**
    * The beats at which it has held, how many of those came after the last pause, the pauses, and
@@ -145,7 +143,8 @@ final class AlertHistory {
     if (atInstant == AlertState.CLEAR || first <= run.failedAtBeat()) {
       return AlertState.CLEAR;
     }
-    long firstUnbroken = Math.floorDiv(instantUs - Math.min(forUs, AnswerTimes.UNBROKEN_WAIT_US), current.beatUs());
+    long firstUnbroken =
+        Math.floorDiv(instantUs - Math.min(forUs, AnswerTimes.UNBROKEN_WAIT_US), current.beatUs());
     boolean held = run.held() > beat - first && run.unbroken() > beat - firstUnbroken;
     return held ? atInstant : AlertState.UNKNOWN;
   }

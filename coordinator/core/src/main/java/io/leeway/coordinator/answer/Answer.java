@@ -57,12 +57,15 @@ public record Answer(
   }
 
   /** Returns whether it or one of its groups lacks any of some members of one zone. */
-public boolean missesAnyOf(Zone zone, BitSet positions) {
-boolean misses = result.coverage().missing().includeAnyOf(zone, positions);
-for (Group group : groups) { misses = misses || group.result().coverage().missing().includeAnyOf(zone, positions); }
-return misses; }
+  public boolean missesAnyOf(Zone zone, BitSet positions) {
+    boolean misses = result.coverage().missing().includeAnyOf(zone, positions);
+    for (Group group : groups) {
+      misses = misses || group.result().coverage().missing().includeAnyOf(zone, positions);
+    }
+    return misses;
+  }
 
-/**
+  /**
    * Returns the same answer, in which some missing members of one zone are neither counted nor
    * named.
    */

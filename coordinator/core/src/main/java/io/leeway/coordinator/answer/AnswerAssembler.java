@@ -53,7 +53,8 @@ public final class AnswerAssembler {
       return assemble(parts, part -> undecided(part.evaluation()));
     }
     SortedMap<Labels, Page> rows = pages.of(standing.id());
-    Map<Labels, Map<Labels, Page>> byMembers = rows.isEmpty() ? Map.of() : shareOut(rows.values(), parts);
+    Map<Labels, Map<Labels, Page>> byMembers =
+        rows.isEmpty() ? Map.of() : shareOut(rows.values(), parts);
     boolean hasOverflowed = !rows.isEmpty() && rows.containsKey(Labels.of(Page.OVERFLOW));
     return assemble(
         parts,
@@ -86,8 +87,7 @@ public final class AnswerAssembler {
   /** Returns the rows by the labels of their members, and then by those of their series. */
   private Map<Labels, Map<Labels, Page>> shareOut(Collection<Page> rows, List<Part> parts) {
     Map<Labels, Map<Labels, Page>> byMembers = new TreeMap<>();
-    GroupOwners owners =
-        new GroupOwners(parts.stream().map(Part::labels).toList());
+    GroupOwners owners = new GroupOwners(parts.stream().map(Part::labels).toList());
     for (Page row : rows) {
       SortedMap<String, String> ofServers = owners.ownerOf(row.group());
       if (ofServers != null && !row.group().equals(Page.OVERFLOW) && row.isAGroupOf(expression)) {

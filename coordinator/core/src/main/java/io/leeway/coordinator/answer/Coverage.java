@@ -1,8 +1,8 @@
 package io.leeway.coordinator.answer;
-import java.util.ArrayList;
 
 import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -22,13 +22,20 @@ public record Coverage(int members, MissingMembers missing, boolean tolerated, i
 
   /** Of the groups of a query, to each of which the tolerance applies by itself. */
   static Coverage ofGroups(List<Coverage> groups) {
-    if (groups.size() == 1) { return groups.get(0); }
-int members = 0;
-List<MissingMembers> missing = new ArrayList<>(groups.size());
-boolean tolerated = true;
-int excluded = 0;
-for (Coverage group : groups) { members += group.members; missing.add(group.missing); tolerated &= group.tolerated; excluded += group.excluded; }
-return new Coverage(members, MissingMembers.ofDisjoint(missing), tolerated, excluded);
+    if (groups.size() == 1) {
+      return groups.get(0);
+    }
+    int members = 0;
+    List<MissingMembers> missing = new ArrayList<>(groups.size());
+    boolean tolerated = true;
+    int excluded = 0;
+    for (Coverage group : groups) {
+      members += group.members;
+      missing.add(group.missing);
+      tolerated &= group.tolerated;
+      excluded += group.excluded;
+    }
+    return new Coverage(members, MissingMembers.ofDisjoint(missing), tolerated, excluded);
   }
 
   /**
@@ -40,8 +47,8 @@ return new Coverage(members, MissingMembers.ofDisjoint(missing), tolerated, excl
       return of(inAny, terms.get(0).missingMembers(), tolerance);
     }
     List<MissingMembers> ofEach = new ArrayList<>(terms.size());
-terms.forEach(term -> ofEach.add(term.missingMembers()));
-MissingMembers missing = MissingMembers.ofOverlapping(ofEach, inAny);
+    terms.forEach(term -> ofEach.add(term.missingMembers()));
+    MissingMembers missing = MissingMembers.ofOverlapping(ofEach, inAny);
     boolean tolerated = tolerance.allows(missing.count(), inAny);
     for (Operand term : terms) {
       tolerated &= tolerance.allows(term.missingMembers().count(), term.members());

@@ -98,8 +98,8 @@ public final class Evaluation {
   /** Returns the results of its values, in order. */
   public List<Result> results() {
     List<Result> results = new ArrayList<>(values.size());
-values.forEach(value -> results.add(value.result()));
-return results;
+    values.forEach(value -> results.add(value.result()));
+    return results;
   }
 
   /** Returns whether the members that reported may have groups that are not among the values. */

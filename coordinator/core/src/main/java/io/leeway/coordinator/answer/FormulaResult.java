@@ -1,14 +1,12 @@
 package io.leeway.coordinator.answer;
-import java.util.Arrays;
-import io.leeway.model.formula.Standings;
 
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.formula.Formula;
-import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Ranking;
 import io.leeway.model.formula.Sample;
+import io.leeway.model.formula.Standings;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.formula.Vector;
 import io.leeway.model.keyed.Combination;
@@ -21,11 +19,11 @@ import io.leeway.model.reduction.TopK;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -103,8 +101,8 @@ final class FormulaResult {
     }
     List<Labels> listed = listedGroups();
     List<Value> values = new ArrayList<>(listed.size());
-listed.forEach(labels -> values.add(valueOf(labels)));
-return new Evaluation(values, restBesides(Set.copyOf(listed)), withData);
+    listed.forEach(labels -> values.add(valueOf(labels)));
+    return new Evaluation(values, restBesides(Set.copyOf(listed)), withData);
   }
 
   private Vector evaluate(Function<Operand, Vector> part, boolean wholeBuckets) {
@@ -127,19 +125,20 @@ return new Evaluation(values, restBesides(Set.copyOf(listed)), withData);
     if (expression.labelsOfSeries().isEmpty() && isAnyBlank()) {
       return List.of(Labels.NONE);
     } else if (expression.formula() instanceof Ranking) {
-      return overReported.presence() == Truth.FALSE
-          ? List.of()
-          : List.of(Labels.NONE);
+      return overReported.presence() == Truth.FALSE ? List.of() : List.of(Labels.NONE);
     } else if (expression.terms().get(0).reduction() instanceof TopK top
         && overReported.size() > top.k()) {
       return foremostSeries(top);
     }
     List<Labels> listed = new ArrayList<>(overReported.size());
-for (int place = 0; place < overReported.size(); place++) {
-Sample sample = overReported.sample(place);
-if (sample.presence() != Truth.FALSE || (query.alert() != null && sample.range() != null)) { listed.add(overReported.labels(place)); } }
-listed.sort(null);
-return listed;
+    for (int place = 0; place < overReported.size(); place++) {
+      Sample sample = overReported.sample(place);
+      if (sample.presence() != Truth.FALSE || (query.alert() != null && sample.range() != null)) {
+        listed.add(overReported.labels(place));
+      }
+    }
+    listed.sort(null);
+    return listed;
   }
 
   /**
@@ -239,7 +238,9 @@ return listed;
     List<Ranked> ranked = new ArrayList<>(leaders.length);
     for (int index = 0; index < leaders.length; index++) {
       long amongReported = passesOnce ? ofReported.worstRank(rivals, leaders[index]) : 0;
-long worstRank = passesOnce ? Math.min((int) values.hi(), amongReported + coverage.missing().count())
+      long worstRank =
+          passesOnce
+              ? Math.min((int) values.hi(), amongReported + coverage.missing().count())
               : ofAll.worstRank(rivals, amongAll[index]);
       Ranked group =
           Ranked.ofGroup(
@@ -255,7 +256,8 @@ long worstRank = passesOnce ? Math.min((int) values.hi(), amongReported + covera
       Result open = measure(Range.ALL, hasReported() ? Range.ALL : null, ranked);
       return coverage.isComplete() ? open.withReason(Reason.TOO_WIDE) : open;
     }
-    return measure(ofAll.cutOff(amongAll), hasReported() ? ofReported.cutOff(leaders) : null, ranked);
+    return measure(
+        ofAll.cutOff(amongAll), hasReported() ? ofReported.cutOff(leaders) : null, ranked);
   }
 
   /** Returns whether a ranking lists fewer than k, although more may have been reported. */
@@ -357,7 +359,11 @@ long worstRank = passesOnce ? Math.min((int) values.hi(), amongReported + covera
 
   /** False if the test fails for all, and otherwise unknown, since the result stands for each. */
   private static Truth anyOf(List<Sample> samples, Function<Sample, Truth> test) {
-    for (Sample sample : samples) { if (test.apply(sample) != Truth.FALSE) { return Truth.UNKNOWN; } }
-return Truth.FALSE;
+    for (Sample sample : samples) {
+      if (test.apply(sample) != Truth.FALSE) {
+        return Truth.UNKNOWN;
+      }
+    }
+    return Truth.FALSE;
   }
 }

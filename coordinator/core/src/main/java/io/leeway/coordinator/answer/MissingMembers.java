@@ -1,9 +1,4 @@
 package io.leeway.coordinator.answer;
-import java.util.function.Function;
-import java.util.LinkedHashSet;
-import java.util.Iterator;
-import java.util.ArrayList;
-import java.util.Arrays;
 
 import io.leeway.catalog.state.Excused;
 import io.leeway.model.query.Expression;
@@ -12,15 +7,19 @@ import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,7 +64,7 @@ public final class MissingMembers {
 
   private volatile @Nullable List<String> names;
 
-/** By the id of each member that is listed, the metrics and expressions that it lacks. */
+  /** By the id of each member that is listed, the metrics and expressions that it lacks. */
   private volatile @Nullable Map<String, Set<String>> lacking;
 
   /**
@@ -84,7 +83,8 @@ public final class MissingMembers {
 
   private MissingMembers(
       int count,
-      @Nullable Reason gravest, Supplier<List<Part>> parts,
+      @Nullable Reason gravest,
+      Supplier<List<Part>> parts,
       @Nullable MissingMembers counted) {
     this.counted = counted;
     this.count = count;
@@ -100,16 +100,24 @@ public final class MissingMembers {
   /** Of values that have no member in common. */
   public static MissingMembers ofDisjoint(List<MissingMembers> all) {
     List<MissingMembers> some = new ArrayList<>();
-int count = 0;
-for (MissingMembers missing : all) { if (missing.count > 0) { some.add(missing); count += missing.count; } }
+    int count = 0;
+    for (MissingMembers missing : all) {
+      if (missing.count > 0) {
+        some.add(missing);
+        count += missing.count;
+      }
+    }
     if (some.size() <= 1) {
       return some.isEmpty() ? NONE : some.get(0);
     }
     return new MissingMembers(
-        count, gravest(some, missing -> missing.gravest), () -> {
-List<Part> parts = new ArrayList<>();
-some.forEach(missing -> parts.addAll(missing.parts()));
-return parts; });
+        count,
+        gravest(some, missing -> missing.gravest),
+        () -> {
+          List<Part> parts = new ArrayList<>();
+          some.forEach(missing -> parts.addAll(missing.parts()));
+          return parts;
+        });
   }
 
   public int count() {
@@ -117,39 +125,57 @@ return parts; });
   }
 
   /** Returns a list that must not be changed. */
-public List<Part> parts() { return parts.get();
+  public List<Part> parts() {
+    return parts.get();
   }
 
   /** The first {@link #MAX_NAMES} ids. */
   public List<String> names() {
     List<String> known = count == 0 ? List.of() : names;
-if (known == null) {
-Set<String> first = new LinkedHashSet<>();
-for (Iterator<Part> rest = parts().iterator(); rest.hasNext() && first.size() < MAX_NAMES; ) {
-Part part = rest.next();
-String[] ids = new String[part.sources().size()];
-Arrays.setAll(ids, part::id);
-Arrays.sort(ids);
-for (int index = 0; index < ids.length && first.size() < MAX_NAMES; index++) { first.add(ids[index]); } }
-known = List.copyOf(first);
-names = known; }
-return known; }
+    if (known == null) {
+      Set<String> first = new LinkedHashSet<>();
+      for (Iterator<Part> rest = parts().iterator(); rest.hasNext() && first.size() < MAX_NAMES; ) {
+        Part part = rest.next();
+        String[] ids = new String[part.sources().size()];
+        Arrays.setAll(ids, part::id);
+        Arrays.sort(ids);
+        for (int index = 0; index < ids.length && first.size() < MAX_NAMES; index++) {
+          first.add(ids[index]);
+        }
+      }
+      known = List.copyOf(first);
+      names = known;
+    }
+    return known;
+  }
 
-/** Returns true if both list all their members, and the same ones in the same order. */
-public boolean areListedAs(MissingMembers others) {
-List<Part> own = parts();
-List<Part> theirs = others.parts();
-if (count != others.count || own.size() != theirs.size()) { return false; }
-int listed = 0;
-for (int index = 0; index < own.size(); index++) {
-Part part = own.get(index);
-if (part.zone() != theirs.get(index).zone() || !part.sources().equals(theirs.get(index).sources())) { return false; }
-listed += part.sources().size(); }
-return listed == count; }
+  /** Returns true if both list all their members, and the same ones in the same order. */
+  public boolean areListedAs(MissingMembers others) {
+    List<Part> own = parts();
+    List<Part> theirs = others.parts();
+    if (count != others.count || own.size() != theirs.size()) {
+      return false;
+    }
+    int listed = 0;
+    for (int index = 0; index < own.size(); index++) {
+      Part part = own.get(index);
+      if (part.zone() != theirs.get(index).zone()
+          || !part.sources().equals(theirs.get(index).sources())) {
+        return false;
+      }
+      listed += part.sources().size();
+    }
+    return listed == count;
+  }
 
-boolean includeAnyOf(Zone zone, BitSet positions) {
-for (Part part : parts()) { if (part.zone() == zone && part.sources().anyIn(positions)) { return true; } }
-return false; }
+  boolean includeAnyOf(Zone zone, BitSet positions) {
+    for (Part part : parts()) {
+      if (part.zone() == zone && part.sources().anyIn(positions)) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   /** Whether a source is among them, or could be one of those that are not listed. */
   public boolean mayInclude(String source) {
@@ -201,8 +227,11 @@ return false; }
 
   /** Returns the same members, of which some in one zone are left out of {@link #counted}. */
   MissingMembers notCounting(Zone zone, BitSet positions) {
-    if (!includeAnyOf(zone, positions)) { return this; }
-List<Part> rest = parts().stream()
+    if (!includeAnyOf(zone, positions)) {
+      return this;
+    }
+    List<Part> rest =
+        parts().stream()
             .map(part -> part.zone() == zone ? part.besides(positions) : part)
             .filter(part -> part.sources().size() > 0)
             .toList();
@@ -232,9 +261,11 @@ List<Part> rest = parts().stream()
   /** Those that any lacks, of so many members in all. Any that is not listed may count twice. */
   static MissingMembers ofOverlapping(List<MissingMembers> all, int members) {
     MissingMembers both = ofDisjoint(all);
-    if (both.count == 0) { return NONE; }
-int most = all.stream().mapToInt(MissingMembers::count).max().orElse(0);
-if (most == both.count || most >= members || all.stream().allMatch(all.get(0)::areListedAs)) {
+    if (both.count == 0) {
+      return NONE;
+    }
+    int most = all.stream().mapToInt(MissingMembers::count).max().orElse(0);
+    if (most == both.count || most >= members || all.stream().allMatch(all.get(0)::areListedAs)) {
       // One lacks all that any does, as when a query is new, so nobody need be looked at.
       return new MissingMembers(Math.min(members, most), both.gravest, both.parts);
     }
@@ -264,7 +295,10 @@ if (most == both.count || most >= members || all.stream().allMatch(all.get(0)::a
   }
 
   private static <T> @Nullable Reason gravest(List<T> all, Function<T, @Nullable Reason> reasonOf) {
-Reason gravest = null;
-for (T one : all) { gravest = Result.worse(gravest, reasonOf.apply(one)); }
-return gravest; }
+    Reason gravest = null;
+    for (T one : all) {
+      gravest = Result.worse(gravest, reasonOf.apply(one));
+    }
+    return gravest;
+  }
 }

@@ -1,5 +1,4 @@
 package io.leeway.coordinator.answer;
-import java.util.function.Function;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,7 +14,6 @@ import io.leeway.model.query.Need;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReportedNaN;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
@@ -24,7 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One term's result, as a formula reads it: over all its members, and over those that reported. */
@@ -43,7 +41,8 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
     Vector overReported =
         result.missing() == 0
             ? overAll
-            : reader.vectorOf(result.overReported(), averages ? result.counts().overReported() : null);
+            : reader.vectorOf(
+                result.overReported(), averages ? result.counts().overReported() : null);
     return new Operand(overAll, overReported, result);
   }
 
@@ -122,11 +121,18 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
     Reader(TermResult result, Term term, Expression expression) {
       this.term = term;
       this.naming = key -> term.labelsOf(key.values());
-      this.isOfClassicBuckets = expression.hasHistogram() && !term.isOfHistogram() && term.keys().contains(HistogramQuantile.EDGE);
-      this.nan = term.isOfGauge() || term.isOfHistogram() ? null : ReportedNaN.of(term.expression());
+      this.isOfClassicBuckets =
+          expression.hasHistogram()
+              && !term.isOfHistogram()
+              && term.keys().contains(HistogramQuantile.EDGE);
+      this.nan =
+          term.isOfGauge() || term.isOfHistogram() ? null : ReportedNaN.of(term.expression());
       boolean isRanked = expression.isRanking();
-      // The keys that a ranking only keeps under a ceiling are behind, whether or not they are numbers.
-      if (nan == null || term.reduction() instanceof TopK || (isRanked && !term.reduction().combination().adds())) {
+      // The keys that a ranking only keeps under a ceiling are behind, whether or not they are
+      // numbers.
+      if (nan == null
+          || term.reduction() instanceof TopK
+          || (isRanked && !term.reduction().combination().adds())) {
         return;
       }
       KeyedSummary reported = result.overReported();
@@ -139,17 +145,22 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
     }
 
     Vector vectorOf(KeyedSummary given, @Nullable Range divisor) {
-      KeyedSummary summary = isOfClassicBuckets ? HistogramQuantile.doubtPartialBuckets(given, term.keys()) : given;
+      KeyedSummary summary =
+          isOfClassicBuckets ? HistogramQuantile.doubtPartialBuckets(given, term.keys()) : given;
       if (!term.hasKeys()) {
         int only = summary.find(Key.NONE);
-        return Vector.of(only == summary.rest() && !summary.hasRest() ? null : sampleOf(summary, only, divisor));
+        return Vector.of(
+            only == summary.rest() && !summary.hasRest() ? null : sampleOf(summary, only, divisor));
       }
       Vector vector = Vector.of(summary, naming, cell -> sampleOf(summary, cell, divisor));
-      return term.namesKeysApart() ? vector : new Vector(new HashMap<>(vector.listed()), vector.unlisted());
+      return term.namesKeysApart()
+          ? vector
+          : new Vector(new HashMap<>(vector.listed()), vector.unlisted());
     }
 
     private Sample sampleOf(KeyedSummary summary, int cell, @Nullable Range divisor) {
-      boolean isDoubted = !doubted.isEmpty() && cell < summary.size() && doubted.contains(summary.key(cell));
+      boolean isDoubted =
+          !doubted.isEmpty() && cell < summary.size() && doubted.contains(summary.key(cell));
       Range whole = isDoubted ? Range.ALL : summary.range(cell);
       Range range = divisor == null ? whole : meanOf(whole, divisor);
       Sample sample = summary.surely(cell) > 0 ? Sample.certain(range) : Sample.possible(range);

@@ -1,6 +1,6 @@
 package io.leeway.coordinator.answer;
-import io.leeway.model.formula.Labels;
 
+import io.leeway.model.formula.Labels;
 import io.leeway.protocol.number.Range;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +20,10 @@ public record Ranked(
     int bestRank,
     int worstRank) {
 
-  static Ranked ofGroup(Labels group,
-      Range range,
-      @Nullable Range reported,
-      int bestRank,
-      int worstRank) {
+  static Ranked ofGroup(
+      Labels group, Range range, @Nullable Range reported, int bestRank, int worstRank) {
     Map<String, String> labels = group.inOrder();
-String name = labels.size() == 1 ? group.firstValue() : String.join(" ", labels.values());
+    String name = labels.size() == 1 ? group.firstValue() : String.join(" ", labels.values());
     return new Ranked(name, labels, range, reported, bestRank, worstRank);
   }
 

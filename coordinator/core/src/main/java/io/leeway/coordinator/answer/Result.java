@@ -4,12 +4,7 @@ import io.leeway.model.formula.Truth;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,20 +74,17 @@ public record Result(
       return unavailable(Reason.NO_MEMBERS);
     }
     Status status = groups.get(0).status;
-Reason reason = null;
-boolean withinBound = true;
-Basis actOn = Basis.ALL;
-for (Result group : groups) {
-status = group.status == status ? status : Status.WIDENED;
-reason = worse(reason, group.reason);
-withinBound &= group.withinBound;
-actOn = actOn == null || group.actOn == null ? null : worse(actOn, group.actOn);
-}
-return new Result(status, null, 0, coverage, reason, null, withinBound, actOn,
-        null,
-        null,
-        List.of(),
-        null);
+    Reason reason = null;
+    boolean withinBound = true;
+    Basis actOn = Basis.ALL;
+    for (Result group : groups) {
+      status = group.status == status ? status : Status.WIDENED;
+      reason = worse(reason, group.reason);
+      withinBound &= group.withinBound;
+      actOn = actOn == null || group.actOn == null ? null : worse(actOn, group.actOn);
+    }
+    return new Result(
+        status, null, 0, coverage, reason, null, withinBound, actOn, null, null, List.of(), null);
   }
 
   /**
@@ -266,5 +258,6 @@ return new Result(status, null, 0, coverage, reason, null, withinBound, actOn,
   }
 
   static <E extends Enum<E>> @Nullable E worse(@Nullable E one, @Nullable E other) {
-return one == null || (other != null && other.compareTo(one) > 0) ? other : one; }
+    return one == null || (other != null && other.compareTo(one) > 0) ? other : one;
+  }
 }

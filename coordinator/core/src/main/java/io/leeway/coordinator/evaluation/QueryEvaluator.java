@@ -1,5 +1,4 @@
 package io.leeway.coordinator.evaluation;
-import java.util.IdentityHashMap;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.aggregation.LocalAggregator;
@@ -26,6 +25,7 @@ import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,9 +57,9 @@ public final class QueryEvaluator {
   private final BitSet latecomers = new BitSet();
 
   /** The terms whose members have all been accounted for since the last turn. */
-private final List<LiveTerm> merged = new ArrayList<>();
+  private final List<LiveTerm> merged = new ArrayList<>();
 
-private Roster roster;
+  private Roster roster;
 
   private long narrowAgainAtUs = Long.MAX_VALUE;
   private boolean hasBacklog;
@@ -116,7 +116,9 @@ private Roster roster;
     LiveTerm term = context.answered().needs(key) ? registry.withKey(key) : null;
     if (term != null && isWorthDrafting(term)) {
       term.groups().forEach(group -> reconsider(group.query()));
-      if (term.existsIn(roster)) { merged.add(term); }
+      if (term.existsIn(roster)) {
+        merged.add(term);
+      }
     } else if (term != null && members.areAsManyInAsLastTime(term, roster)) {
       earlyProbes.onMerged(term);
     }
@@ -216,8 +218,11 @@ private Roster roster;
     if (!feedback.isEmpty()) {
       actOnFeedback(pacing);
     }
-    if (mayAnswer && !merged.isEmpty()) { registry.admit(roster); probeThoseThatWait(); }
-if (mayAnswer && !earlyProbes.isEmpty()) {
+    if (mayAnswer && !merged.isEmpty()) {
+      registry.admit(roster);
+      probeThoseThatWait();
+    }
+    if (mayAnswer && !earlyProbes.isEmpty()) {
       registry.admit(roster);
       earlyProbes.probeAll(
           certifier.batch(roster, AbsentZones.AWAITED), roster, tuner.probePlanner(), pacing);
@@ -368,16 +373,25 @@ if (mayAnswer && !earlyProbes.isEmpty()) {
   }
 
   /** A term is probed ahead of its answers if all of them wait for something else. */
-private void probeThoseThatWait() {
-Map<LiveQuery, Boolean> waits = new IdentityHashMap<>();
-for (LiveTerm term : merged) {
-boolean allWait = true;
-for (LiveGroup group : term.groups()) { allWait = allWait && waits.computeIfAbsent(group.query(), this::waits); }
-if (allWait && term.existsIn(roster)) { earlyProbes.onMerged(term); } }
-merged.clear(); }
+  private void probeThoseThatWait() {
+    Map<LiveQuery, Boolean> waits = new IdentityHashMap<>();
+    for (LiveTerm term : merged) {
+      boolean allWait = true;
+      for (LiveGroup group : term.groups()) {
+        allWait = allWait && waits.computeIfAbsent(group.query(), this::waits);
+      }
+      if (allWait && term.existsIn(roster)) {
+        earlyProbes.onMerged(term);
+      }
+    }
+    merged.clear();
+  }
 
-private boolean waits(LiveQuery query) {
-return !isConfirmed() || lists.holds(query, roster, context.catalog()) || !isWorthDrafting(query); }
+  private boolean waits(LiveQuery query) {
+    return !isConfirmed()
+        || lists.holds(query, roster, context.catalog())
+        || !isWorthDrafting(query);
+  }
 
   /**
    * With no word from the catalog, a peer or most relays, it is probably this coordinator that is
@@ -442,10 +456,17 @@ return !isConfirmed() || lists.holds(query, roster, context.catalog()) || !isWor
             term -> builder.isBeyondBound(term) && tuner.probePlanner().mayYetNarrow(term, nowUs));
   }
 
-  /** No answer is given while a member is awaited, so until then the query's terms are only probed. */
-private boolean isWorthDrafting(LiveQuery query) {
-for (LiveTerm term : query.terms()) { if (!term.existsIn(roster) || !isWorthDrafting(term)) { return false; } }
-return true; }
+  /**
+   * No answer is given while a member is awaited, so until then the query's terms are only probed.
+   */
+  private boolean isWorthDrafting(LiveQuery query) {
+    for (LiveTerm term : query.terms()) {
+      if (!term.existsIn(roster) || !isWorthDrafting(term)) {
+        return false;
+      }
+    }
+    return true;
+  }
 
   private boolean isWorthDrafting(LiveTerm term) {
     return deadline.isEvidenceDue() || members.areAllAccountedFor(term, roster);

@@ -1,6 +1,4 @@
 package io.leeway.coordinator.evidence;
-import java.util.function.Supplier;
-import io.leeway.model.roster.MemberSet;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -26,6 +24,7 @@ import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
+import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
@@ -43,6 +42,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,8 +70,8 @@ public final class Certifier {
 
     AlertDeciders alertDeciders();
 
-/** Returns the same object each time, which no other group has. */
-GroupQuery groupQuery();
+    /** Returns the same object each time, which no other group has. */
+    GroupQuery groupQuery();
 
     /** Returns whether its terms are its expression's {@linkplain Pick shared} ones. */
     default boolean isSharing() {
@@ -83,7 +83,11 @@ GroupQuery groupQuery();
    * A group whose only members are undescribed runs. It has no past, and nothing is planned for it.
    */
   private record GroupOfRuns(
-      SortedMap<String, String> labels, List<ResolvedTerm> terms, AlertDeciders alertDeciders, GroupQuery groupQuery) implements Group {}
+      SortedMap<String, String> labels,
+      List<ResolvedTerm> terms,
+      AlertDeciders alertDeciders,
+      GroupQuery groupQuery)
+      implements Group {}
 
   /** For merging the partials of one term of one group. */
   private static final long STEPS_PER_TERM = 15;
@@ -105,7 +109,7 @@ GroupQuery groupQuery();
   private Timetable timetable;
 
   private InstantRuns runs = InstantRuns.NONE;
-private Drafts drafts = new Drafts();
+  private Drafts drafts = new Drafts();
 
   /** The {@link ZoneLists#changes} that the runs were found after. */
   private long changesSeen = -1;
@@ -157,7 +161,7 @@ private Drafts drafts = new Drafts();
     if (roster != null && changesSeen != view.zoneLists().changes()) {
       changesSeen = view.zoneLists().changes();
       runs = InstantRuns.at(instantUs, roster, view.zoneLists(), view.catalog());
-drafts = new Drafts();
+      drafts = new Drafts();
     }
     return runs;
   }
@@ -183,7 +187,7 @@ drafts = new Drafts();
   public final class Batch {
     private final boolean confirmed = Certifier.this.isConfirmed();
     private final Drafts drafts = Certifier.this.drafts;
-private final UndescribedMembers undescribed;
+    private final UndescribedMembers undescribed;
     private final BitSet relabelled;
     private final AbsentZones absentZones;
     private final Roster answeredBy;
@@ -241,8 +245,11 @@ private final UndescribedMembers undescribed;
 
     /** A server that is moving between a query's groups makes no new one, and counts once. */
     private Batch batchFor(Query query) {
-      if (!query.expression().isGrouped()) { return this; }
-BitSet movers = moversByExpression.computeIfAbsent(
+      if (!query.expression().isGrouped()) {
+        return this;
+      }
+      BitSet movers =
+          moversByExpression.computeIfAbsent(
               query.expression(), undescribed::movingBetweenGroupsOf);
       return movers.isEmpty()
           ? this
@@ -331,18 +338,25 @@ BitSet movers = moversByExpression.computeIfAbsent(
 
     private Evaluation ownEvaluationOf(Query query, Group group, WorkMeter meter) {
       Supplier<Evaluation> anew = () -> evaluate(query, group, MissingMembers.NONE, meter);
-boolean mayRecur = confirmed && query.expression().isGrouped();
-return evaluations.computeIfAbsent(group, absent -> mayRecur ? drafts.of(query, group, results, meter, anew) : anew.get());
+      boolean mayRecur = confirmed && query.expression().isGrouped();
+      return evaluations.computeIfAbsent(
+          group, absent -> mayRecur ? drafts.of(query, group, results, meter, anew) : anew.get());
     }
 
     /** Whether the terms of a group's formula lack the same ones of the members that they share. */
     public boolean termsAgree(Query query, Group group) {
       // A lone term may have others beside it that only show that there are series.
       if (query.expression().formula() instanceof Formula.Leaf
-          && group.labels().size() == query.expression().by().size()) { return true; }
-boolean lacksAny = false;
-for (ResolvedTerm term : group.terms()) { lacksAny |= resultOf(term).missing() > 0; }
-if (!lacksAny) { return true; }
+          && group.labels().size() == query.expression().by().size()) {
+        return true;
+      }
+      boolean lacksAny = false;
+      for (ResolvedTerm term : group.terms()) {
+        lacksAny |= resultOf(term).missing() > 0;
+      }
+      if (!lacksAny) {
+        return true;
+      }
       return !undescribed.divide(group.terms().stream().map(ResolvedTerm::term).toList())
           && Reporters.agree(
               group.terms().stream().map(this::resultOf).toList(),
@@ -447,11 +461,16 @@ if (!lacksAny) { return true; }
     /** The guests are {@linkplain Guards missing members of other groups}. */
     private Evaluation evaluate(Query query, Group group, MissingMembers guests, WorkMeter meter) {
       Query asked = group.groupQuery().of(query, group);
-if (group.isSharing()) { return evaluatePicks(query, group, meter); }
-List<TermResult> terms = new ArrayList<>(group.terms().size());
-for (int index = 0; index < asked.expression().termsBeforeGuards(); index++) {
-terms.add(results.withGuests(group.terms().get(index), guests)); }
-int members = countMembers(group.terms().subList(0, terms.size()), group.groupQuery().widestTerm()) + guests.count();
+      if (group.isSharing()) {
+        return evaluatePicks(query, group, meter);
+      }
+      List<TermResult> terms = new ArrayList<>(group.terms().size());
+      for (int index = 0; index < asked.expression().termsBeforeGuards(); index++) {
+        terms.add(results.withGuests(group.terms().get(index), guests));
+      }
+      int members =
+          countMembers(group.terms().subList(0, terms.size()), group.groupQuery().widestTerm())
+              + guests.count();
       return evaluate(asked, group, terms, members, termsAgree(query, group), meter);
     }
 
@@ -514,11 +533,11 @@ int members = countMembers(group.terms().subList(0, terms.size()), group.groupQu
         WorkMeter meter) {
       meter.charge(STEPS_PER_TERM * group.terms().size());
       Expression expression = asked.expression();
-      
+
       boolean isDiluted = false;
       for (int index = 0; index < terms.size(); index++) {
         ResolvedTerm term = group.terms().get(index);
-        
+
         if (terms.get(index).members() == 0) {
           boolean wasSought = resultOf(term).summary().withNone() > 0;
           boolean isNoZero =
@@ -548,7 +567,7 @@ int members = countMembers(group.terms().subList(0, terms.size()), group.groupQu
     }
 
     /** Takes the index of a term that is known to have the members of all, or else -1. */
-private int countMembers(List<? extends ResolvedTerm> terms, int widest) {
+    private int countMembers(List<? extends ResolvedTerm> terms, int widest) {
       if (terms.size() == 1) {
         return resultOf(terms.get(0)).members();
       }
@@ -562,7 +581,8 @@ private int countMembers(List<? extends ResolvedTerm> terms, int widest) {
       if (widest >= 0 && haveAllReported) {
         return all.get(widest).members();
       }
-      List<MemberSet> members = terms.stream().map(term -> term.resolveMembers(answeredBy)).toList();
+      List<MemberSet> members =
+          terms.stream().map(term -> term.resolveMembers(answeredBy)).toList();
       return (widest >= 0 ? members.get(widest).members() : MemberSet.countInAny(members))
           - Reporters.countWithNone(all, members)
           + undescribed.countInAny(terms.stream().map(ResolvedTerm::term).toList());

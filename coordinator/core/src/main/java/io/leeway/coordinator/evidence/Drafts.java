@@ -1,27 +1,39 @@
 package io.leeway.coordinator.evidence;
-import java.util.function.Supplier;
-import java.util.IdentityHashMap;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
-import io.leeway.model.work.WorkMeter;
+
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.query.Query;
-import static java.util.Objects.requireNonNull;
+import io.leeway.model.work.WorkMeter;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 
 /**
- * Keeps one instant's evaluations of the groups that lack no member, so that a query whose other groups
- * get more evidence does not work these out again. They hold for one roster and one set of runs.
+ * Keeps one instant's evaluations of the groups that lack no member, so that a query whose other
+ * groups get more evidence does not work these out again. They hold for one roster and one set of
+ * runs.
  */
 final class Drafts {
-  private record Draft(Query query, List<TermSummary> summaries, Evaluation evaluation, long steps) {}
+  private record Draft(
+      Query query, List<TermSummary> summaries, Evaluation evaluation, long steps) {}
 
   private final Map<Certifier.Group, Draft> byGroup = new IdentityHashMap<>();
 
-  /** Returns the group's evaluation, which is made anew unless its terms have the very same summaries. */
-  Evaluation of(Query query, Certifier.Group group, TermResults results, WorkMeter meter, Supplier<Evaluation> evaluate) {
+  /**
+   * Returns the group's evaluation, which is made anew unless its terms have the very same
+   * summaries.
+   */
+  Evaluation of(
+      Query query,
+      Certifier.Group group,
+      TermResults results,
+      WorkMeter meter,
+      Supplier<Evaluation> evaluate) {
     Draft last = byGroup.get(group);
     boolean isSame = last != null && last.query() == query;
     List<TermSummary> summaries = new ArrayList<>(group.terms().size());

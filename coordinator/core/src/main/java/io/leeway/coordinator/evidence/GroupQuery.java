@@ -1,23 +1,28 @@
 package io.leeway.coordinator.evidence;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.List;
-import io.leeway.model.query.Term;
-import io.leeway.model.query.Expression;
-import io.leeway.model.query.Query;
+
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * What a query asks of one of its groups. It is worked out, and held against the group's terms, once
- * for each revision of the query and not at each beat.
+ * What a query asks of one of its groups. It is worked out, and held against the group's terms,
+ * once for each revision of the query and not at each beat.
  */
 public final class GroupQuery {
   private @Nullable Query whole;
   private @Nullable Query asked;
   private int widest = -1;
 
-  /** Returns the query as it is asked of the group that owns this. Throws if the group has other terms. */
+  /**
+   * Returns the query as it is asked of the group that owns this. Throws if the group has other
+   * terms.
+   */
   Query of(Query query, Certifier.Group group) {
     if (query != whole) {
       Query narrowed = query.ofGroup(group.labels());

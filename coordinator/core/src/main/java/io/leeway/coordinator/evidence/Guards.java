@@ -34,7 +34,9 @@ final class Guards {
     this.expression = expression;
     this.results = results;
     for (Group group : groups) {
-      if (failure == null && expression.terms().size() < group.terms().size() && expression.hasGuards()) {
+      if (failure == null
+          && expression.terms().size() < group.terms().size()
+          && expression.hasGuards()) {
         failure = read(group);
       }
     }

@@ -1,7 +1,7 @@
 package io.leeway.coordinator.evidence;
-import io.leeway.coordinator.answer.MissingMembers;
 
 import io.leeway.coordinator.answer.Absence;
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.roster.MemberSet;
@@ -23,7 +23,8 @@ final class Reporters {
    */
   static boolean agree(List<TermResult> terms, List<MemberSet> members) {
     MissingMembers ofFirst = terms.get(0).missingMembers();
-if (terms.size() == 1 || terms.stream().allMatch(term -> term.missingMembers().areListedAs(ofFirst))) {
+    if (terms.size() == 1
+        || terms.stream().allMatch(term -> term.missingMembers().areListedAs(ofFirst))) {
       return true;
     }
     List<Map<Integer, BitSet>> missing = terms.stream().map(Reporters::missingByZone).toList();
@@ -48,9 +49,10 @@ if (terms.size() == 1 || terms.stream().allMatch(term -> term.missingMembers().a
   }
 
   /**
-   * Returns how many sources have said to all the terms that they are members of that they have none.
-*/
-static int countWithNone(List<TermResult> terms, List<MemberSet> members) {
+   * Returns how many sources have said to all the terms that they are members of that they have
+   * none.
+   */
+  static int countWithNone(List<TermResult> terms, List<MemberSet> members) {
     Map<Integer, BitSet> withNone = new HashMap<>();
     terms.forEach(term -> addThoseWithNone(term, withNone));
     for (int term = 0; term < terms.size() && !withNone.isEmpty(); term++) {

@@ -58,10 +58,10 @@ final class AlertPages {
   }
 
   boolean hasUnwritten() {
-return !unwritten.isEmpty();
-}
+    return !unwritten.isEmpty();
+  }
 
-Review review(StandingQuery query, Answer answer, Catalog catalog, long nowUs) {
+  Review review(StandingQuery query, Answer answer, Catalog catalog, long nowUs) {
     Sightings sightings = new Sightings(query.query(), answer, catalog, absentees);
     List<Answer.Group> groups = sightings.groups();
     Collection<Page> rows = catalog.pages().of(query.id()).values();

@@ -1,6 +1,4 @@
 package io.leeway.coordinator.page;
-import io.leeway.model.query.Alert;
-import io.leeway.coordinator.share.AnsweredQueries;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,8 +11,10 @@ import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.model.query.Alert;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

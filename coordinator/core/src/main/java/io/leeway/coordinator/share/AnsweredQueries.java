@@ -1,7 +1,7 @@
 package io.leeway.coordinator.share;
-import io.leeway.catalog.state.StandingQuery;
 
 import io.leeway.catalog.state.Placement;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.frame.Subscription;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -21,15 +21,15 @@ import java.util.function.Supplier;
 
 /**
  * The queries that this coordinator answers. In a small cluster with few queries that is all of
- * them. Otherwise it is its {@linkplain Homes share}, those that its clients want, and the alerts that
- * their pages need it to follow. Over long links there is
- * no time to be told what to probe, so it also answers the queries that have members in its zones.
+ * them. Otherwise it is its {@linkplain Homes share}, those that its clients want, and the alerts
+ * that their pages need it to follow. Over long links there is no time to be told what to probe, so
+ * it also answers the queries that have members in its zones.
  */
 public final class AnsweredQueries {
 
   /**
-   * Up to this many coordinators and {@link #FEW_QUERIES}, sharing saves little, and each keeps every
-   * query's history.
+   * Up to this many coordinators and {@link #FEW_QUERIES}, sharing saves little, and each keeps
+   * every query's history.
    */
   public static final int LARGEST_SMALL_CLUSTER = 5;
 
@@ -49,7 +49,7 @@ public final class AnsweredQueries {
   private final TermRegistry registry;
   private final Homes homes;
   private final ClientInterest interest;
-private final Pages pages;
+  private final Pages pages;
   private final OwnSubscription subscription;
 
   /** The numbers of the queries that are answered. It is not used while all are. */
@@ -68,12 +68,12 @@ private final Pages pages;
       String self,
       TermRegistry registry,
       AnswerListener clients,
-Pages pages,
+      Pages pages,
       Supplier<AnswerTimes> times,
       Consumer<Subscription> peers) {
     this.self = self;
     this.times = times;
-this.pages = pages;
+    this.pages = pages;
     this.registry = registry;
     this.homes = new Homes(self, registry);
     this.interest = new ClientInterest(clients);
@@ -146,7 +146,9 @@ this.pages = pages;
 
   /** Brings the subscription up to date, and returns the queries that are newly answered. */
   BitSet update(Roster roster, Placement placement, long nowUs) {
-    boolean isSmall = placement.coordinators().size() <= LARGEST_SMALL_CLUSTER && registry.queries().size() <= FEW_QUERIES;
+    boolean isSmall =
+        placement.coordinators().size() <= LARGEST_SMALL_CLUSTER
+            && registry.queries().size() <= FEW_QUERIES;
     registry.setShared(!isSmall);
     if (nowUs >= mayReviewAtUs && areHomesStale(roster)) {
       mayReviewAtUs = nowUs + SharingTimes.reviewGapUs(registry.queries().size());

@@ -1,5 +1,4 @@
 package io.leeway.coordinator.share;
-import java.util.BitSet;
 
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -10,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -18,8 +18,8 @@ import java.util.List;
  *
  * <p>A query's home is the owner of one of the zones that it has members in. So a query over one
  * zone needs nothing from any peer, a regional query has a home in its region, and homes fail over
- * with their zones. The first coordinator stands in for an owner while there is none. Coordinators may disagree about a home for a while. That costs only messages,
- * or a probe that is not made.
+ * with their zones. The first coordinator stands in for an owner while there is none. Coordinators
+ * may disagree about a home for a while. That costs only messages, or a probe that is not made.
  *
  * <p>An alert is also answered by that zone's successor, so that it misses no beat when its home
  * fails. If the zone has no successor, every coordinator stands in for one.
@@ -29,7 +29,7 @@ final class Homes {
   private final TermRegistry registry;
   private final List<LiveQuery> queries = new ArrayList<>();
   private final BitSet numbers = new BitSet();
-private final LongSet terms = new LongOpenHashSet();
+  private final LongSet terms = new LongOpenHashSet();
 
   Homes(String self, TermRegistry registry) {
     this.self = self;
@@ -40,7 +40,9 @@ private final LongSet terms = new LongOpenHashSet();
     return queries;
   }
 
-  /** Returns the numbers of its own queries, and of the alerts that it answers beside their homes. */
+  /**
+   * Returns the numbers of its own queries, and of the alerts that it answers beside their homes.
+   */
   BitSet numbers() {
     return (BitSet) numbers.clone();
   }
@@ -53,11 +55,12 @@ private final LongSet terms = new LongOpenHashSet();
     queries.clear();
     terms.clear();
     numbers.clear();
-boolean isFirst = placement.coordinators().stream().limit(1).anyMatch(first -> first.id().equals(self));
+    boolean isFirst =
+        placement.coordinators().stream().limit(1).anyMatch(first -> first.id().equals(self));
     for (LiveQuery query : registry.queries()) {
       int zone = zoneOf(query, roster);
       boolean isOwned = zone < roster.zones().size() && placement.ownerOf(zone) != null;
-if (isOwned ? placement.owns(self, zone) : isFirst) {
+      if (isOwned ? placement.owns(self, zone) : isFirst) {
         queries.add(query);
         numbers.set(query.number());
         query.terms().forEach(term -> terms.add(term.key()));

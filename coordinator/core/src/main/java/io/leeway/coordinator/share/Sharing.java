@@ -44,7 +44,7 @@ public final class Sharing {
       TermRegistry registry,
       LatestAnswers latestAnswers,
       AnswerListener clients,
-AnsweredQueries.Pages pages,
+      AnsweredQueries.Pages pages,
       Supplier<AnswerTimes> times) {
     this.peers = peers;
     this.answered = new AnsweredQueries(self, registry, clients, pages, times, peers::broadcast);

@@ -1,5 +1,4 @@
 package io.leeway.coordinator.terms;
-import io.leeway.coordinator.evidence.GroupQuery;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +6,7 @@ import io.leeway.coordinator.answer.AlertDeciders;
 import io.leeway.coordinator.answer.Operand;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
+import io.leeway.coordinator.evidence.GroupQuery;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Sensitivity;
 import io.leeway.model.formula.Vector;
@@ -47,7 +47,7 @@ public final class LiveGroup implements Certifier.Group {
   private final Expression expression;
   private final List<LiveTerm> terms;
   private final boolean isSharing;
-private final GroupQuery groupQuery = new GroupQuery();
+  private final GroupQuery groupQuery = new GroupQuery();
   private @Nullable AlertDeciders alertDeciders;
 
   LiveGroup(
@@ -84,10 +84,12 @@ private final GroupQuery groupQuery = new GroupQuery();
   }
 
   @Override
-public GroupQuery groupQuery() { return groupQuery; }
+  public GroupQuery groupQuery() {
+    return groupQuery;
+  }
 
-@Override
-public boolean isSharing() {
+  @Override
+  public boolean isSharing() {
     return isSharing;
   }
 

@@ -48,12 +48,14 @@ class SharedSuspensionTest implements AnswerListener, AnsweredQueries.Pages {
   }
 
   @Override
-public boolean mustFollow(StandingQuery alert) { return false; }
+  public boolean mustFollow(StandingQuery alert) {
+    return false;
+  }
 
-@Override
-public void forget(String query) {}
+  @Override
+  public void forget(String query) {}
 
-private LiveQuery put(int number) {
+  private LiveQuery put(int number) {
     Query query = Query.parse("count(load > " + number + ") within 1");
     return registry.put(new StandingQuery("q" + number, query, 1 + number, 0, "team"));
   }

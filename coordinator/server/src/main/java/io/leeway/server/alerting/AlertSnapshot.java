@@ -1,13 +1,11 @@
 package io.leeway.server.alerting;
-import io.leeway.coordinator.answer.AlertState;
-import java.util.stream.Collectors;
-import java.util.HashSet;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.formula.Labels;
@@ -15,10 +13,12 @@ import io.leeway.model.roster.Roster;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +38,8 @@ public record AlertSnapshot(
     Instant now,
     Map<String, Entry> alerts,
     Set<String> pagingElsewhere,
-Map<String, Entry> rankings,
-List<PageEnds.End> ends,
+    Map<String, Entry> rankings,
+    List<PageEnds.End> ends,
     Roster roster) {
 
   /** A query, its latest answer and its active pages. */
@@ -68,7 +68,7 @@ List<PageEnds.End> ends,
             catalog.pages().of(query.id()).values().stream().filter(Page::isSent).toList();
         alerts.put(query.id(), new Entry(query, api.latest(query), pages));
       } else if (query.isAlertRanking()) {
-        
+
         rankings.put(query.id(), new Entry(query, api.latest(query), List.of()));
       }
     }
@@ -77,14 +77,19 @@ List<PageEnds.End> ends,
         api.problem(),
         catalog.revision() > 0,
         instantOf(api.nowUs()),
-        alerts, pagingElsewhere, rankings, catalog.pages().ends().all(),
+        alerts,
+        pagingElsewhere,
+        rankings,
+        catalog.pages().ends().all(),
         catalog.rosters().latest());
   }
 
   /** Returns the ids of the alerts that have pages, or are not clear. */
   Set<String> troubled() {
     return alerts.values().stream()
-        .filter(alert -> !alert.pages().isEmpty() || alert.answer().result().alert() != AlertState.CLEAR)
+        .filter(
+            alert ->
+                !alert.pages().isEmpty() || alert.answer().result().alert() != AlertState.CLEAR)
         .map(alert -> alert.query().id())
         .collect(Collectors.toSet());
   }

@@ -76,7 +76,8 @@ public final class Alerting implements MeterBinder, AutoCloseable {
 
   private void look(CoordinatorAccess coordinator) throws InterruptedException {
     try {
-      AlertSnapshot snapshot = notifiers.isEmpty() ? coordinator.snapshot() : coordinator.snapshotOfAllPages();
+      AlertSnapshot snapshot =
+          notifiers.isEmpty() ? coordinator.snapshot() : coordinator.snapshotOfAllPages();
       coordinator.keepAnswering(ServerRankings.neededBy(snapshot));
       if (!notifiers.isEmpty()) {
         // A sender that stopped answering an alert would end what it had posted about it.

@@ -1,12 +1,12 @@
 package io.leeway.server.alerting;
-import io.leeway.coordinator.answer.Reason;
-import java.util.HashSet;
-import java.util.Set;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.answer.Reason;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -26,7 +26,9 @@ record CoordinatorAccess(CoordinatorApi api, Executor thread) {
     AlertSnapshot first = snapshot();
     Set<String> paging = new HashSet<>(first.pagingElsewhere());
     first.alerts().values().stream()
-        .filter(alert -> !alert.pages().isEmpty() && alert.answer().reason() == Reason.NO_CURRENT_ANSWER)
+        .filter(
+            alert ->
+                !alert.pages().isEmpty() && alert.answer().reason() == Reason.NO_CURRENT_ANSWER)
         .forEach(alert -> paging.add(alert.query().id()));
     if (paging.isEmpty()) {
       return first;

@@ -114,10 +114,7 @@ final class Mirror {
    * Returns the ends that no coordinator has delivered, and those of pages that this one posted.
    */
   List<PageEnds.End> dueEnds(AlertSnapshot snapshot) {
-    Set<String> queries =
-        posted.keySet().stream()
-            .map(Mirror::queryOf)
-            .collect(toSet());
+    Set<String> queries = posted.keySet().stream().map(Mirror::queryOf).collect(toSet());
     return snapshot.ends().stream()
         .filter(
             end -> {
@@ -203,10 +200,10 @@ final class Mirror {
   }
 
   private static String queryOf(Map<String, String> labels) {
-return labels.getOrDefault(AlertmanagerAlert.QUERY_LABEL, "");
-}
+    return labels.getOrDefault(AlertmanagerAlert.QUERY_LABEL, "");
+  }
 
-private Map<String, String> labelsOf(PageEnds.End end) {
+  private Map<String, String> labelsOf(PageEnds.End end) {
     return messages.labels(end.query(), end.metadata(), end.page());
   }
 }

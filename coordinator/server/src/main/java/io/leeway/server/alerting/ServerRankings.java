@@ -1,5 +1,4 @@
 package io.leeway.server.alerting;
-import java.util.stream.Collectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -33,14 +32,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Names the servers behind a firing alert in its rows. An aggregate does not say who they are, so a
  * ranking of them is registered as an ordinary query for as long as the alert fires, and a count of
- * them too if a list is full. Each coordinator that answers it asks for the same ones, and a quiet alert costs
- * nothing.
+ * them too if a list is full. Each coordinator that answers it asks for the same ones, and a quiet
+ * alert costs nothing.
  */
 final class ServerRankings {
   /** Limits the queries that are added when many alerts fire at once. */

@@ -1,5 +1,4 @@
 package io.leeway.server.alerting;
-import java.util.Set;
 
 import static io.leeway.coordinator.answer.AlertState.CLEAR;
 import static io.leeway.coordinator.answer.AlertState.FIRING;
@@ -22,6 +21,7 @@ import io.leeway.server.alerting.ActiveAlerts.Item;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 

@@ -34,7 +34,7 @@ class MirrorTest {
   private List<PageEnds.End> ends = List.of();
   private @Nullable String problem;
   private boolean isAnswered = true;
-private int second = 110;
+  private int second = 110;
 
   @Test
   void aPageIsPostedAtOnceAndThenEveryFifteenSecondsButOnlyFromAConfirmedCatalog() {
@@ -225,7 +225,7 @@ private int second = 110;
         true,
         Instant.ofEpochSecond(second),
         isAnswered ? Map.of("Hot", Snapshots.entry(query, result, pages)) : Map.of(),
-isAnswered ? Set.of() : Set.of("Hot"),
+        isAnswered ? Set.of() : Set.of("Hot"),
         Map.of(),
         ends,
         Roster.EMPTY);

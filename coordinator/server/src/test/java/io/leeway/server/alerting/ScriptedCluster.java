@@ -257,7 +257,8 @@ final class ScriptedCluster {
               null,
               true,
               now,
-              Map.of(ID, new AlertSnapshot.Entry(query(), answer, rows)), Set.of(),
+              Map.of(ID, new AlertSnapshot.Entry(query(), answer, rows)),
+              Set.of(),
               Map.of(),
               replica.catalog().pages().ends().all().stream()
                   .filter(end -> end.query().equals(ID))

@@ -1,5 +1,4 @@
 package io.leeway.server.alerting;
-import java.util.Set;
 
 import static io.leeway.server.alerting.Snapshots.FIRING;
 import static io.leeway.server.alerting.Snapshots.result;
@@ -17,6 +16,7 @@ import io.leeway.protocol.number.Range;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -95,7 +95,8 @@ class ServerRankingsTest {
             Snapshots.entry(
                 Snapshots.query(alert, Map.of()),
                 result(FIRING, List.of(), missing),
-                List.of(Snapshots.page(Map.of()).naming(named)))), Set.of(),
+                List.of(Snapshots.page(Map.of()).naming(named)))),
+        Set.of(),
         Map.of(ranking.id(), Snapshots.entry(ranking, result(null, leaders, missing), List.of())),
         List.of(),
         Roster.EMPTY.withZone(

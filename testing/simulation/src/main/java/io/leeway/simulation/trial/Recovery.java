@@ -141,7 +141,10 @@ final class Recovery {
 
   private Stream<String> complaints(StandingQuery query, long beatUs) {
     List<CoordinatorHost> hosts = context.world().coordinators();
-    long answerers = hosts.stream().filter(host -> isGood(host.coordinatorApi().latest(query), query, beatUs)).count();
+    long answerers =
+        hosts.stream()
+            .filter(host -> isGood(host.coordinatorApi().latest(query), query, beatUs))
+            .count();
     return answerers >= (query.query().alert() == null ? 1 : Math.min(2, hosts.size()))
         ? Stream.empty()
         : Stream.of("too few coordinators answer " + query.query() + " well");
@@ -149,7 +152,9 @@ final class Recovery {
 
   private boolean mustAnswer(CoordinatorHost host, StandingQuery query) {
     return context.world().coordinators().size() <= ClusterSize.SMALL.most()
-        || (query.query().alert() != null && query.query().alert().forUs() > 0 && !context.catalog().pages().of(query.id()).isEmpty())
+        || (query.query().alert() != null
+            && query.query().alert().forUs() > 0
+            && !context.catalog().pages().of(query.id()).isEmpty())
         || watchers.isWatched(host, query.id());
   }
 

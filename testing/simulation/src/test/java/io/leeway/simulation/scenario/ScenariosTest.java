@@ -1,5 +1,4 @@
 package io.leeway.simulation.scenario;
-import java.util.Set;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
@@ -18,6 +17,7 @@ import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.RelayHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -214,7 +214,7 @@ class ScenariosTest {
 
   @Test
   void queriesTooManyForOneTurnAreEachAnsweredOnceABeat() {
-scene.world.coordinators().forEach(host -> host.request(api -> api.keepAnswering(Set.of())));
+    scene.world.coordinators().forEach(host -> host.request(api -> api.keepAnswering(Set.of())));
     int queries = 3_500;
     for (int query = 0; query < queries; query++) {
       scene.put("q" + query, "max(load) within " + (1 + query));

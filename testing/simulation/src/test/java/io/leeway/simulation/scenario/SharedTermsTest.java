@@ -1,5 +1,4 @@
 package io.leeway.simulation.scenario;
-import java.util.Set;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.SourceHost;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,10 +33,10 @@ class SharedTermsTest {
     fleet.runBeats(4);
     for (int customer = 0; customer < 1_000; customer++) {
       put("q" + customer, "sum(bytes{customer='c%d'}) within 1%%".formatted(customer));
-}
-fleet.world.coordinators().get(0).request(api -> api.keepAnswering(Set.of()));
+    }
+    fleet.world.coordinators().get(0).request(api -> api.keepAnswering(Set.of()));
 
-fleet.runBeats(4);
+    fleet.runBeats(4);
 
     for (int customer = 0; customer < 700; customer++) {
       assertBounded("q" + customer, (customer / 100 == 3 ? 2 : 1) * (customer + 1));

@@ -1,6 +1,4 @@
 package io.leeway.simulation.scenario;
-import io.leeway.coordinator.answer.AlertState;
-import io.leeway.coordinator.share.AnsweredQueries;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
@@ -8,10 +6,12 @@ import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.frame.PeerHeartbeat;
+import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.protocol.time.SharingTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
@@ -153,7 +153,9 @@ class SharingTest {
 
     both.get(0).kill();
 
-    assertThat(answersTo("high", scene.run(4 * BEAT_US)).stream().map(Answer::timestampUs).distinct()).hasSize(4);
+    assertThat(
+            answersTo("high", scene.run(4 * BEAT_US)).stream().map(Answer::timestampUs).distinct())
+        .hasSize(4);
     assertThat(answerers(scene.run(BEAT_US), "high")).hasSize(2);
   }
 
@@ -165,10 +167,16 @@ class SharingTest {
 
     scene.startRun("new", "a", 1);
     List<Told> firing =
-        scene.run(8 * BEAT_US).stream().filter(one -> one.answer().result().alert() == AlertState.FIRING).toList();
+        scene.run(8 * BEAT_US).stream()
+            .filter(one -> one.answer().result().alert() == AlertState.FIRING)
+            .toList();
 
     long firstUs = firing.get(0).answer().timestampUs();
-    assertThat(answerers(firing.stream().filter(one -> one.answer().timestampUs() == firstUs).toList(), "joined")).hasSize(COORDINATORS);
+    assertThat(
+            answerers(
+                firing.stream().filter(one -> one.answer().timestampUs() == firstUs).toList(),
+                "joined"))
+        .hasSize(COORDINATORS);
   }
 
   @Test
@@ -176,7 +184,8 @@ class SharingTest {
     ScenarioCluster small = new ScenarioCluster();
     assertThat(answerers(small.run(BEAT_US), "all")).hasSameSizeAs(small.world.coordinators());
 
-    IntStream.range(0, AnsweredQueries.FEW_QUERIES).forEach(index -> small.put("q" + index, "sum(load) within 50%"));
+    IntStream.range(0, AnsweredQueries.FEW_QUERIES)
+        .forEach(index -> small.put("q" + index, "sum(load) within 50%"));
     small.run(2 * BEAT_US);
 
     assertThat(small.run(BEAT_US))

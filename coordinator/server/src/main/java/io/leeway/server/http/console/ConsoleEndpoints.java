@@ -66,7 +66,7 @@ public final class ConsoleEndpoints {
     return gateway
         .confirmUnlessAny(query -> query.query().alert() != null)
         .compose(ready -> gateway.snapshotOfAlerts(request))
-.compose(answered -> gateway.askCostly(request, AlertSnapshot::take))
+        .compose(answered -> gateway.askCostly(request, AlertSnapshot::take))
         .compose(
             snapshot ->
                 routes.offLoop(

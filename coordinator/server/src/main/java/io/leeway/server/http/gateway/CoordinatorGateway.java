@@ -1,5 +1,4 @@
 package io.leeway.server.http.gateway;
-import java.util.stream.Collectors;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
@@ -30,6 +29,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The way from the API's loop to the coordinator's thread and back.
@@ -157,7 +157,9 @@ public final class CoordinatorGateway {
   }
 
   private Future<Snapshot> snapshotOfOnly(Set<String> ids) {
-    return ids.isEmpty() ? Future.succeededFuture(new Snapshot(List.of(), List.of(), null)) : readAnswers(ids);
+    return ids.isEmpty()
+        ? Future.succeededFuture(new Snapshot(List.of(), List.of(), null))
+        : readAnswers(ids);
   }
 
   /** Has every query answered here for the next few minutes. */

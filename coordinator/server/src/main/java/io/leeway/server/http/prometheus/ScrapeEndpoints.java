@@ -1,5 +1,4 @@
 package io.leeway.server.http.prometheus;
-import io.leeway.server.http.request.ApiException;
 
 import static io.vertx.core.http.HttpMethod.GET;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -8,6 +7,7 @@ import io.leeway.coordinator.ClusterOverview;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.request.ApiClock;
+import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
