@@ -103,6 +103,8 @@ An entry with no command was decided by argument, or measured with a temporary p
 
 | entry | decision |
 | --- | --- |
+| [shared-terms](shared-terms.md) | A thousand customers' alerts read one keyed term, and keep their own members. |
+| [snapshots-off-the-thread](snapshots-off-the-thread.md) | A snapshot of a million servers no longer holds a coordinator's thread. |
 | [roster-changes](roster-changes.md) | A server keeps its slot, a session outlasts changes of the roster, and a change goes only to the selectors that it touches. |
 | [age-of-answers](age-of-answers.md) | Zones report at different times, and a coordinator builds only the answers that it can finish. |
 | [cost-of-a-beat](cost-of-a-beat.md) | A coordinator answers in batches on one thread, and selectors share their work. |
