@@ -13,6 +13,7 @@ import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,6 +44,12 @@ public final class ReplayCommand implements Callable<Integer> {
       paramLabel = "DURATION",
       description = "The error that every host declares. Default: ${DEFAULT-VALUE}.")
   Duration clockError;
+
+  @Option(
+      names = "--relay-clock-error",
+      paramLabel = "DURATION",
+      description = "The error that relays declare, even with a network.json.")
+  @Nullable Duration relayClockError;
 
   @Option(
       names = "--lease",
@@ -84,6 +91,9 @@ public final class ReplayCommand implements Callable<Integer> {
         new Replay.Setup(
             allocator,
             MICROSECONDS.convert(clockError),
+            relayClockError == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(MICROSECONDS.convert(relayClockError)),
             new Settings(new Timetable(MICROSECONDS.convert(lease)), 0, estimateBudget),
             MICROSECONDS.convert(roundTrip),
             coordinators);

@@ -32,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** One run of a workload on a simulated cluster. */
 public final class Replay {
@@ -43,12 +44,14 @@ public final class Replay {
    * How the cluster is set up.
    *
    * @param clockErrorUs what every host declares; their clocks are in fact right
+   * @param relayClockErrorUs what relays declare instead, if anything
    * @param roundTripUs between a relay and a coordinator, on top of a local network's
    * @param coordinators how many there are, unless a network.json says
    */
   public record Setup(
       Allocator allocator,
       long clockErrorUs,
+      OptionalLong relayClockErrorUs,
       Settings settings,
       long roundTripUs,
       int coordinators) {}

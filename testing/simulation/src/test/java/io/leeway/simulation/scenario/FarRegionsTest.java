@@ -12,6 +12,7 @@ import io.leeway.link.PeerHello;
 import io.leeway.link.RelayHello;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.MessageCodec.Message;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
@@ -121,21 +122,26 @@ class FarRegionsTest {
     assertThat(placement()).isEqualTo(NEAREST);
   }
 
-  /** Everyone else names the region's sources as missing, so it must not count them as heard. */
   @ParameterizedTest
   @ValueSource(longs = {100, 900, 1_700})
-  void aCoordinatorThatIsCutOffFromEveryoneGivesNoInterval(long afterBeatMs) {
+  void aRegionThatIsCutOffIsToldWhatItsOwnServersReportAndIsPromisedNothing(long afterBeatMs) {
     scene.runPastBeat(afterBeatMs * 1_000);
     long cutAtUs = scene.nowUs();
     cutOff("b");
 
-    assertThat(scene.run(5 * BEAT_US))
+    assertThat(scene.run(20 * BEAT_US))
         .filteredOn(told -> regionOf(told.by()).equals("b"))
         .map(Told::answer)
         .filteredOn(answer -> answer.timestampUs() > cutAtUs)
         .isNotEmpty()
-        .allMatch(answer -> answer.status() == Status.UNAVAILABLE)
-        .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED);
+        .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED)
+        .allMatch(answer -> answer.range() == null || answer.range().equals(Range.ALL))
+        .allMatch(answer -> answer.result().actOn() == null)
+        .allMatch(
+            answer -> (answer.reported() != null) == List.of("b", "all").contains(answer.query()))
+        .filteredOn(answer -> answer.query().equals("b"))
+        .hasSizeGreaterThanOrEqualTo(19)
+        .allMatch(answer -> answer.missing() == 0);
   }
 
   @Test
