@@ -21,6 +21,7 @@ import io.leeway.server.alerting.ActiveAlerts.Item;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -104,7 +105,7 @@ class ActiveAlertsTest {
     Map<String, AlertSnapshot.Entry> alerts =
         Map.of("Hot", new AlertSnapshot.Entry(QUERY, answer, List.of()));
     return new AlertSnapshot(
-        "c1", null, true, Instant.EPOCH, alerts, Map.of(), List.of(), Roster.EMPTY);
+        "c1", null, true, Instant.EPOCH, alerts, Set.of(), Map.of(), List.of(), Roster.EMPTY);
   }
 
   private static Answer answer(long timestampUs, AlertState ams, AlertState fra) {
