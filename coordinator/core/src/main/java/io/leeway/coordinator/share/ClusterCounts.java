@@ -68,6 +68,9 @@ public final class ClusterCounts {
   private AnswerCounts count(Stream<StandingQuery> queries, TimeFix now) {
     long nowUs = now.time().latestUs();
     return AnswerCounts.of(
-        queries.filter(query -> !query.isQuestion()).map(query -> latestAnswers.current(query, nowUs)).flatMap(Stream::ofNullable));
+        queries
+            .filter(query -> !query.isQuestion())
+            .map(query -> latestAnswers.current(query, nowUs))
+            .flatMap(Stream::ofNullable));
   }
 }
