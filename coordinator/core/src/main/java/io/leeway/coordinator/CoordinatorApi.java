@@ -24,6 +24,8 @@ import io.leeway.coordinator.explain.QueryStatistics;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.frame.Refresh;
+import io.leeway.coordinator.question.QuestionResult;
+import io.leeway.coordinator.question.Questions;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.round.SilentSources;
 import io.leeway.coordinator.share.Sharing;
@@ -51,6 +53,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** All that clients and operators can ask of a coordinator. Use it on the coordinator's thread. */
@@ -72,6 +75,7 @@ public final class CoordinatorApi {
   private final Surveyor surveyor;
   private final RefreshBudget refreshBudget;
   private final ReadOrder readOrder;
+  private final Questions questions;
   private final SilenceRetirer silenceRetirer;
   private long troubleAtUs = Long.MAX_VALUE;
 
@@ -103,6 +107,7 @@ public final class CoordinatorApi {
     this.surveyor = surveyor;
     this.silenceRetirer = silenceRetirer;
     this.readOrder = new ReadOrder(replica, wallClock);
+    this.questions = new Questions(id, replica, admission, latestAnswers, sharing);
     this.refreshBudget = new RefreshBudget(wallClock.read().monotonicUs());
   }
 
@@ -231,7 +236,20 @@ public final class CoordinatorApi {
     sharing.awaitFirstAnswers(queries(ids), wallClock.read(), done);
   }
 
-  /** A coordinator of a large cluster has answers only to the queries that it is asked for. */
+  /** Returns whether this coordinator is among those that answer the query. */
+  public boolean answers(String queryId) {
+    LiveQuery query = registry.query(queryId);
+    return query != null && sharing.answered().includes(query);
+  }
+
+  /** Returns the ids of the queries of which it is the home. Each query has one. */
+  public Set<String> queriesAtHome() {
+    return sharing.answered().atHome().stream()
+        .map(query -> query.standing().id())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns an unavailable answer unless this coordinator {@link #answers} the query. */
   public Answer latest(StandingQuery query) {
     return latestAnswers.serve(query, wallClock.read().time());
   }
@@ -284,6 +302,20 @@ public final class CoordinatorApi {
         members -> refreshBudget.tryTake(members, roster, now.monotonicUs()),
         now,
         done);
+  }
+
+  /** As {@link Questions#ask}. */
+  public void ask(Query question, boolean willRepeat, Consumer<QuestionResult> done) {
+    String problem = problem();
+    if (problem == null) {
+      questions.ask(question, willRepeat, wallClock.read().monotonicUs(), done);
+    } else {
+      done.accept(new QuestionResult.Failed(problem));
+    }
+  }
+
+  Questions questions() {
+    return questions;
   }
 
   /** As {@link Admission#problemWith}. */

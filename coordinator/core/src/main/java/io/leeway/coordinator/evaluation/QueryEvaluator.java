@@ -25,6 +25,7 @@ import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,6 +55,9 @@ public final class QueryEvaluator {
 
   /** The queries that were subscribed to after the instant, by their numbers. */
   private final BitSet latecomers = new BitSet();
+
+  /** The terms whose members have all been accounted for since the last turn. */
+  private final List<LiveTerm> merged = new ArrayList<>();
 
   private Roster roster;
 
@@ -112,8 +116,8 @@ public final class QueryEvaluator {
     LiveTerm term = context.answered().needs(key) ? registry.withKey(key) : null;
     if (term != null && isWorthDrafting(term)) {
       term.groups().forEach(group -> reconsider(group.query()));
-      if (term.existsIn(roster) && (!isConfirmed() || awaitsAList(term))) {
-        earlyProbes.onMerged(term);
+      if (term.existsIn(roster)) {
+        merged.add(term);
       }
     } else if (term != null && members.areAsManyInAsLastTime(term, roster)) {
       earlyProbes.onMerged(term);
@@ -213,6 +217,10 @@ public final class QueryEvaluator {
     Pacing pacing = new Pacing(nowUs, times.probePassUs(), deadlineAtUs);
     if (!feedback.isEmpty()) {
       actOnFeedback(pacing);
+    }
+    if (mayAnswer && !merged.isEmpty()) {
+      registry.admit(roster);
+      probeThoseThatWait();
     }
     if (mayAnswer && !earlyProbes.isEmpty()) {
       registry.admit(roster);
@@ -364,9 +372,25 @@ public final class QueryEvaluator {
     }
   }
 
-  private boolean awaitsAList(LiveTerm term) {
-    return term.groups().stream()
-        .anyMatch(group -> lists.holds(group.query(), roster, context.catalog()));
+  /** A term is probed ahead of its answers if all of them wait for something else. */
+  private void probeThoseThatWait() {
+    Map<LiveQuery, Boolean> waits = new IdentityHashMap<>();
+    for (LiveTerm term : merged) {
+      boolean allWait = true;
+      for (LiveGroup group : term.groups()) {
+        allWait = allWait && waits.computeIfAbsent(group.query(), this::waits);
+      }
+      if (allWait && term.existsIn(roster)) {
+        earlyProbes.onMerged(term);
+      }
+    }
+    merged.clear();
+  }
+
+  private boolean waits(LiveQuery query) {
+    return !isConfirmed()
+        || lists.holds(query, roster, context.catalog())
+        || !isWorthDrafting(query);
   }
 
   /**
@@ -432,15 +456,16 @@ public final class QueryEvaluator {
             term -> builder.isBeyondBound(term) && tuner.probePlanner().mayYetNarrow(term, nowUs));
   }
 
+  /**
+   * No answer is given while a member is awaited, so until then the query's terms are only probed.
+   */
   private boolean isWorthDrafting(LiveQuery query) {
-    boolean any = query.terms().isEmpty();
     for (LiveTerm term : query.terms()) {
-      if (!term.existsIn(roster)) {
+      if (!term.existsIn(roster) || !isWorthDrafting(term)) {
         return false;
       }
-      any = any || isWorthDrafting(term);
     }
-    return any;
+    return true;
   }
 
   private boolean isWorthDrafting(LiveTerm term) {

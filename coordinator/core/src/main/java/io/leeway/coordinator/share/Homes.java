@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -17,13 +18,17 @@ import java.util.List;
  *
  * <p>A query's home is the owner of one of the zones that it has members in. So a query over one
  * zone needs nothing from any peer, a regional query has a home in its region, and homes fail over
- * with their zones. Coordinators may disagree about a home for a while. That costs only messages,
- * or a probe that is not made.
+ * with their zones. The first coordinator stands in for an owner while there is none. Coordinators
+ * may disagree about a home for a while. That costs only messages, or a probe that is not made.
+ *
+ * <p>An alert is also answered by that zone's successor, so that it misses no beat when its home
+ * fails. If the zone has no successor, every coordinator stands in for one.
  */
 final class Homes {
   private final String self;
   private final TermRegistry registry;
   private final List<LiveQuery> queries = new ArrayList<>();
+  private final BitSet numbers = new BitSet();
   private final LongSet terms = new LongOpenHashSet();
 
   Homes(String self, TermRegistry registry) {
@@ -35,6 +40,13 @@ final class Homes {
     return queries;
   }
 
+  /**
+   * Returns the numbers of its own queries, and of the alerts that it answers beside their homes.
+   */
+  BitSet numbers() {
+    return (BitSet) numbers.clone();
+  }
+
   boolean includes(LiveTerm term) {
     return terms.contains(term.key());
   }
@@ -42,10 +54,19 @@ final class Homes {
   void update(Roster roster, Placement placement) {
     queries.clear();
     terms.clear();
+    numbers.clear();
+    boolean isFirst =
+        placement.coordinators().stream().limit(1).anyMatch(first -> first.id().equals(self));
     for (LiveQuery query : registry.queries()) {
-      if (placement.owns(self, zoneOf(query, roster))) {
+      int zone = zoneOf(query, roster);
+      boolean isOwned = zone < roster.zones().size() && placement.ownerOf(zone) != null;
+      if (isOwned ? placement.owns(self, zone) : isFirst) {
         queries.add(query);
+        numbers.set(query.number());
         query.terms().forEach(term -> terms.add(term.key()));
+      } else if (query.standing().query().alert() != null) {
+        String successor = isOwned ? placement.of(roster.zones().get(zone)).successor() : self;
+        numbers.set(query.number(), successor.equals(self) || !placement.isActive(successor));
       }
     }
   }

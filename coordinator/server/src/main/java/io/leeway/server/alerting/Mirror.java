@@ -95,6 +95,7 @@ final class Mirror {
       Map<Map<String, String>, Posted> left = LabelOrder.newMap();
       left.putAll(posted);
       wanted.keySet().forEach(left::remove);
+      left.keySet().removeIf(labels -> snapshot.pagingElsewhere().contains(queryOf(labels)));
       snapshot.ends().forEach(end -> left.remove(labelsOf(end)));
       left.values().stream()
           .filter(last -> last.needsEnd(now))
@@ -113,10 +114,7 @@ final class Mirror {
    * Returns the ends that no coordinator has delivered, and those of pages that this one posted.
    */
   List<PageEnds.End> dueEnds(AlertSnapshot snapshot) {
-    Set<String> queries =
-        posted.keySet().stream()
-            .map(labels -> labels.getOrDefault(AlertmanagerAlert.QUERY_LABEL, ""))
-            .collect(toSet());
+    Set<String> queries = posted.keySet().stream().map(Mirror::queryOf).collect(toSet());
     return snapshot.ends().stream()
         .filter(
             end -> {
@@ -199,6 +197,10 @@ final class Mirror {
         ? last.alert
         : messages.page(
             end.query(), end.metadata(), end.page(), PageFacts.ofEnded(end.page()), snapshot);
+  }
+
+  private static String queryOf(Map<String, String> labels) {
+    return labels.getOrDefault(AlertmanagerAlert.QUERY_LABEL, "");
   }
 
   private Map<String, String> labelsOf(PageEnds.End end) {
