@@ -188,7 +188,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
         new PeerFrameRouter(
             wallClock,
             replica,
-            peers,
+            peers, health,
             rounds,
             sharing,
             estimator,

@@ -1,5 +1,7 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.cluster.Health;
+import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.estimate.Estimator;
@@ -33,6 +35,7 @@ record PeerFrameRouter(
     WallClock wallClock,
     CatalogReplica replica,
     Peers peers,
+    Health health,
     Rounds rounds,
     Sharing sharing,
     Estimator estimator,
@@ -55,6 +58,10 @@ record PeerFrameRouter(
     } else if (frame instanceof ListOfRuns list) {
       if (replica.sharesHistory(peers.historyOf(peer))) {
         rounds.onListOfRuns(list, now);
+      }
+    } else if (frame instanceof Confirmation confirmation) {
+      if (health.isHealthy() && replica.sharesHistory(peers.historyOf(peer))) {
+        rounds.onConfirmation(confirmation, now);
       }
     } else if (frame instanceof Feedback feedback) {
       rounds.onFeedback(feedback);

@@ -93,14 +93,19 @@ public final class QueryEvaluator {
 
   /** Confirms the catalog, and if that succeeds calls back with the instant's roster. */
   public void confirm(TimeFix now, Consumer<Roster> done) {
-    certifier.confirm(
-        now,
-        confirmed -> {
-          if (deadline.isEvidenceDue()) {
-            reconsiderAll();
-          }
-          done.accept(confirmed);
-        });
+    certifier.confirm(now, confirmed -> onConfirmed(confirmed, done));
+  }
+
+  /** Does the same on the word of a peer, which confirmed the catalog at this revision. */
+  public void confirmByPeer(long revision, Consumer<Roster> done) {
+    certifier.confirmByPeer(revision, confirmed -> onConfirmed(confirmed, done));
+  }
+
+  private void onConfirmed(Roster confirmed, Consumer<Roster> done) {
+    if (deadline.isEvidenceDue()) {
+      reconsiderAll();
+    }
+    done.accept(confirmed);
   }
 
   /** The evidence has been moved to another roster. */

@@ -136,6 +136,13 @@ public final class Certifier {
     view.whenCurrent(current -> onReply(current, done));
   }
 
+  /** Takes a revision at which a peer with the same history confirmed it after the instant. */
+  public void confirmByPeer(long revision, Consumer<Roster> done) {
+    if (view.catalog().revision() >= revision) {
+      onReply(/* current= */ true, done);
+    }
+  }
+
   public boolean isConfirmed() {
     return roster != null;
   }
@@ -167,6 +174,9 @@ public final class Certifier {
   }
 
   private void onReply(boolean current, Consumer<Roster> done) {
+    if (isConfirmed()) {
+      return;
+    }
     Roster confirmed = view.catalog().rosters().at(instantUs);
     boolean certain = current && view.catalog().rosters().isSettledAt(instantUs);
     if (certain && confirmed != null && !confirmed.hasExpiredAt(instantUs)) {

@@ -20,6 +20,7 @@ public final class CoordinatorFrames {
           .with(60, Subscription.class, Subscription::read)
           .with(61, Feedback.class, Feedback::read)
           .with(62, AnswerCounts.class, AnswerCounts::read)
+          .with(69, Confirmation.class, Confirmation::read)
           .with(70, SurveyRequest.class, SurveyRequest::read)
           .with(71, SurveyReply.class, SurveyReply::read);
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.round;
 
+import io.leeway.coordinator.frame.Confirmation;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.RosterHistory;
@@ -61,6 +62,9 @@ final class Round {
   private final AnswerTimes times;
   private List<Partial.Covered> publishedZones = List.of();
   private boolean begun;
+
+  /** The least revision at which a peer has confirmed the catalog since the instant. */
+  private long confirmedRevision = Long.MAX_VALUE;
 
   Round(
       long instantUs,
@@ -213,6 +217,10 @@ final class Round {
     }
   }
 
+  void onConfirmedByPeer(long revision) {
+    confirmedRevision = Math.min(confirmedRevision, revision);
+  }
+
   void onFeedback(Feedback feedback) {
     evaluator.onFeedback(feedback);
   }
@@ -253,6 +261,7 @@ final class Round {
       }
       begin(now);
     }
+    evaluator.confirmByPeer(confirmedRevision, this::onConfirmed);
     if (nowUs >= own.dueAtUs()) {
       publishChanges(nowUs);
     }
@@ -354,7 +363,7 @@ final class Round {
     evaluator.reconsiderAll();
     // If the clock is wrong the instant may not have come, and a confirmation would prove nothing.
     if (context.trustsClock()) {
-      evaluator.confirm(now, this::onConfirmed);
+      evaluator.confirm(now, this::onOwnConfirmation);
     }
     reportUnservedZones();
     if (isBeat()) {
@@ -363,6 +372,13 @@ final class Round {
     } else {
       poll(queries.asking(), context.relaySessions(), nowUs);
     }
+  }
+
+  private void onOwnConfirmation(Roster latest) {
+    if (isBeat() && confirmedRevision == Long.MAX_VALUE && context.trustsClock()) {
+      context.sendToPeers(new Confirmation(instantUs, context.catalog().revision()));
+    }
+    onConfirmed(latest);
   }
 
   private void onConfirmed(Roster latest) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.round;
 
+import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -94,6 +95,13 @@ public final class Rounds {
     Round round = open(list.instantUs(), now);
     if (round != null) {
       round.onListOfRuns(list);
+    }
+  }
+
+  public void onConfirmation(Confirmation confirmation, TimeFix now) {
+    Round round = open(confirmation.beatUs(), now);
+    if (round != null) {
+      round.onConfirmedByPeer(confirmation.revision());
     }
   }
 

@@ -52,7 +52,6 @@ class LostPacketsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 603: a coordinator has only its own link by which to confirm the catalog")
   void aConfirmationThatIsHeldUpAtOneCoordinatorWidensNothing() {
     CoordinatorHost far = scene.world.coordinators().get(0);
     scene.runPastBeat(BEAT_US - 10_000);
