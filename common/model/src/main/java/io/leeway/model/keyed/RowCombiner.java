@@ -118,7 +118,7 @@ public final class RowCombiner {
     int room = Math.min(mostWeight, KeyedSummary.MAX_WEIGHT);
     boolean leavesOut =
         size() > listing.leaders()
-            || totals.possibly(Totals.REST) > 0
+            || (totals.possibly(Totals.REST) > 0 && !listing.equals(Listing.ALL))
             || !listing.window().contains(Range.ALL)
             || totals.weight() > room;
     if (leavesOut) {

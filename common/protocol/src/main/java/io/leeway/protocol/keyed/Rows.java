@@ -220,6 +220,14 @@ public final class Rows {
     keys = other;
   }
 
+  /** Gives every key the number that it has in another table, which makes later copies quicker. */
+  public void renumber(KeyTable other) {
+    for (int cell = ABSENT + 1; cell < nextCell; cell++) {
+      counts[3 * cell] = other.numberOf(keys, key(cell));
+    }
+    keys = other;
+  }
+
   /** Frees the cells of replaced rows if they are the greater part. That moves the other cells. */
   public void compact() {
     if (replacedCells > cells()) {

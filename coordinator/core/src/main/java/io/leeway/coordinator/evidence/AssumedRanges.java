@@ -36,7 +36,15 @@ final class AssumedRanges {
   /** The last result for a zone with common ranges, since a term's next zone has the same. */
   private @Nullable Common last;
 
-  private record Common(ResolvedTerm term, List<Range> ofMetrics, IntFunction<Range> ofMembers) {}
+  private record Common(ResolvedTerm term, List<Range> ofMetrics, Uniform ofMembers) {}
+
+  /** The range of members that all have the same, and none of which has series for a gauge. */
+  record Uniform(Range range) implements IntFunction<Range> {
+    @Override
+    public Range apply(int member) {
+      return range;
+    }
+  }
 
   private final BitSet silentZones = new BitSet();
   private List<Range> inSilentZones = List.of();
@@ -106,7 +114,7 @@ final class AssumedRanges {
     } else if (common != null) {
       if (last == null || last.term() != term || !last.ofMetrics().equals(common)) {
         Range range = term.assumedRange(metrics, common);
-        last = new Common(term, common, member -> range);
+        last = new Common(term, common, new Uniform(range));
       }
       return last.ofMembers();
     }

@@ -143,6 +143,10 @@ public final class LocalEvidence {
     try {
       if (known == null || digest.first()) {
         known = new ZoneEvidence(claims);
+        if (!summariser.keys().isCrowded()) {
+          // The session's table is in the processor's cache now, and will not be for each term.
+          known.tallies().values().renumber(summariser.keys());
+        }
       } else {
         known.add(claims);
       }

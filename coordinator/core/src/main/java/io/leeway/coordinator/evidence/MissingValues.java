@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Zone;
+import java.util.function.IntFunction;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.keyed.Combination;
@@ -39,7 +42,18 @@ final class MissingValues {
     add(range, members, true);
   }
 
-  /** The same for members that may have any number of series in place of the term's gauge. */
+  /** Adds some members of a zone, given the range of each by its place among them. */
+  void add(Zone zone, Positions sources, IntFunction<Range> ranges) {
+    if (ranges instanceof AssumedRanges.Uniform uniform) {
+      add(uniform.range(), sources.size());
+      return;
+    }
+    for (int place = 0; place < sources.size(); place++) {
+      add(zone.member(sources.get(place)), ranges.apply(place), true);
+    }
+  }
+
+  /** Adds members that may have any number of series in place of the term's gauge. */
   void addSeries(Range range, int members) {
     membersByRange.merge(new Assumed(range, false, false), members, Integer::sum);
   }

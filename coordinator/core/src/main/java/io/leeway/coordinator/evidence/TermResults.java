@@ -149,9 +149,7 @@ final class TermResults {
       Zone zone = roster.zones().get(absence.zone());
       IntFunction<Range> ranges =
           allowingForRuns(term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
-      for (int place = 0; place < absence.sources().size(); place++) {
-        values.add(zone.member(absence.sources().get(place)), ranges.apply(place), true);
-      }
+      values.add(zone, absence.sources(), ranges);
       parts.add(new Part(zone, absence.sources(), absence.reason(), term.assuming(ranges)));
       unlisted -= absence.sources().size();
       givenUp += absence.awaited() ? 0 : absence.sources().size();
@@ -209,7 +207,7 @@ final class TermResults {
    */
   private IntFunction<Range> allowingForRuns(
       ResolvedTerm term, Zone zone, Positions sources, IntFunction<Range> assumed) {
-    if (!undescribed.hasRecords()) {
+    if (!undescribed.hasRunsBehind(zone, sources)) {
       return assumed;
     }
     List<Range> ranges = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.membership;
 
+import java.util.HashMap;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
@@ -83,6 +84,7 @@ public final class UndescribedMembers {
   private final BitSet overlooked = new BitSet();
 
   private final Map<String, List<Listed>> byId;
+  private final Map<Zone, BitSet> withRunsBehind = new HashMap<>();
 
   private UndescribedMembers(Roster roster, List<Listed> listed, List<Unnamed> unnamed) {
     this.roster = roster;
@@ -238,6 +240,24 @@ public final class UndescribedMembers {
   /** Returns the runs that a source's record stands for, and does not describe. */
   public List<UndescribedRun> runsBehind(String id) {
     return runsOf(id, one -> one.record() != null);
+  }
+
+  /** Returns whether the record of any of some sources of the roster stands for a run. */
+  public boolean hasRunsBehind(Zone zone, Positions sources) {
+    if (!hasRecords()) {
+      return false;
+    }
+    BitSet standing = withRunsBehind.computeIfAbsent(zone, this::findWithRunsBehind);
+    return !standing.isEmpty() && sources.anyIn(standing);
+  }
+
+  private BitSet findWithRunsBehind(Zone zone) {
+    BitSet positions = new BitSet();
+    recorded.stream()
+        .map(run -> zone.positionOf(listed.get(run).server().id()))
+        .filter(position -> position >= 0)
+        .forEach(positions::set);
+    return positions;
   }
 
   /** Returns whether any record stands for a run. */

@@ -31,7 +31,7 @@ import io.leeway.simulation.invariant.Violation;
 import java.util.BitSet;
 import java.util.List;
 
-/** An instant is summarised only after its session has retired the numbers of its keys. */
+/** A digest waits, as for a proof of its time, until its session has retired the numbers of its keys. */
 public final class RenewedKeys implements Runnable {
   private static final int LATER_INSTANTS = 3_000;
 
@@ -48,12 +48,13 @@ public final class RenewedKeys implements Runnable {
         new Plan(0, new BitSet(), List.of(new Plan.Addition(0, subject)), 0, List.of(), null));
     KeyedSummary first = KeyedSummary.of(KeyedValue.of(Key.of("first"), 7, 7));
     LocalEvidence evidence = new LocalEvidence(0, ROSTER);
-    evidence.add(claim(0, first));
+    Claims held = claim(0, first);
     KeyTable original = session.centres().keys();
 
     for (int instantUs = 1; instantUs < LATER_INSTANTS; instantUs++) {
       claim(instantUs, KeyedSummary.of(KeyedValue.of(Key.of(instantUs + "x".repeat(1_400)), 1, 1)));
     }
+    evidence.add(held);
     evidence.amend(
         List.of(new LocalEvidence.Request(term, Listing.ALL, false, 0)),
         new OutlierRegistry(),
