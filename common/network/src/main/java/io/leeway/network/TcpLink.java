@@ -45,6 +45,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
   private final TcpConnection connection = new TcpConnection(this);
   private final LinkEndpoint endpoint;
   private final String peer;
+  private final Runnable onNewCredentials;
 
   // Known once the first message has arrived, and so after any TLS handshake.
   private @Nullable LinkAuthorization authorization;
@@ -54,6 +55,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
   private @Nullable DatagramRoute datagrams;
   private boolean knownToListener;
   private boolean isInBurst;
+  private boolean isReviewDue;
   private boolean closed;
   private boolean broken;
 
@@ -61,6 +63,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
     this.links = links;
     this.role = role;
     this.peer = peer;
+    this.onNewCredentials = () -> links.runner().execute(this::reviewCertificatesLater);
     this.knownToListener = role == Role.DIALLING;
     this.endpoint = new LinkEndpoint(role, links.encoder(), Clock.SYSTEM, new Sockets());
   }
@@ -125,8 +128,9 @@ final class TcpLink implements Link, TcpConnection.Listener {
       authorization = LinkAuthorization.of(channel, links);
       peerAddress = channel.remoteAddress();
       LinkTls tls = links.tls();
-      if (tls != null) {
+      if (tls != null && !broken) {
         certificates = tls.watch(channel);
+        certificates.credentials().addListener(onNewCredentials);
         if (!certificates.isPeerTrusted()) {
           onEnded("its certificate is no longer trusted");
           return;
@@ -161,6 +165,9 @@ final class TcpLink implements Link, TcpConnection.Listener {
     if (authorization != null) {
       authorization.chargeHeld(0);
     }
+    if (certificates != null) {
+      certificates.credentials().removeListener(onNewCredentials);
+    }
     if (datagrams != null) {
       datagrams.close();
     }
@@ -172,11 +179,16 @@ final class TcpLink implements Link, TcpConnection.Listener {
     return peer;
   }
 
+  /** A link is reviewed when it opens, and when either end's certificates have changed. */
   private void reviewCertificatesLater() {
-    after(CertificateWatch.REVIEW_US, () -> handle(this::reviewCertificates));
+    if (!isReviewDue) {
+      isReviewDue = true;
+      after(CertificateWatch.REVIEW_US, () -> handle(this::reviewCertificates));
+    }
   }
 
   private void reviewCertificates() {
+    isReviewDue = false;
     CertificateWatch watch = requireNonNull(certificates);
     if (!watch.reviewPeer()) {
       LOG.warn("Breaking the link with {}, whose certificate is no longer trusted", peer);
@@ -187,7 +199,9 @@ final class TcpLink implements Link, TcpConnection.Listener {
     if (knownToListener) {
       watch.takeNews().ifPresent(this::send);
     }
-    reviewCertificatesLater();
+    if (!knownToListener || !watch.isPeerTrusted()) {
+      reviewCertificatesLater();
+    }
   }
 
   private void endBurst() {
@@ -278,6 +292,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
       }
       if (frame instanceof NewCertificate offer && certificates != null) {
         certificates.onOffer(offer);
+        reviewCertificatesLater();
         return;
       }
       requireNonNull(authorization).authorize(frame);

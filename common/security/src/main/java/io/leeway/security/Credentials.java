@@ -9,6 +9,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
@@ -46,11 +47,12 @@ public final class Credentials {
   private final Path folder;
   private final Supplier<CertifiedKey> own;
   private final Supplier<X509TrustManager> authority;
+  private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
 
   private Credentials(Path folder) throws IOException {
     this.folder = folder.toAbsolutePath();
-    this.own = SecretFile.watch(folder.resolve(IDENTITY_FILE), CertifiedKey::parse);
-    this.authority = SecretFile.watch(folder.resolve(AUTHORITY_FILE), RoleTrust::validatorOf);
+    this.own = SecretFile.watch(folder.resolve(IDENTITY_FILE), CertifiedKey::parse).whenChanged(this::tellListeners);
+    this.authority = SecretFile.watch(folder.resolve(AUTHORITY_FILE), RoleTrust::validatorOf).whenChanged(this::tellListeners);
   }
 
   /** Reads a folder, which must have been made for this role. */
@@ -79,6 +81,15 @@ public final class Credentials {
   /** Returns a value that stays equal until this end's certificate or the authority changes. */
   public Object edition() {
     return List.of(own.get().certificate(), authority.get());
+  }
+
+  /** Has a listener called, on any thread, whenever the {@link #edition} has changed. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  public void removeListener(Runnable listener) {
+    listeners.remove(listener);
   }
 
   /** Follows a certificate that a handshake has accepted, for as long as its connection lasts. */
@@ -119,5 +130,9 @@ public final class Credentials {
 
   public Supplier<Tokens> watchTokens() throws IOException {
     return SecretFile.watch(folder.resolve(TOKENS_FILE), Tokens::parse);
+  }
+
+  private void tellListeners() {
+    listeners.forEach(Runnable::run);
   }
 }

@@ -5,6 +5,12 @@ import java.lang.System.Logger.Level;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -22,8 +28,11 @@ public final class SecretFile<T> implements Supplier<T> {
   private static final System.Logger LOG = System.getLogger(SecretFile.class.getName());
   private static final long REREAD_MS = 1_000;
 
+  private static final Queue<WeakReference<SecretFile<?>>> WATCHED = new ConcurrentLinkedQueue<>();
+
+  private static final AtomicBoolean HAS_BEGUN = new AtomicBoolean();
   private static final ScheduledExecutorService READER =
-      Executors.newSingleThreadScheduledExecutor(
+    Executors.newSingleThreadScheduledExecutor(
           task -> {
             Thread thread = new Thread(task, "leeway-secret-files");
             thread.setDaemon(true);
@@ -33,6 +42,7 @@ public final class SecretFile<T> implements Supplier<T> {
   private final Path path;
   private final Function<String, T> parse;
   private volatile T value;
+  private volatile Runnable onChange = () -> {};
   private String text;
   private @Nullable String lastProblem;
 
@@ -50,7 +60,10 @@ public final class SecretFile<T> implements Supplier<T> {
    */
   public static <T> SecretFile<T> watch(Path path, Function<String, T> parse) throws IOException {
     SecretFile<T> file = new SecretFile<>(path, parse);
-    rereadLater(new WeakReference<>(file));
+    WATCHED.add(new WeakReference<>(file));
+    if (!HAS_BEGUN.getAndSet(true)) {
+      READER.schedule(SecretFile::rereadAll, REREAD_MS, TimeUnit.MILLISECONDS);
+    }
     return file;
   }
 
@@ -64,16 +77,37 @@ public final class SecretFile<T> implements Supplier<T> {
     return value;
   }
 
-  private static void rereadLater(WeakReference<SecretFile<?>> reference) {
-    Runnable task =
-        () -> {
-          SecretFile<?> file = reference.get();
-          if (file != null) {
-            rereadLater(reference);
-            file.reread();
-          }
-        };
-    READER.schedule(task, REREAD_MS, TimeUnit.MILLISECONDS);
+  /** Sets what is called, on any thread, once the value has changed. It must not wait. */
+  public SecretFile<T> whenChanged(Runnable listener) {
+    onChange = listener;
+    return this;
+  }
+
+  /** Looks at all the files in one go, and at each path once, since waking costs more than reading. */
+  private static void rereadAll() {
+    READER.schedule(SecretFile::rereadAll, REREAD_MS, TimeUnit.MILLISECONDS);
+    Map<Path, String> texts = new HashMap<>();
+    for (Iterator<WeakReference<SecretFile<?>>> all = WATCHED.iterator(); all.hasNext(); ) {
+      SecretFile<?> file = all.next().get();
+      if (file == null) {
+        all.remove();
+      } else {
+        file.rereadUnlessAmong(texts);
+      }
+    }
+  }
+
+  private synchronized void rereadUnlessAmong(Map<Path, String> texts) {
+    try {
+      if (!text.equals(texts.get(path))) {
+        reread();
+      }
+      if (lastProblem == null) {
+        texts.put(path, text);
+      }
+    } catch (RuntimeException e) {
+      LOG.log(Level.WARNING, "Keeping the previous value of " + path, e);
+    }
   }
 
   /** Takes up a change now, without waiting for the next look at the file. */
