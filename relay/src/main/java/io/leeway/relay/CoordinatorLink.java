@@ -1,7 +1,6 @@
 package io.leeway.relay;
 
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
-import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
@@ -66,6 +65,7 @@ final class CoordinatorLink {
   private List<Expiry> keysSent = List.of();
   private int heartbeatsSent;
   private boolean heartbeatWanted;
+  private boolean standsBy;
 
   CoordinatorLink(Link link, String dialled, long nowUs) {
     this.link = link;
@@ -124,7 +124,13 @@ final class CoordinatorLink {
       aliveSinceUs = nowUs;
     }
     heardAtUs = nowUs;
-    waitingSinceUs = route.isFromOwner() ? nowUs : NEVER;
+    waitingSinceUs = route.isFromOwner() && !standsBy ? nowUs : NEVER;
+  }
+
+  /** Notes whether the coordinator has just told the relay to stand by, and so will only reply. */
+  void setStandingBy(boolean told) {
+    standsBy = told;
+    onHeard(heardAtUs);
   }
 
   /** Moves on to SUSPECT or DEAD if it is time to, and returns whether it did. */
@@ -144,7 +150,7 @@ final class CoordinatorLink {
     return waitingSinceUs
         + (state == State.SUSPECT
             ? timeouts.dropAfterUs()
-            : timeouts.suspectAfterUs(OWNER_HEARTBEAT_US));
+            : timeouts.relaySuspectsAfterUs());
   }
 
   void sendKeysIfNew(List<Expiry> keys) {

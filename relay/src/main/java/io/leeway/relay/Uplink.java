@@ -9,6 +9,8 @@ import io.leeway.link.Reassignment;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.Route;
+import io.leeway.link.Probe;
+import io.leeway.link.evidence.Plan;
 import io.leeway.link.RunRecords;
 import io.leeway.link.ShortAssignment;
 import io.leeway.protocol.seal.Expiry;
@@ -174,8 +176,8 @@ final class Uplink {
     return link == assignedBy
         && link.state() == State.ALIVE
         && links.isAlive(links.successor())
-        && frame instanceof Heartbeat heartbeat
-        && heartbeat.echo() == null;
+        && (frame instanceof Plan || frame instanceof Probe || (frame instanceof Heartbeat heartbeat
+        && heartbeat.echo() == null));
   }
 
   private long review(@Nullable TimeFix now, long nowUs) {
@@ -222,6 +224,7 @@ final class Uplink {
       ownerFailedAtUs.clear();
     }
     if (!route.isFromOwner()) {
+      link.setStandingBy(false);
       abandoned.remove(link);
       leave(link);
     }
@@ -257,6 +260,7 @@ final class Uplink {
       leave(assignedBy);
     }
     abandoned.remove(link);
+    link.setStandingBy(!next.active());
     assignedBy = link;
     assignment = next;
     rosterHash = ShortAssignment.hashOf(next.sources());

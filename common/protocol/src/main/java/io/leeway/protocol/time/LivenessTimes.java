@@ -23,8 +23,16 @@ public record LivenessTimes(long roundTripUs) {
   /** With more, it would take noticeably longer for half of the peers to miss a coordinator. */
   private static final int MOST_HEARTBEAT_TURNS = 3;
 
-  /** Between an owner's heartbeats to its zones' relays. */
-  public static final long OWNER_HEARTBEAT_US = 250_000;
+  /**
+   * Between an owner's heartbeats to a zone's active relay, counted from each beat. It is just over
+   * a quarter of the default beat. A standby gets one only in reply to its own, at each beat.
+   */
+  public static final long OWNER_HEARTBEAT_US = 460_000;
+
+  /** A coordinator looks this often for relays to replace and zones to adopt. */
+  public static final long ZONE_REVIEW_US = 250_000;
+
+  private static final long RELAY_PATIENCE_US = 850_000;
 
   /** Between a relay's heartbeats on a link that it only holds in reserve. */
   public static final long IDLE_HEARTBEAT_US = 10_000_000;
@@ -77,14 +85,14 @@ public record LivenessTimes(long roundTripUs) {
     return Math.min(MOST_HEARTBEAT_TURNS, 1 + Math.max(0, peers - 1) / PEERS_PER_HEARTBEAT_TURN);
   }
 
-  /** A heartbeat may be just as late, however many turns there are. */
+  /** However many turns there are, a heartbeat may be late by two more, and by the round trips in which TCP repairs two losses. */
   public long peerSuspectAfterUs(int turns) {
-    return suspectAfterUs(PEER_HEARTBEAT_US) + (turns - 1) * PEER_HEARTBEAT_US;
+    return (2 + turns) * PEER_HEARTBEAT_US + 2 * HEARTBEAT_SLACK_US + 2 * roundTripUs;
   }
 
-  /** Three heartbeats, and the round trips in which TCP repairs two losses. */
-  public long suspectAfterUs(long heartbeatUs) {
-    return 3 * heartbeatUs + 2 * HEARTBEAT_SLACK_US + 2 * roundTripUs;
+  /** A relay suspects a coordinator that has not been heard, or has not replied, for this long. */
+  public long relaySuspectsAfterUs() {
+    return RELAY_PATIENCE_US + 2 * roundTripUs;
   }
 
   /** By then any coordinators that are in touch with each other have compared their suspicions. */
@@ -119,7 +127,6 @@ public record LivenessTimes(long roundTripUs) {
   }
 
   private void checkOrderings() {
-    long suspectUs = suspectAfterUs(PEER_HEARTBEAT_US);
     long retransmitUs = roundTripUs + RETRANSMIT_MARGIN_US;
     for (int turns = 1; turns <= MOST_HEARTBEAT_TURNS; turns++) {
       require(
@@ -129,10 +136,13 @@ public record LivenessTimes(long roundTripUs) {
       require(peerLostAfterUs(turns), dropAfterUs(), "only a link to a lost peer is replaced");
     }
     require(
-        suspectUs,
-        suspectAfterUs(OWNER_HEARTBEAT_US),
-        "peers suspect a paused owner before its relays complain of it");
-
+        OWNER_HEARTBEAT_US + 2 * HEARTBEAT_SLACK_US + retransmitUs,
+        relaySuspectsAfterUs(),
+        "a busy owner and a lost packet do not make a relay suspect it");
+    require(
+        peerSuspectAfterUs(1),
+        relaySuspectsAfterUs(),
+        "peers suspect a paused owner before a standby complains of it");
     require(
         (1 + 2 + 4) * retransmitUs + roundTripUs,
         dropAfterUs(),

@@ -138,6 +138,15 @@ public final class OwnedZone {
         .toList();
   }
 
+  /** Sends a heartbeat to every relay but those that have been told to stand by. */
+  void sendHeartbeats(TimeFix now, boolean tellTime) {
+    for (RelayConnection relay : relays()) {
+      if (relay == active || !assigned.contains(relay)) {
+        relay.sendHeartbeat(now, tellTime);
+      }
+    }
+  }
+
   void tellTime(TimeFix now) {
     if (active != null) {
       active.sendHeartbeat(now, true);

@@ -100,6 +100,7 @@ public final class RelayManager {
 
   private long heartbeatAtUs = Long.MIN_VALUE;
   private long heartbeatsSentAtUs = Long.MIN_VALUE;
+  private long reviewAtUs = Long.MIN_VALUE;
   private long lastBeatUs = Long.MIN_VALUE;
   private Roster assignedRoster = Roster.EMPTY;
   private boolean unsettled;
@@ -290,10 +291,16 @@ public final class RelayManager {
     untold.forEach(news -> news.accept(now));
     untold.clear();
     long nowUs = now.monotonicUs();
-    if (nowUs >= heartbeatAtUs) {
+    Timetable timetable = replica.catalog().settings().timetable();
+    long beatUs = timetable.beatAtOrBefore(now.time().earliestUs());
+    if (nowUs >= heartbeatAtUs || beatUs != lastBeatUs) {
+      lastBeatUs = beatUs;
       heartbeatAtUs = nowUs + OWNER_HEARTBEAT_US;
-      connections.all().stream().filter(relay -> isDead(relay, nowUs)).forEach(this::hangUp);
       sendHeartbeats(now);
+    }
+    if (nowUs >= reviewAtUs) {
+      reviewAtUs = nowUs + LivenessTimes.ZONE_REVIEW_US;
+      connections.all().stream().filter(relay -> isDead(relay, nowUs)).forEach(this::hangUp);
       unsettled = true;
     }
     if ((unsettled || roster != assignedRoster) && isInCatalog()) {
@@ -302,7 +309,7 @@ public final class RelayManager {
       assign(roster, nowUs);
       unsettled = false;
     }
-    return Math.min(heartbeatAtUs, tellTimeAtBeat(now));
+    return Math.min(Math.min(heartbeatAtUs, reviewAtUs), now.monotonicAfter(timetable.beatAfter(beatUs)));
   }
 
   /** Whether long work is keeping the next poll from sending heartbeats. */
@@ -317,19 +324,8 @@ public final class RelayManager {
   public void sendHeartbeats(TimeFix now) {
     heartbeatsSentAtUs = now.monotonicUs();
     for (OwnedZone ownedZone : ownedZones.values()) {
-      ownedZone.relays().forEach(relay -> relay.sendHeartbeat(now, health.trustsClock()));
+      ownedZone.sendHeartbeats(now, health.trustsClock());
     }
-  }
-
-  /** Returns when the next beat is. */
-  private long tellTimeAtBeat(TimeFix now) {
-    Timetable timetable = replica.catalog().settings().timetable();
-    long beatUs = timetable.beatAtOrBefore(now.time().earliestUs());
-    if (beatUs != lastBeatUs) {
-      lastBeatUs = beatUs;
-      ownedZones.values().forEach(ownedZone -> tellTime(ownedZone, now));
-    }
-    return now.monotonicAfter(timetable.beatAfter(beatUs));
   }
 
   /**

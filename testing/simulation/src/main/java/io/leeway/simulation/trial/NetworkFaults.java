@@ -2,7 +2,6 @@ package io.leeway.simulation.trial;
 
 import static io.leeway.simulation.truth.Disturbances.Kind.CATALOG;
 
-import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
@@ -17,6 +16,7 @@ import java.util.function.BiPredicate;
 /** Faults of the network and of the catalog. */
 final class NetworkFaults {
   private static final long CONGESTION_BUILDS_US = 2_000_000;
+  private static final long CONGESTION_STEP_US = 250_000;
 
   private final TrialContext context;
   private final SeededRandom random;
@@ -126,7 +126,7 @@ final class NetworkFaults {
     Conditions more = Conditions.delayed(random.between(50_000, 400_000), 0);
     for (long afterUs = 0;
         afterUs < Math.min(lengthUs, CONGESTION_BUILDS_US);
-        afterUs += LivenessTimes.OWNER_HEARTBEAT_US) {
+        afterUs += CONGESTION_STEP_US) {
       context
           .timeline()
           .after(
