@@ -8,6 +8,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.link.AgentAddresses;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
@@ -60,9 +61,9 @@ class ContainedFailureTest {
     // The summary counts more members than the term has.
     TermSummary tooMany =
         new TermSummary(3, Combination.SUM, KeyedSummary.EMPTY, Double.NaN, true, List.of());
-    Partial.Entry entry = new Partial.Entry(top.expression().terms().get(0).key(), tooMany, 0);
+    Summaries summaries = new Summaries().add(top.expression().terms().get(0).key(), tooMany);
     long version = rig.coordinator.coordinatorApi().catalog().rosters().latest().version();
-    Partial partial = new Partial(beatUs, version, true, List.of(), List.of(entry));
+    Partial partial = new Partial(beatUs, version, true, List.of(), summaries);
 
     rig.coordinator.onFrame(rig.fromPeer, partial);
 
