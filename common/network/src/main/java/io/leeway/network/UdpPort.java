@@ -26,18 +26,19 @@ public final class UdpPort implements DatagramPort {
 
   /** Takes the datagrams that are authentic. */
   public interface Receiver {
-    /** Takes a datagram, and the salt of the key that sealed it. */
-    void onDatagram(InetSocketAddress from, Datagram datagram, long salt);
+    /** Takes a datagram, the salt of the key that sealed it, and when it left the socket. */
+    void onDatagram(InetSocketAddress from, Datagram datagram, long salt, long arrivedAtUs);
   }
 
   private final @Nullable Supplier<KeyRing> zoneKeys;
   private final PacketCodec codec;
   private final UdpSocket socket;
+  private final DatagramInbox inbox;
   private final InetSocketAddress address;
   private final TrafficCounter traffic;
   private final MalformedInput malformedInput;
   private @Nullable JoinServer joins;
-  private Receiver receiver = (from, datagram, salt) -> {};
+  private Receiver receiver = (from, datagram, salt, arrivedAtUs) -> {};
   private ToLongFunction<String> enrolledSalts = source -> 0;
 
   /**
@@ -69,6 +70,7 @@ public final class UdpPort implements DatagramPort {
     } catch (IOException e) {
       throw Addresses.cannotListen("agents", listen, e);
     }
+    inbox = new DatagramInbox(socket, runner, this::receive);
     address = new InetSocketAddress(listen.getAddress(), socket.port());
   }
 
@@ -83,14 +85,14 @@ public final class UdpPort implements DatagramPort {
 
   /** Begins to deliver datagrams. Call it on the loop. */
   public void start(BiConsumer<InetSocketAddress, Datagram> started) {
-    start((from, datagram, salt) -> started.accept(from, datagram), source -> 0);
+    start((from, datagram, salt, arrivedAtUs) -> started.accept(from, datagram), source -> 0);
   }
 
   /** Begins to deliver datagrams to a relay, which knows the salt of each enrolled source's key. */
   public void start(Receiver started, ToLongFunction<String> salts) {
     receiver = started;
     enrolledSalts = salts;
-    socket.start(this::receive);
+    inbox.start();
   }
 
   /**
@@ -98,7 +100,7 @@ public final class UdpPort implements DatagramPort {
    * waiting in the socket is not counted as silent.
    */
   public void drain() {
-    socket.drain();
+    inbox.drain();
   }
 
   @Override
@@ -115,7 +117,9 @@ public final class UdpPort implements DatagramPort {
     socket.send(to, ByteBuffer.wrap(packet));
   }
 
-  private void receive(InetSocketAddress from, ByteBuffer bytes) {
+  private void receive(DatagramInbox.Arrival arrival) {
+    InetSocketAddress from = arrival.from();
+    ByteBuffer bytes = arrival.bytes();
     try {
       if (joins != null && JoinServer.isRequest(bytes)) {
         traffic.received(bytes.limit(), 0);
@@ -127,7 +131,7 @@ public final class UdpPort implements DatagramPort {
           datagram instanceof Report || datagram instanceof Fragment || datagram instanceof Move;
       traffic.received(bytes.limit(), carriesValue ? 1 : 0);
       if (datagram != null) {
-        receiver.onDatagram(from, datagram, PacketCodec.claimedSalt(bytes));
+        receiver.onDatagram(from, datagram, PacketCodec.claimedSalt(bytes), arrival.atUs());
       }
     } catch (RuntimeException e) {
       malformedInput.note(from, e);

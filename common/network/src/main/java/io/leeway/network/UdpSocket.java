@@ -12,12 +12,14 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import io.netty.channel.IoRegistration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A UDP socket on a machine's loop. It is a plain JDK channel on the loop's selector, because a
- * Netty channel cannot be read on demand: see {@link #drain}.
+ * Netty channel cannot be read on demand: see {@link #read}.
  */
 final class UdpSocket {
   private static final Logger LOG = LoggerFactory.getLogger(UdpSocket.class);
@@ -27,12 +29,14 @@ final class UdpSocket {
   private static final int BUFFER_BYTES = 4 << 20;
 
   /** About what the socket's buffer holds. Without a limit, a flood would starve the timers. */
-  private static final int DATAGRAMS_PER_DRAIN = 10_000;
+  static final int DATAGRAMS_HELD = 10_000;
 
   private final DatagramChannel channel;
   private final MachineRunner runner;
   private final ByteBuffer received = ByteBuffer.allocateDirect(2 * Datagram.MAX_BYTES);
   private BiConsumer<InetSocketAddress, ByteBuffer> receiver = (from, bytes) -> {};
+  private final boolean hasLargeBuffer;
+  private @Nullable IoRegistration registration;
 
   /** Binds the port. Datagrams wait in the socket until {@link #start}. */
   UdpSocket(InetSocketAddress address, MachineRunner runner) throws IOException {
@@ -46,7 +50,13 @@ final class UdpSocket {
       channel.close();
       throw e;
     }
-    maybeWarnOfSmallBuffer(channel.getOption(StandardSocketOptions.SO_RCVBUF));
+    int grantedBytes = channel.getOption(StandardSocketOptions.SO_RCVBUF);
+    hasLargeBuffer = grantedBytes >= BUFFER_BYTES;
+    maybeWarnOfSmallBuffer(grantedBytes);
+  }
+
+  boolean hasLargeBuffer() {
+    return hasLargeBuffer;
   }
 
   int port() {
@@ -55,21 +65,34 @@ final class UdpSocket {
 
   /** Begins to deliver datagrams, each in a buffer that is then reused. Call it on the loop. */
   void start(BiConsumer<InetSocketAddress, ByteBuffer> started) {
+    start(started, () -> read(DATAGRAMS_HELD));
+  }
+
+  /** Begins to tell when datagrams are waiting, and leaves the reading to the caller. */
+  void start(BiConsumer<InetSocketAddress, ByteBuffer> started, Runnable onReadable) {
     receiver = started;
     NioSelectableChannelIoHandle<DatagramChannel> handle =
         new NioSelectableChannelIoHandle<>(channel) {
           @Override
           protected void handle(DatagramChannel readable, SelectionKey key) {
-            runner.deliver(UdpSocket.this::drain);
+            runner.deliver(onReadable);
           }
         };
-    runner.loop().register(handle).syncUninterruptibly().getNow().submit(NioIoOps.READ);
+    registration = runner.loop().register(handle).syncUninterruptibly().getNow();
+    setWatched(true);
   }
 
-  /** Delivers what has arrived. */
-  void drain() {
+  /** Sets whether a datagram that arrives wakes the loop. */
+  void setWatched(boolean isWatched) {
+    if (registration != null && channel.isOpen()) {
+      registration.submit(isWatched ? NioIoOps.READ : NioIoOps.NONE);
+    }
+  }
+
+  /** Delivers up to so many of the datagrams that have arrived. */
+  void read(int most) {
     try {
-      for (int left = DATAGRAMS_PER_DRAIN; left > 0; left--) {
+      for (int left = most; left > 0 && channel.isOpen(); left--) {
         if (!(channel.receive(received.clear()) instanceof InetSocketAddress from)) {
           return;
         }

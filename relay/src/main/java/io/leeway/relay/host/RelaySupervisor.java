@@ -39,7 +39,7 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
     this.relay = newRelay.get();
   }
 
-  void onDatagram(InetSocketAddress from, Datagram datagram, long salt) {
+  void onDatagram(InetSocketAddress from, Datagram datagram, long salt, long arrivedAtUs) {
     deliver(running -> running.onDatagram(from, datagram, salt));
   }
 
