@@ -134,8 +134,10 @@ final class AuthenticatedChannel implements PacketCodec {
   private Session sessionWith(InetSocketAddress peer) {
     for (Session session : sessions) {
       if (session.peer().equals(peer) && isUsable(session)) {
-        sessions.remove(session);
-        sessions.add(session);
+        if (session != sessions.get(sessions.size() - 1)) {
+          sessions.remove(session);
+          sessions.add(session);
+        }
         return session;
       }
     }

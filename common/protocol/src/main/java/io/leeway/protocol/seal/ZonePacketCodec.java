@@ -18,8 +18,21 @@ final class ZonePacketCodec implements PacketCodec {
   private final Socket socket;
   private final int maxSources;
 
-  /** Least recently used first. Evicting one only costs that source a challenge. */
-  private final Map<String, AuthenticatedChannel> bySource = new LinkedHashMap<>(16, 0.75f, true);
+  /** A channel, and whether it has been used since it was last passed over for eviction. */
+  private static final class Entry {
+    final AuthenticatedChannel channel;
+    boolean isUsed;
+
+    Entry(AuthenticatedChannel channel) {
+      this.channel = channel;
+    }
+  }
+
+  /**
+   * The next to be considered for eviction comes first. Evicting one only costs that source a
+   * challenge. To reorder the map at every packet would keep the garbage collector busy.
+   */
+  private final Map<String, Entry> bySource = new LinkedHashMap<>();
 
   ZonePacketCodec(
       Supplier<KeyRing> zoneKeys,
@@ -36,14 +49,14 @@ final class ZonePacketCodec implements PacketCodec {
 
   @Override
   public void send(InetSocketAddress to, Datagram datagram) {
-    AuthenticatedChannel known = bySource.get(datagram.source());
+    AuthenticatedChannel known = use(datagram.source());
     (known == null ? addChannel(datagram.source()) : known).send(to, datagram);
   }
 
   @Override
   public @Nullable Datagram receive(InetSocketAddress from, ByteBuffer bytes) {
     String source = Packet.claimedSource(bytes);
-    AuthenticatedChannel known = bySource.get(source);
+    AuthenticatedChannel known = use(source);
     if (known != null) {
       return known.receive(from, bytes);
     }
@@ -56,9 +69,23 @@ final class ZonePacketCodec implements PacketCodec {
     return bySource.size();
   }
 
+  private @Nullable AuthenticatedChannel use(String source) {
+    Entry entry = bySource.get(source);
+    if (entry == null) {
+      return null;
+    }
+    entry.isUsed = true;
+    return entry.channel;
+  }
+
   private AuthenticatedChannel addChannel(String source) {
-    if (bySource.size() == maxSources) {
-      bySource.remove(bySource.keySet().iterator().next());
+    while (bySource.size() == maxSources) {
+      String first = bySource.keySet().iterator().next();
+      Entry entry = bySource.remove(first);
+      if (entry != null && entry.isUsed) {
+        entry.isUsed = false;
+        bySource.put(first, entry);
+      }
     }
     AuthenticatedChannel channel =
         new AuthenticatedChannel(
@@ -68,7 +95,7 @@ final class ZonePacketCodec implements PacketCodec {
             () -> enrolledSalts.applyAsLong(source),
             clock,
             socket);
-    bySource.put(source, channel);
+    bySource.put(source, new Entry(channel));
     return channel;
   }
 }

@@ -111,6 +111,10 @@ public final class Failover {
   }
 
   private void evictFailed(long nowUs) {
+    if (peers.areAllSound(nowUs)) {
+      troubledSinceUs.clear();
+      return;
+    }
     List<CoordinatorEntry> others = otherActive();
     List<String> ids = others.stream().map(CoordinatorEntry::id).toList();
     troubledSinceUs.keySet().retainAll(ids);

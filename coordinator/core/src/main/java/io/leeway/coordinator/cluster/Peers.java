@@ -177,6 +177,16 @@ public final class Peers {
     return peers.containsKey(id) && peer(id).isHealthy();
   }
 
+  /** Whether every peer is in touch and healthy, as at nearly every poll. */
+  boolean areAllSound(long nowUs) {
+    for (Peer peer : peers.values()) {
+      if (peer.state(listenedUntil(nowUs)) != State.IN_TOUCH || !peer.isHealthy()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether a peer in touch is healthy. If none is in touch, any may be. */
   boolean mayAnyBeHealthy(long nowUs) {
     return areAllLost(nowUs)
@@ -218,7 +228,7 @@ public final class Peers {
     long nowUs = now.monotonicUs();
     readUntilUs = polledAtUs;
     polledAtUs = nowUs;
-    List<String> nowSilent = peers.keySet().stream().filter(id -> isSilent(id, nowUs)).toList();
+    List<String> nowSilent = areAllSound(nowUs) ? List.of() : peers.keySet().stream().filter(id -> isSilent(id, nowUs)).toList();
     // The others may be waiting for this second opinion.
     boolean hasNews = anyNewlyInTouch || !silent.containsAll(nowSilent);
     boolean heartbeatDue = hasNews || nowUs >= heartbeatAtUs;

@@ -123,6 +123,9 @@ public final class Estimator implements AnswerListener {
   /** Gives out estimates and shares parts as is due, and returns when to be called again. */
   public long poll(TimeFix now) {
     try {
+      if (!isAnswering && moved.isEmpty() && changed.isEmpty() && putOff.isEmpty()) {
+        return sharing.poll(now.monotonicUs());
+      }
       long nextUs =
           isAnswering ? now.monotonicUs() + EstimateTimes.ANSWERS_FIRST_US : Long.MAX_VALUE;
       tellClients(now.time().latestUs());
