@@ -62,7 +62,7 @@ public final class SecretFile<T> implements Supplier<T> {
     SecretFile<T> file = new SecretFile<>(path, parse);
     WATCHED.add(new WeakReference<>(file));
     if (!HAS_BEGUN.getAndSet(true)) {
-      READER.schedule(SecretFile::rereadAll, REREAD_MS, TimeUnit.MILLISECONDS);
+      READER.schedule(() -> rereadAll(), REREAD_MS, TimeUnit.MILLISECONDS);
     }
     return file;
   }
@@ -85,7 +85,7 @@ public final class SecretFile<T> implements Supplier<T> {
 
   /** Looks at all the files in one go, and at each path once, since waking costs more than reading. */
   private static void rereadAll() {
-    READER.schedule(SecretFile::rereadAll, REREAD_MS, TimeUnit.MILLISECONDS);
+    READER.schedule(() -> rereadAll(), REREAD_MS, TimeUnit.MILLISECONDS);
     Map<Path, String> texts = new HashMap<>();
     for (Iterator<WeakReference<SecretFile<?>>> all = WATCHED.iterator(); all.hasNext(); ) {
       SecretFile<?> file = all.next().get();
