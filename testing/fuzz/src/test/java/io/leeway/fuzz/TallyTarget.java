@@ -10,7 +10,6 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.KeyedValueCodec;
 import io.leeway.protocol.number.Range;
@@ -32,7 +31,7 @@ final class TallyTarget implements Target {
   public void accept(byte[] input) {
     List<Update> updates;
     try {
-      updates = Update.decode(Bytes.of(input), new KeyPool());
+      updates = Update.decode(Bytes.of(input));
     } catch (MalformedMessageException refused) {
       return;
     }
@@ -51,7 +50,7 @@ final class TallyTarget implements Target {
         combiner.add(update.values());
         combiner.add(update.values());
         KeyedSummary merged = combiner.summary(listing);
-        Update.decode(encode(merged, update.unknown(), update.peak()), new KeyPool());
+        Update.decode(encode(merged, update.unknown(), update.peak()));
         var unused = new Distribution(merged).quantile(new BigDecimal("0.5"));
       }
     }

@@ -25,7 +25,6 @@ import io.leeway.model.membership.Pins;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
@@ -70,7 +69,6 @@ public final class OwnedZone {
   private final TokenBucket digestBudget;
   private final long spreadUs;
   private final LongSupplier sessionNumbers;
-  private final KeyPool keys;
   private final long ownedSinceUs;
   private final RelayChoice choice;
 
@@ -97,18 +95,12 @@ public final class OwnedZone {
    * A link can outlive this object, so session numbers come from outside and are never used twice.
    */
   OwnedZone(
-      int number,
-      long spreadUs,
-      LongSupplier sessionNumbers,
-      KeyPool keys,
-      Decisions decisions,
-      long nowUs) {
+      int number, long spreadUs, LongSupplier sessionNumbers, Decisions decisions, long nowUs) {
     this.number = number;
     this.spikeBudget = new TokenBucket(SPIKES_AT_ONCE, SPIKES_PER_SECOND, nowUs);
     this.digestBudget = new TokenBucket(STEPS_AT_ONCE, STEPS_PER_SECOND, nowUs);
     this.spreadUs = spreadUs;
     this.sessionNumbers = sessionNumbers;
-    this.keys = keys;
     this.choice = new RelayChoice(decisions);
     this.ownedSinceUs = nowUs;
     this.overheard = new OverheardSources(nowUs);
@@ -335,8 +327,7 @@ public final class OwnedZone {
             || !relaySession.metrics().equals(metrics)
             || !timetable.equals(newTimetable);
     if (begins) {
-      relaySession =
-          new RelaySession(sessionNumbers.getAsLong(), zone, metrics, keys, active::heapBytes);
+      relaySession = new RelaySession(sessionNumbers.getAsLong(), zone, metrics, active::heapBytes);
       timetable = newTimetable;
 
       assigned.clear();
