@@ -40,7 +40,7 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
   }
 
   void onDatagram(InetSocketAddress from, Datagram datagram, long salt, long arrivedAtUs) {
-    deliver(running -> running.onDatagram(from, datagram, salt));
+    deliver(running -> running.onDatagram(from, datagram, salt, arrivedAtUs));
   }
 
   void onKeyRequest(String source, SortedMap<String, String> labels, Verdict verdict) {
