@@ -9,11 +9,17 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.io.IOException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import io.leeway.protocol.time.Clock;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 
 class UdpPortTest {
+  private static final int BURST = 50;
+
   private final BlockingQueue<Object> outcomes = new LinkedBlockingQueue<>();
 
   @Test
@@ -26,14 +32,53 @@ class UdpPortTest {
       runner.execute(() -> port.start((from, datagram) -> receive(datagram)));
 
       for (String source : List.of("fatal", "bystander")) {
-        byte[] bytes = Datagram.WIRE.encode(new ReportRequest(source, 0, false));
-        sender.send(new DatagramPacket(bytes, bytes.length, port.address()));
+        send(sender, port, source);
       }
 
       assertThat(outcomes.poll(30, SECONDS)).isEqualTo("bystander");
       assertThat(loops.malformedInput().count()).isEqualTo(1);
       runner.stop(port::close);
     }
+  }
+
+  @Test
+  void aBurstIsStampedBeforeItIsHandledAndTheSocketIsWatchedAgainAfterIt() throws Exception {
+    try (EventLoops loops = new EventLoops("test", 1, outcomes::add);
+        DatagramSocket sender = new DatagramSocket()) {
+      MachineRunner runner = loops.newRunner();
+      UdpPort port =
+          new UdpPort(new InetSocketAddress("127.0.0.1", 0), null, loops, runner, new Counts());
+      List<Long> arrivedAtUs = new CopyOnWriteArrayList<>();
+      List<Long> handledAtUs = new CopyOnWriteArrayList<>();
+      UdpPort.Receiver slow =
+          (from, datagram, salt, atUs) -> {
+            arrivedAtUs.add(atUs);
+            handledAtUs.add(Clock.SYSTEM.monotonicUs());
+            LockSupport.parkNanos(600_000);
+            outcomes.add(datagram.source());
+          };
+      for (int i = 0; i < BURST; i++) {
+        send(sender, port, "s" + i);
+      }
+      runner.execute(() -> port.start(slow, source -> 0));
+
+      for (int i = 0; i < BURST; i++) {
+        assertThat(outcomes.poll(30, SECONDS)).isEqualTo("s" + i);
+      }
+      assertThat(arrivedAtUs).allMatch(atUs -> atUs <= handledAtUs.get(0));
+
+      Thread.sleep(100);
+      long sentAtUs = Clock.SYSTEM.monotonicUs();
+      send(sender, port, "later");
+      assertThat(outcomes.poll(30, SECONDS)).isEqualTo("later");
+      assertThat(arrivedAtUs.get(BURST)).isGreaterThanOrEqualTo(sentAtUs);
+      runner.stop(port::close);
+    }
+  }
+
+  private static void send(DatagramSocket sender, UdpPort to, String source) throws IOException {
+    byte[] bytes = Datagram.WIRE.encode(new ReportRequest(source, 0, false));
+    sender.send(new DatagramPacket(bytes, bytes.length, to.address()));
   }
 
   private void receive(Datagram datagram) {

@@ -118,6 +118,7 @@ public final class SecretFile<T> implements Supplier<T> {
         value = parseOrThrow(path, latest, parse);
         text = latest;
         LOG.log(Level.INFO, "Reloaded {0}", path);
+        onChange.run();
       }
       lastProblem = null;
     } catch (IOException e) {
