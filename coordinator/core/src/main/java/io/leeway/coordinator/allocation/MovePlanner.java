@@ -13,6 +13,7 @@ import io.leeway.model.reduction.Extreme;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,11 +72,12 @@ public final class MovePlanner {
     tasks.forEach(plans.all(), Planner.ZONES_PER_TASK, zone -> zone.planMoves(multiple, budget));
   }
 
-  private static void aim(LiveTerm term, Roster roster, boolean hasBudget) {
+  private void aim(LiveTerm term, Roster roster, boolean hasBudget) {
     Target last = term.statistics().target();
     Target wanted = term.term().isOfGauge() ? targetOf(term, roster, hasBudget) : null;
-    if (last == null || wanted == null || !isNear(last, wanted)) {
+    if (last == null || wanted == null ? !Objects.equals(last, wanted) : !isNear(last, wanted)) {
       term.statistics().onAimed(wanted);
+      plans.subjectsOf(term, roster).forEach(PlannedSubject::onTargetChanged);
     }
   }
 

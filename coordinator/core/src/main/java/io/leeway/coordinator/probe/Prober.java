@@ -4,13 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.evidence.RelaySession;
-import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.frame.ProbeTarget;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.link.evidence.Tally;
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.Combination;
-import io.leeway.model.roster.MemberSet.Slice;
-import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,19 +28,14 @@ final class Prober {
   /** Rounding may give a value this share of itself as its width, at any instant alike. */
   private static final double ROUNDING = 0x1p-26;
 
-  /**
-   * A tally, and what it says of the key that is too wide. The value is null if none of its sources
-   * has the key.
-   */
-  record Part(RelaySession session, Tally tally, @Nullable KeyedValue value) {
+  /** A subject's tally, and where it has the key that is too wide, unless no source has that. */
+  record Part(RelaySession session, Subject subject, boolean isSharp, @Nullable Range value) {
     double width() {
       return value == null ? 0 : value.hi() - value.lo();
     }
 
     double widthBeyondRounding() {
-      return value == null
-          ? 0
-          : Math.max(0, width() - ROUNDING * value.range().smallestMagnitude());
+      return value == null ? 0 : Math.max(0, width() - ROUNDING * value.smallestMagnitude());
     }
   }
 
@@ -52,13 +46,19 @@ final class Prober {
   Prober(LiveTerm term, LocalAggregator own, ProbeTarget target) {
     this.term = term;
     this.merged = target.interval();
-    for (Slice slice : term.resolveMembers(own.roster()).slicesIn(own.heardZones())) {
-      ZoneEvidence zone = requireNonNull(own.evidence(slice.zone().number()));
-      Tally tally = zone.tallyOf(term.subjectOf(zone.zone(), zone.zone().unchangedOf(slice)));
-      if (tally != null) {
-        parts.add(new Part(zone.relaySession(), tally, tally.summary().get(target.key())));
-      }
-    }
+    own.forEachTally(
+        term,
+        (zone, number) -> {
+          Tallies tallies = zone.tallies();
+          Rows values = tallies.values();
+          int cell = values.find(number, values.keys().find(target.key()));
+          parts.add(
+              new Part(
+                  zone.relaySession(),
+                  requireNonNull(tallies.subject(number)),
+                  tallies.isSharp(number),
+                  cell == Rows.ABSENT ? null : values.range(cell)));
+        });
   }
 
   /** Returns the tallies whose values should bring the merged result down to a width. */
@@ -66,7 +66,7 @@ final class Prober {
     if (term.isCoarse()) {
       return parts;
     }
-    List<Part> blunt = parts.stream().filter(part -> !part.tally().isSharp()).toList();
+    List<Part> blunt = parts.stream().filter(part -> !part.isSharp()).toList();
     Combination combination = term.question().combination();
     if (width == 0 && (combination.adds() || term.term().hasKeys())) {
       return blunt;
@@ -80,7 +80,7 @@ final class Prober {
    * Returns the width that the tallies which are already sharp give the result, whatever is probed.
    */
   double leastWidth() {
-    Stream<Part> sharp = parts.stream().filter(part -> part.tally().isSharp());
+    Stream<Part> sharp = parts.stream().filter(Part::isSharp);
     return term.question().combination().adds()
         ? sharp.mapToDouble(Part::widthBeyondRounding).sum()
         : sharp.filter(this::isAtAnEnd).mapToDouble(Part::widthBeyondRounding).max().orElse(0);
@@ -108,14 +108,14 @@ final class Prober {
    * Only a cell that might lie further out than the width allows can make a max or a min too wide.
    */
   private boolean mayLead(Part part, double width) {
-    KeyedValue value = part.value();
+    Range value = part.value();
     boolean isUpward = term.question().combination().direction() > 0;
     return value != null
         && (isUpward ? value.hi() - merged.lo() : merged.hi() - value.lo()) > width;
   }
 
   private boolean isAtAnEnd(Part part) {
-    KeyedValue value = part.value();
+    Range value = part.value();
     return value != null && (value.lo() == merged.lo() || value.hi() == merged.hi());
   }
 }

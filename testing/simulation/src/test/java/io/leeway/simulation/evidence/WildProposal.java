@@ -2,11 +2,12 @@ package io.leeway.simulation.evidence;
 
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
-import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.TrueTallies;
 import java.util.ArrayList;
@@ -26,16 +27,17 @@ record WildProposal(SplittableRandom random, TrueTallies truth, Layout layout)
   }
 
   @Override
-  public List<Update> updates() {
-    return truth.numbers().stream()
+  public void addUpdates(Updates updates) {
+    truth.numbers().stream()
         .filter(number -> random.nextBoolean())
         .mapToObj(this::updateOf)
-        .toList();
+        .forEach(update -> update.addTo(updates));
   }
 
   private Update updateOf(int number) {
-    Tally tally = truth.of(number);
-    KeyedSummary honest = truth.listed(number);
+    Rows listed = new Rows(layout.keys());
+    truth.writeListed(number, listed);
+    KeyedSummary honest = KeyedSummary.of(listed, number);
     List<KeyedValue> values = new ArrayList<>();
     for (KeyedValue value :
         isRare() ? KeyedSummary.of(layout.centres(), number).listed() : honest.listed()) {
@@ -61,8 +63,8 @@ record WildProposal(SplittableRandom random, TrueTallies truth, Layout layout)
         number,
         Update.Kind.values()[random.nextInt(Update.Kind.values().length)],
         new KeyedSummary(values, isRare() ? null : honest.unlisted()),
-        isRare() ? List.of() : tally.unknown(),
-        isRare() ? 999 : tally.peak(),
+        isRare() ? List.of() : truth.all().unknown(number),
+        isRare() ? 999 : truth.all().peak(number),
         random.nextInt(KeyedValueCodec.MOST_BITS + 1));
   }
 
