@@ -62,6 +62,7 @@ final class CoordinatorLink {
   private final Deque<TimeFix> arrivals = new ArrayDeque<>();
 
   private @Nullable TimeFix quickest;
+  private long jitterUs;
   private List<Expiry> keysSent = List.of();
   private int heartbeatsSent;
   private boolean heartbeatWanted;
@@ -172,6 +173,10 @@ final class CoordinatorLink {
     return quickest == null ? Long.MIN_VALUE : quickest.at(nowUs).latestUs();
   }
 
+  long jitterUs() {
+    return jitterUs;
+  }
+
   private void noteArrival(Echo echo, long nowUs) {
     long arrivedUs = echo.time().latestUs() - echo.heldUs();
     if (quickest != null) {
@@ -187,6 +192,10 @@ final class CoordinatorLink {
       arrivals.remove();
     }
     quickest = Collections.min(arrivals, Comparator.comparingLong(fix -> fix.at(nowUs).latestUs()));
+    jitterUs =
+        arrivals.stream()
+            .mapToLong(fix -> fix.at(nowUs).earliestUs() - arrivalUs(nowUs))
+            .reduce(0, Math::max);
   }
 
   /** Has the next poll send a heartbeat. */

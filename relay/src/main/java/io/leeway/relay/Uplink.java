@@ -68,6 +68,7 @@ final class Uplink {
   private long reviewAtUs = Long.MIN_VALUE;
 
   private boolean knewTheTime;
+  private boolean hasClock;
   private Hearing hearing = Hearing.UNKNOWN;
 
   /** Since when the owner has been answering and the successor has not. */
@@ -109,6 +110,11 @@ final class Uplink {
   /** See {@link CoordinatorLink#arrivalUs}. It is of the coordinator that gave the assignment. */
   long arrivalUs(long nowUs) {
     return assignedBy == null ? Long.MIN_VALUE : assignedBy.arrivalUs(nowUs);
+  }
+
+  /** Returns by how much the delays of the last few frames to that coordinator have differed. */
+  long jitterUs() {
+    return assignedBy == null ? 0 : assignedBy.jitterUs();
   }
 
   void onFrame(Link from, Frame frame, long nowUs) {
@@ -166,6 +172,11 @@ final class Uplink {
     hearing = latest;
   }
 
+  /** Says whether the relay knows the time by its own clock, which its next heartbeats tell. */
+  void noteClock(boolean isBelieved) {
+    hasClock = isBelieved;
+  }
+
   /** The listener is not told. */
   void closeLinks() {
     links.all().forEach(links::close);
@@ -204,7 +215,12 @@ final class Uplink {
               nextUs,
               link.pollHeartbeat(
                   new Status(
-                      isActive(), rosterHash, unreachableFor(link, nowUs), hearing, heapBytes),
+                      isActive(),
+                      rosterHash,
+                      unreachableFor(link, nowUs),
+                      hearing,
+                      heapBytes,
+                      hasClock),
                   now == null,
                   nowUs));
       link.sendKeysIfNew(keys.get());

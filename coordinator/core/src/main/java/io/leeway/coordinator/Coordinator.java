@@ -164,6 +164,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             registry,
             latestAnswers,
             answerListener,
+            pages,
             wiring::answerTimes);
     this.retries = new Retries(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers);
@@ -497,7 +498,12 @@ public final class Coordinator implements StateMachine, Link.Listener {
       TimeFix now = wallClock.read();
       long beatUs = timetable().beatAtOrBefore(instantUs);
       long beatAtUs = now.monotonicUs() - (now.time().latestUs() - beatUs);
-      return !relayManager.hasHeardHalfOfFleetSince(beatAtUs);
+      return !relayManager.hasHeardARelaySince(beatAtUs);
+    }
+
+    @Override
+    public long monotonicUs() {
+      return clock.monotonicUs();
     }
 
     @Override

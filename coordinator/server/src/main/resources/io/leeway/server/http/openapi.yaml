@@ -721,6 +721,7 @@ paths:
       summary: The current answers as series. With no query, those of all queries.
       parameters:
         - {name: query, in: query, schema: {type: array, items: {type: string}}}
+        - {name: share, in: query, description: Only the queries of which this coordinator is the home., schema: {type: string, enum: [own]}}
       responses:
         "200": {$ref: "#/components/responses/Scrape"}
         default: {$ref: "#/components/responses/Refusal"}
@@ -920,7 +921,8 @@ components:
     Reason:
       type: string
       description: Why an answer is not bounded.
-      enum: [source_late, too_wide, division_by_zero, value_too_large, value_unknown, not_enrolled,
+      enum: [source_late, too_wide, clock_uncertain,
+             division_by_zero, value_too_large, value_unknown, not_enrolled,
              agent_outdated, warming_up, window_too_short, ambiguous_series, over_limit, no_series,
              source_silent, duplicate_source, zone_silent,
              no_members, too_many_groups, over_capacity, too_slow, catalog_unconfirmed,

@@ -16,6 +16,7 @@ import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A living fleet is replayed and judged, and then judged again on forgeries of its record. */
 class LivingReplayTest {
   private static final Replay.Setup SETUP =
-      new Replay.Setup(Allocator.PRICED, 100, Settings.DEFAULT, 0, 2);
+      new Replay.Setup(Allocator.PRICED, 100, OptionalLong.empty(), Settings.DEFAULT, 0, 2);
 
   @TempDir Path folder;
 
