@@ -149,9 +149,7 @@ final class CoordinatorLink {
     }
     LivenessTimes timeouts = LivenessTimes.of(roundTrip);
     return waitingSinceUs
-        + (state == State.SUSPECT
-            ? timeouts.dropAfterUs()
-            : timeouts.relaySuspectsAfterUs());
+        + (state == State.SUSPECT ? timeouts.dropAfterUs() : timeouts.relaySuspectsAfterUs());
   }
 
   void sendKeysIfNew(List<Expiry> keys) {

@@ -5,14 +5,14 @@ import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
+import io.leeway.link.Probe;
 import io.leeway.link.Reassignment;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.Route;
-import io.leeway.link.Probe;
-import io.leeway.link.evidence.Plan;
 import io.leeway.link.RunRecords;
 import io.leeway.link.ShortAssignment;
+import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
@@ -187,8 +187,9 @@ final class Uplink {
     return link == assignedBy
         && link.state() == State.ALIVE
         && links.isAlive(links.successor())
-        && (frame instanceof Plan || frame instanceof Probe || (frame instanceof Heartbeat heartbeat
-        && heartbeat.echo() == null));
+        && (frame instanceof Plan
+            || frame instanceof Probe
+            || (frame instanceof Heartbeat heartbeat && heartbeat.echo() == null));
   }
 
   private long review(@Nullable TimeFix now, long nowUs) {

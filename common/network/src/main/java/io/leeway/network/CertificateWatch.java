@@ -62,7 +62,10 @@ final class CertificateWatch {
     return peer.review();
   }
 
-  /** Returns whether the link may go on. Call it every {@link #REVIEW_US} while the peer is not trusted. */
+  /**
+   * Returns whether the link may go on. Call it every {@link #REVIEW_US} while the peer is not
+   * trusted.
+   */
   boolean reviewPeer() {
     reviewsUntrusted = peer.review() ? 0 : reviewsUntrusted + 1;
     return reviewsUntrusted <= REVIEWS_OF_GRACE;

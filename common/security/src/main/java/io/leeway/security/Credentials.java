@@ -51,8 +51,12 @@ public final class Credentials {
 
   private Credentials(Path folder) throws IOException {
     this.folder = folder.toAbsolutePath();
-    this.own = SecretFile.watch(folder.resolve(IDENTITY_FILE), CertifiedKey::parse).whenChanged(this::tellListeners);
-    this.authority = SecretFile.watch(folder.resolve(AUTHORITY_FILE), RoleTrust::validatorOf).whenChanged(this::tellListeners);
+    this.own =
+        SecretFile.watch(folder.resolve(IDENTITY_FILE), CertifiedKey::parse)
+            .whenChanged(this::tellListeners);
+    this.authority =
+        SecretFile.watch(folder.resolve(AUTHORITY_FILE), RoleTrust::validatorOf)
+            .whenChanged(this::tellListeners);
   }
 
   /** Reads a folder, which must have been made for this role. */

@@ -45,7 +45,9 @@ final class LossEstimator {
 
   double lossRate() {
     PacketCounts recent = total.minus(atPreviousWindowStart);
-    return Math.max(0, (recent.lost() + PRIOR_LOSS * PRIOR_PACKETS) / Math.max(1, recent.sent() + PRIOR_PACKETS));
+    return Math.max(
+        0,
+        (recent.lost() + PRIOR_LOSS * PRIOR_PACKETS) / Math.max(1, recent.sent() + PRIOR_PACKETS));
   }
 
   int parityFor(int dataShards) {

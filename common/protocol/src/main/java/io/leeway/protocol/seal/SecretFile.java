@@ -8,13 +8,13 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ public final class SecretFile<T> implements Supplier<T> {
 
   private static final AtomicBoolean HAS_BEGUN = new AtomicBoolean();
   private static final ScheduledExecutorService READER =
-    Executors.newSingleThreadScheduledExecutor(
+      Executors.newSingleThreadScheduledExecutor(
           task -> {
             Thread thread = new Thread(task, "leeway-secret-files");
             thread.setDaemon(true);
@@ -83,7 +83,9 @@ public final class SecretFile<T> implements Supplier<T> {
     return this;
   }
 
-  /** Looks at all the files in one go, and at each path once, since waking costs more than reading. */
+  /**
+   * Looks at all the files in one go, and at each path once, since waking costs more than reading.
+   */
   private static void rereadAll() {
     READER.schedule(() -> rereadAll(), REREAD_MS, TimeUnit.MILLISECONDS);
     Map<Path, String> texts = new HashMap<>();

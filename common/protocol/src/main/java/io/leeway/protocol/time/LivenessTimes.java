@@ -85,7 +85,10 @@ public record LivenessTimes(long roundTripUs) {
     return Math.min(MOST_HEARTBEAT_TURNS, 1 + Math.max(0, peers - 1) / PEERS_PER_HEARTBEAT_TURN);
   }
 
-  /** However many turns there are, a heartbeat may be late by two more, and by the round trips in which TCP repairs two losses. */
+  /**
+   * However many turns there are, a heartbeat may be late by two more, and by the round trips in
+   * which TCP repairs two losses.
+   */
   public long peerSuspectAfterUs(int turns) {
     return (2 + turns) * PEER_HEARTBEAT_US + 2 * HEARTBEAT_SLACK_US + 2 * roundTripUs;
   }

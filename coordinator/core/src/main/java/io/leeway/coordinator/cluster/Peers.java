@@ -228,7 +228,10 @@ public final class Peers {
     long nowUs = now.monotonicUs();
     readUntilUs = polledAtUs;
     polledAtUs = nowUs;
-    List<String> nowSilent = areAllSound(nowUs) ? List.of() : peers.keySet().stream().filter(id -> isSilent(id, nowUs)).toList();
+    List<String> nowSilent =
+        areAllSound(nowUs)
+            ? List.of()
+            : peers.keySet().stream().filter(id -> isSilent(id, nowUs)).toList();
     // The others may be waiting for this second opinion.
     boolean hasNews = anyNewlyInTouch || !silent.containsAll(nowSilent);
     boolean heartbeatDue = hasNews || nowUs >= heartbeatAtUs;

@@ -298,7 +298,8 @@ public final class RelayManager {
       assign(roster, nowUs);
       unsettled = false;
     }
-    return Math.min(Math.min(heartbeatAtUs, reviewAtUs), now.monotonicAfter(timetable.beatAfter(beatUs)));
+    return Math.min(
+        Math.min(heartbeatAtUs, reviewAtUs), now.monotonicAfter(timetable.beatAfter(beatUs)));
   }
 
   /** Whether long work is keeping the next poll from sending heartbeats. */
