@@ -1,8 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.roster.Positions;
-import io.leeway.model.roster.Zone;
-import java.util.function.IntFunction;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.keyed.Combination;
@@ -10,6 +7,8 @@ import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.keyed.Key;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /**
  * Adds a term's missing members to the values of those that reported. A missing member is one whose

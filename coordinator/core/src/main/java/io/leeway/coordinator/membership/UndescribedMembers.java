@@ -1,6 +1,5 @@
 package io.leeway.coordinator.membership;
 
-import java.util.HashMap;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
@@ -17,6 +16,7 @@ import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -31,7 +31,10 @@ import io.leeway.simulation.invariant.Violation;
 import java.util.BitSet;
 import java.util.List;
 
-/** A digest waits, as for a proof of its time, until its session has retired the numbers of its keys. */
+/**
+ * A digest waits, as for a proof of its time, until its session has retired the numbers of its
+ * keys.
+ */
 public final class RenewedKeys implements Runnable {
   private static final int LATER_INSTANTS = 3_000;
 
