@@ -110,7 +110,7 @@ public final class LocalEvidence {
     return summaries.has(term);
   }
 
-  /** The same evidence, as far as it still applies, under a roster that has come to light late. */
+  /** The same evidence, as far as it still applies, under a roster that has come to light late. This one is of no more use. */
   public LocalEvidence movedTo(Roster other) {
     LocalEvidence moved = new LocalEvidence(instantUs, other);
     heardZones.stream()
@@ -118,6 +118,7 @@ public final class LocalEvidence {
         .filter(zone -> other.zones().get(zone).version() == heard(zone).zone().version())
         .forEach(zone -> moved.put(zone, heard(zone)));
 
+    moved.heardZones.stream().forEach(zone -> heard(zone).forgetReaders());
     return moved;
   }
 

@@ -192,6 +192,10 @@ public final class ZoneEvidence {
     readers.add(reader);
   }
 
+  void forgetReaders() {
+    readers.clear();
+  }
+
   /** Shows the readers whose summaries the latest digest may have changed. */
   void forEachAmendedReader(IntConsumer action) {
     for (int index = 0; index < readers.size(); index += 2) {

@@ -158,6 +158,18 @@ class LocalAggregatorTest {
   }
 
   @Test
+  void evidenceThatHasMovedToAnotherRosterTakesALaterDigest() {
+    own.add(relay.say(BEAT_US, true, update(number, 100)), 0);
+    own.amend(registry.terms(), 0);
+    LocalAggregator moved = own.movedTo(roster);
+
+    moved.add(relay.say(BEAT_US, false, update(number, 101)), 0);
+
+    moved.amend(registry.terms(), 0);
+    assertThat(moved.summaryOf(sum).values().range(0)).isEqualTo(Range.exactly(101));
+  }
+
+  @Test
   void aTermThatThrowsCostsOnlyItself() {
     LiveTerm failing = Fixtures.termOf(registry, "max(load) within 1");
     int other = relay.add(failing, Slack.NONE);
