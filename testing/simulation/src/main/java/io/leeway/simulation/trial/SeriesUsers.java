@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
 final class SeriesUsers {
   private static final int MAX_QUERIES = 8;
 
+  /** Enough that the later queries share their terms. */
+  private static final int CUSTOMERS_ASKED = 12;
+
   private final TrialContext context;
   private final SeededRandom random;
   private final Users users;
@@ -29,20 +32,33 @@ final class SeriesUsers {
     context.timeline().after(4_000_000, () -> IntStream.range(0, 6).forEach(unused -> change()));
     context.nowAndThen(random, random.spreadUs(500_000, 10_000_000), this::change);
     context.nowAndThen(random, random.spreadUs(500_000, 20_000_000), this::refresh);
+    if (random.of(0.25)) {
+      context.timeline().after(4_000_000, this::askOfEachCustomer);
+    }
+  }
+
+  /** The commonest customers come last, so that theirs are the shared terms. */
+  private void askOfEachCustomer() {
+    SeriesQuestion servers = anyQuestion();
+    for (int rank = CUSTOMERS_ASKED; rank > 0; rank--) {
+      users.tryWrite("customer" + rank, registered(servers.meanOf("customer-" + rank)));
+    }
   }
 
   private void change() {
-    users.tryWrite(anyId(), random.of(0.15) ? null : anyQuery());
+    users.tryWrite(anyId(), random.of(0.15) ? null : registered(anyQuestion()));
   }
 
-  private Query anyQuery() {
+  private SeriesQuestion anyQuestion() {
     Kind kind = random.pick(List.of(Kind.values()));
-    SeriesQuestion question =
-        random.pick(
-            List.of(
-                new SeriesQuestion(kind, "", ""),
-                new SeriesQuestion(kind, "site", random.pick(fleet.zones())),
-                new SeriesQuestion(kind, "pool", random.pick(Fleet.POOLS))));
+    return random.pick(
+        List.of(
+            new SeriesQuestion(kind, "", ""),
+            new SeriesQuestion(kind, "site", random.pick(fleet.zones())),
+            new SeriesQuestion(kind, "pool", random.pick(Fleet.POOLS))));
+  }
+
+  private Query registered(SeriesQuestion question) {
     Query query = question.query();
     context.truth().pages().register(query.expression().toString(), question);
     return query;

@@ -23,8 +23,9 @@ import java.util.stream.IntStream;
  * evaluator nor the coordinator's formulas.
  *
  * @param label with {@code value}, the server label that it selects by; empty for all servers
+ * @param customer the one whose series it selects, or empty
  */
-public record SeriesQuestion(Kind kind, String label, String value) {
+public record SeriesQuestion(Kind kind, String label, String value, String customer) {
   /** Of its rankings. */
   public static final int K = 2;
 
@@ -58,6 +59,15 @@ public record SeriesQuestion(Kind kind, String label, String value) {
     }
   }
 
+  public SeriesQuestion(Kind kind, String label, String value) {
+    this(kind, label, value, "");
+  }
+
+  /** Returns the mean of one customer's sessions, on the same servers. */
+  public SeriesQuestion meanOf(String oneCustomer) {
+    return new SeriesQuestion(Kind.AVERAGE, label, value, oneCustomer);
+  }
+
   public Query query() {
     return parse(kind.text);
   }
@@ -69,7 +79,9 @@ public record SeriesQuestion(Kind kind, String label, String value) {
 
   private Query parse(String text) {
     String matcher = label.isEmpty() ? "" : "%s=\"%s\"".formatted(label, value);
-    return Query.parse(text.replace("SEL", matcher).replace(",}", "}").replace("{}", ""));
+    String ofSeries = customer.isEmpty() ? "" : "customer=\"%s\",".formatted(customer);
+    return Query.parse(
+        text.replace("SEL", ofSeries + matcher).replace(",}", "}").replace("{}", ""));
   }
 
   /**
@@ -107,7 +119,7 @@ public record SeriesQuestion(Kind kind, String label, String value) {
               sum(pages, "requests_total", line -> true),
               (failed, all) -> failed / all * 100);
       case LATENCY, WAITING -> latencies(pages, SeriesQuestion::ninetieth);
-      case TOP_CUSTOMERS -> reduce(pages, "sessions", SeriesQuestion::customer, Double::sum);
+      case TOP_CUSTOMERS -> reduce(pages, "sessions", SeriesQuestion::customerOf, Double::sum);
       case FULLEST_DISK -> fullestDisks(pages);
       case FULL_DISKS -> {
         List<Double> shares = pages.stream().flatMap(page -> freeShares(page).stream()).toList();
@@ -125,7 +137,7 @@ public record SeriesQuestion(Kind kind, String label, String value) {
               "sessions",
               (page, line) -> Map.of("site", page.label("site"), "customer", line.labelValue()),
               Double::sum);
-      case LEAST_BY_CUSTOMER -> reduce(pages, "sessions", SeriesQuestion::customer, Math::min);
+      case LEAST_BY_CUSTOMER -> reduce(pages, "sessions", SeriesQuestion::customerOf, Math::min);
       case AVERAGE -> {
         List<Double> all = sorted(pages, "sessions");
         yield all.isEmpty()
@@ -159,7 +171,7 @@ public record SeriesQuestion(Kind kind, String label, String value) {
         .toList();
   }
 
-  private static Map<String, String> customer(Page page, Line line) {
+  private static Map<String, String> customerOf(Page page, Line line) {
     return Map.of("customer", line.labelValue());
   }
 
@@ -193,8 +205,13 @@ public record SeriesQuestion(Kind kind, String label, String value) {
         : Map.of(ALL, operation.apply(left.get(0), right.get(0)));
   }
 
-  private static List<Double> sorted(List<Page> pages, String metric) {
-    return pages.stream().flatMap(page -> page.of(metric)).map(Line::value).sorted().toList();
+  private List<Double> sorted(List<Page> pages, String metric) {
+    return pages.stream()
+        .flatMap(page -> page.of(metric))
+        .filter(line -> customer.isEmpty() || line.labelValue().equals(customer))
+        .map(Line::value)
+        .sorted()
+        .toList();
   }
 
   private static List<Double> freeShares(Page page) {
