@@ -2,8 +2,11 @@ package io.leeway.link.transport;
 
 /** The share of datagrams that a path has lost lately, and the parity that this calls for. */
 final class LossEstimator {
-  /** A new path is assumed to lose 0.5%, with the weight of 200 packets. */
-  private static final PacketCounts PRIOR = new PacketCounts(200, 1);
+  /** A new path is assumed to lose this share of its packets. */
+  private static final double PRIOR_LOSS = 0.005;
+
+  /** That weighs as much as so many packets, which a quiet link carries in about half a minute. */
+  private static final int PRIOR_PACKETS = 100;
 
   /** The estimate covers between one and two windows. */
   private static final int WINDOW_PACKETS = 4_000;
@@ -41,8 +44,10 @@ final class LossEstimator {
   }
 
   double lossRate() {
-    PacketCounts recent = total.minus(atPreviousWindowStart).plus(PRIOR);
-    return Math.max(0, (double) recent.lost() / Math.max(1, recent.sent()));
+    PacketCounts recent = total.minus(atPreviousWindowStart);
+    return Math.max(
+        0,
+        (recent.lost() + PRIOR_LOSS * PRIOR_PACKETS) / Math.max(1, recent.sent() + PRIOR_PACKETS));
   }
 
   int parityFor(int dataShards) {

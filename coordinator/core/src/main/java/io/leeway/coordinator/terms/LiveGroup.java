@@ -6,6 +6,7 @@ import io.leeway.coordinator.answer.AlertDeciders;
 import io.leeway.coordinator.answer.Operand;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
+import io.leeway.coordinator.evidence.GroupQuery;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Sensitivity;
 import io.leeway.model.formula.Vector;
@@ -46,6 +47,7 @@ public final class LiveGroup implements Certifier.Group {
   private final Expression expression;
   private final List<LiveTerm> terms;
   private final boolean isSharing;
+  private final GroupQuery groupQuery = new GroupQuery();
   private @Nullable AlertDeciders alertDeciders;
 
   LiveGroup(
@@ -79,6 +81,11 @@ public final class LiveGroup implements Certifier.Group {
   @Override
   public List<LiveTerm> terms() {
     return terms;
+  }
+
+  @Override
+  public GroupQuery groupQuery() {
+    return groupQuery;
   }
 
   @Override

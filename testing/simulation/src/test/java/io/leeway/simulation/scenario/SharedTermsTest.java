@@ -14,6 +14,7 @@ import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.SourceHost;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,7 @@ class SharedTermsTest {
     for (int customer = 0; customer < 1_000; customer++) {
       put("q" + customer, "sum(bytes{customer='c%d'}) within 1%%".formatted(customer));
     }
+    fleet.world.coordinators().get(0).request(api -> api.keepAnswering(Set.of()));
 
     fleet.runBeats(4);
 

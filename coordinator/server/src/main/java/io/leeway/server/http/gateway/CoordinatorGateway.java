@@ -29,6 +29,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The way from the API's loop to the coordinator's thread and back.
@@ -136,6 +137,29 @@ public final class CoordinatorGateway {
   /** No ids means all. */
   public Future<Snapshot> snapshot(Set<String> ids) {
     return ids.isEmpty() ? allAnswers.ask() : readAnswers(ids);
+  }
+
+  /** Returns the answers to the queries of which this coordinator is the home. */
+  public Future<Snapshot> snapshotAtHome(ApiRequest request) {
+    return askCostly(request, CoordinatorApi::queriesAtHome).compose(this::snapshotOfOnly);
+  }
+
+  /** Has every alert answered here for the next few minutes, and completes once they are. */
+  public Future<Snapshot> snapshotOfAlerts(ApiRequest request) {
+    return askCostly(
+            request,
+            coordinatorApi ->
+                coordinatorApi.queries(Set.of()).stream()
+                    .filter(query -> query.query().alert() != null)
+                    .map(StandingQuery::id)
+                    .collect(Collectors.toSet()))
+        .compose(this::snapshotOfOnly);
+  }
+
+  private Future<Snapshot> snapshotOfOnly(Set<String> ids) {
+    return ids.isEmpty()
+        ? Future.succeededFuture(new Snapshot(List.of(), List.of(), null))
+        : readAnswers(ids);
   }
 
   /** Has every query answered here for the next few minutes. */
