@@ -110,7 +110,10 @@ public final class LocalEvidence {
     return summaries.has(term);
   }
 
-  /** The same evidence, as far as it still applies, under a roster that has come to light late. This one is of no more use. */
+  /**
+   * The same evidence, as far as it still applies, under a roster that has come to light late. This
+   * one is of no more use.
+   */
   public LocalEvidence movedTo(Roster other) {
     LocalEvidence moved = new LocalEvidence(instantUs, other);
     heardZones.stream()
