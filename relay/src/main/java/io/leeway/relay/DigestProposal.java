@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses what one digest passes on: each subject that has left its filters or was probed. A group
  * costs one report however much is said of it, so its other subjects are then given new centres
- * too.
+ * too. A subject that lacks a {@linkplain Dropouts dropout} is passed on for its instant alone.
  */
 final class DigestProposal implements DigestChecker.Proposal {
   /** Rounding may take one part in two to this power of a cell's slack. */
@@ -44,15 +44,18 @@ final class DigestProposal implements DigestChecker.Proposal {
   private final IntFunction<@Nullable Listing> probes;
   private final boolean mayScale;
 
+  /** The numbers of the subjects that lack no dropout. */
+  private final BitSet steady;
+
   /** Marks the filters of one subject whose keys have values. */
   private final BitSet matched = new BitSet();
 
   /**
-   * Takes the listing with which each subject was probed, if it was, and whether the digest may
-   * have scale factors.
+   * Takes the listing with which each subject was probed, if it was, whether the digest may have scale
+   * factors, and the sources that have dropped out.
    */
   DigestProposal(
-      TrueTallies truth, Layout layout, IntFunction<@Nullable Listing> probes, boolean mayScale) {
+      TrueTallies truth, Layout layout, IntFunction<@Nullable Listing> probes, boolean mayScale, BitSet dropouts) {
     this.truth = truth;
     this.tallies = truth.all();
     this.values = tallies.values();
@@ -61,11 +64,15 @@ final class DigestProposal implements DigestChecker.Proposal {
     this.numbers = truth.numbers();
     this.probes = probes;
     this.mayScale = mayScale;
+    this.steady = truth.numbers();
+    if (!dropouts.isEmpty()) {
+      numbers.stream().filter(number -> subject(number).sources().anyIn(dropouts)).forEach(steady::clear);
+    }
   }
 
   @Override
   public List<ScaleFactor> scaleFactors() {
-    return mayScale ? ScaleFactors.find(tallies, numbers, layout) : List.of();
+    return mayScale ? ScaleFactors.find(tallies, steady, layout) : List.of();
   }
 
   @Override
@@ -81,7 +88,7 @@ final class DigestProposal implements DigestChecker.Proposal {
     }
     for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
       if (needed.get(number)
-          || (!layout.rule(number).isExact() && reported.contains(subject(number).sources()))) {
+          || (steady.get(number) && !layout.rule(number).isExact() && reported.contains(subject(number).sources()))) {
         propose(number, needed.get(number), filters.values(), updates);
       }
     }
@@ -113,6 +120,9 @@ final class DigestProposal implements DigestChecker.Proposal {
           tallies.extraSeries(number),
           hasNewPeak(number) ? tallies.peak(number) : Double.NaN,
           kind == Kind.PROBED ? RowCodec.MOST_BITS : bitsFor(rows, number));
+      if (!steady.get(number)) {
+ updates.keepCentresOfLast();
+}
     }
   }
 

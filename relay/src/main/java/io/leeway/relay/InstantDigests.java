@@ -30,6 +30,7 @@ final class InstantDigests {
   private final InstantReports reports;
   private final DigestChecker checker;
   private final Layout layout;
+  private final Dropouts dropouts;
   private final boolean isBeat;
   private final int sources;
   private final Map<Integer, Request> requests = new HashMap<>();
@@ -44,6 +45,7 @@ final class InstantDigests {
     this.reports = reports;
     this.checker = session.checker();
     this.layout = checker.layout();
+    this.dropouts = session.dropouts();
     this.isBeat = session.assignment().timetable().isBeat(reports.instantUs());
     this.sources = session.assignment().occupied().cardinality();
   }
@@ -96,9 +98,10 @@ final class InstantDigests {
     }
     boolean scales = isBeat && !hasScaled && 2 * present.cardinality() >= sources;
     hasScaled |= scales;
+    BitSet lost = isBeat ? dropouts.at(reports.instantUs(), present) : new BitSet();
     TrueTallies truth = checker.tally(reports, listings);
     return checker.digest(
-        truth, presence, new DigestProposal(truth, layout, this::requestedListing, scales), nowUs);
+        truth, presence, new DigestProposal(truth, layout, this::requestedListing, scales, lost), nowUs);
   }
 
   /**

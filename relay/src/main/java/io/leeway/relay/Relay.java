@@ -460,7 +460,7 @@ public final class Relay implements StateMachine, Link.Listener {
     session =
         next.active()
             ? new Session(
-                next, sourceTable.roster(), slots(next), checkerFor(next, continued), runs)
+                next, sourceTable.roster(), slots(next), checkerFor(next, continued), runs, new Dropouts())
             : null;
     List<SourceState> roster = sourceTable.roster();
     roster.forEach(this::recall);

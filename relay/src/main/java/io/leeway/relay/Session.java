@@ -15,7 +15,8 @@ record Session(
     List<SourceState> roster,
     ReportSchedule slots,
     DigestChecker checker,
-    HeardRuns runs) {
+    HeardRuns runs,
+    Dropouts dropouts) {
   Session(
       Assignment assignment,
       List<SourceState> roster,
@@ -26,6 +27,6 @@ record Session(
         roster,
         slots,
         checker,
-        new HeardRuns((id, fingerprint) -> true, Long.MIN_VALUE / 2));
+        new HeardRuns((id, fingerprint) -> true, Long.MIN_VALUE / 2), new Dropouts());
   }
 }

@@ -58,8 +58,8 @@ class InstantDigestsTest {
           IntStream.range(0, SOURCES)
               .mapToObj(source -> new Assignment.Enrolled("s" + source, 0, Limits.NONE))
               .toList());
-  private final SourceTable sourceTable = new SourceTable();
   private final DigestChecker checker = new DigestChecker(assignment);
+  private final Session session = new Session(assignment, List.of(), ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US), checker);
   private long instantUs;
   private InstantReports reports = new InstantReports(0, List.of(), List.of());
 
@@ -153,6 +153,35 @@ class InstantDigestsTest {
   }
 
   @Test
+  void aMemberThatMissesOneBeatOrComesLateMovesNoCentre() {
+    follow(Combination.SUM, TEN, 0, 1);
+    beat();
+
+    assertThat(next(openWithoutFirst(), true).reports()).isOne();
+    assertThat(beat().reports()).isZero();
+
+    InstantDigests digests = openWithoutFirst();
+    assertThat(next(digests, true).covered().get(0)).isTrue();
+    report(0, 0);
+    Digest late = next(digests, true);
+    assertThat(late.reports()).isZero();
+    assertThat(late.covered().get(0)).isTrue();
+  }
+
+  @Test
+  void aMemberThatStaysAwayCostsNoReportFromItsThirdBeat() {
+    follow(Combination.SUM, TEN, 0, 1);
+    beat();
+    next(openWithoutFirst(), true);
+    next(openWithoutFirst(), true);
+
+    Digest third = next(openWithoutFirst(), true);
+
+    assertThat(third.reports()).isZero();
+    assertThat(third.covered().get(0)).isTrue();
+  }
+
+  @Test
   void betweenBeatsOnlyWhatIsAskedForIsCoveredAndTheFiltersStay() {
     follow(Combination.SUM, TEN, 0);
     follow(Combination.SUM, TEN, 1);
@@ -198,6 +227,12 @@ class InstantDigestsTest {
     return next(digests, true);
   }
 
+  private InstantDigests openWithoutFirst() {
+    InstantDigests digests = open(Timetable.DEFAULT.beatAfter(instantUs));
+    IntStream.range(1, SOURCES).forEach(source -> report(source, 0));
+    return digests;
+  }
+
   private Digest next(InstantDigests digests, boolean complete) {
     BitSet likely = reports.present();
     likely.flip(0, SOURCES);
@@ -209,10 +244,7 @@ class InstantDigestsTest {
     instantUs = atUs;
     reports = new InstantReports(atUs, assignment.sources(), assignment.metrics());
     reports.expected().set(0, SOURCES);
-    sourceTable.assign(assignment.sources(), 0);
-    ReportSchedule slots = ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US);
-    return new InstantDigests(
-        reports, new Session(assignment, sourceTable.roster(), slots, checker));
+    return new InstantDigests(reports, session);
   }
 
   private void report(int source, int move) {

@@ -344,7 +344,7 @@ public final class Layout {
       if (covered.get(number)) {
         claim(update, claims);
       }
-      if (recentres) {
+      if (recentres && !updates.keepsCentres(update)) {
         listener.onRecentred(number, centres, updates.values());
         recentre(update);
       }

@@ -32,6 +32,7 @@ public final class Updates {
   private static final int HAS_UNKNOWN = 4;
   private static final int HAS_PEAK = 8;
   private static final int HAS_EXTRA_SERIES = 16;
+  private static final int KEEPS_CENTRES = 32;
   private static final Kind[] KINDS = Kind.values();
 
   /** An element can take one byte on the wire and fifty in memory. */
@@ -44,6 +45,7 @@ public final class Updates {
   private final IntList extraSeries = new IntArrayList();
   private final DoubleArrayList peaks = new DoubleArrayList();
   private final IntList bits = new IntArrayList();
+  private final BitSet keepingCentres = new BitSet();
 
   /* These number the keys of the digest that is being written or read, in order of their first use. */
   private final IntList keysByName = new IntArrayList();
@@ -62,6 +64,7 @@ public final class Updates {
     extraSeries.clear();
     peaks.clear();
     bits.clear();
+    keepingCentres.clear();
   }
 
   /** Returns the values, in which each update has the row of its subject's number. */
@@ -78,6 +81,15 @@ public final class Updates {
     extraSeries.add(extra);
     peaks.add(peak);
     bits.add(mostBits);
+  }
+
+  /** Has the last update hold for its instant alone, even in a digest whose others become centres. */
+  public void keepCentresOfLast() {
+    keepingCentres.set(size() - 1);
+  }
+
+  public boolean keepsCentres(int index) {
+    return keepingCentres.get(index);
   }
 
   public int size() {
@@ -177,6 +189,7 @@ public final class Updates {
   private void write(int index, IntUnaryOperator nameOf, WireWriter out) {
     out.octet(
         kind(index).ordinal()
+ | (keepsCentres(index) ? KEEPS_CENTRES : 0)
             | (unknown(index).isEmpty() ? 0 : HAS_UNKNOWN)
             | (extraSeries(index) == 0 ? 0 : HAS_EXTRA_SERIES)
             | (Double.isNaN(peak(index)) ? 0 : HAS_PEAK));
@@ -223,5 +236,6 @@ public final class Updates {
         (flags & HAS_EXTRA_SERIES) == 0 ? 0 : in.index(),
         (flags & HAS_PEAK) == 0 ? Double.NaN : in.float64(),
         RowCodec.MOST_BITS);
+    keepingCentres.set(size() - 1, (flags & KEEPS_CENTRES) != 0);
   }
 }
