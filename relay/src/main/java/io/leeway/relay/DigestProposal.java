@@ -45,6 +45,11 @@ final class DigestProposal implements DigestChecker.Proposal {
    */
   private static final double USED_IF_BUDGETED = 0.1;
 
+  /** A new centre is at most this share of its slack away from the value that is sent. */
+  private static final double FURTHEST_LEAN = 0.7;
+
+  private static final int FEW = 16;
+
   private final TrueTallies truth;
   private final Tallies tallies;
   private final Rows values;
@@ -53,6 +58,7 @@ final class DigestProposal implements DigestChecker.Proposal {
   private final BitSet numbers;
   private final IntFunction<@Nullable Listing> probes;
   private final boolean mayScale;
+  private final @Nullable Forecasts forecasts;
 
   /** The numbers of the subjects that lack no dropout. */
   private final BitSet steady;
@@ -62,10 +68,11 @@ final class DigestProposal implements DigestChecker.Proposal {
 
   /**
    * Takes the listing with which each subject was probed, if it was, whether the digest may have scale
-   * factors, and the sources that have dropped out.
+   * factors, the sources that have dropped out, and the forecasts if the instant is the latest beat.
    */
   DigestProposal(
-      TrueTallies truth, Layout layout, IntFunction<@Nullable Listing> probes, boolean mayScale, BitSet dropouts) {
+      TrueTallies truth, Layout layout, IntFunction<@Nullable Listing> probes, boolean mayScale, BitSet dropouts, @Nullable Forecasts forecasts) {
+    this.forecasts = forecasts;
     this.truth = truth;
     this.tallies = truth.all();
     this.values = tallies.values();
@@ -82,7 +89,12 @@ final class DigestProposal implements DigestChecker.Proposal {
 
   @Override
   public List<ScaleFactor> scaleFactors() {
-    return mayScale ? ScaleFactors.find(tallies, steady, layout) : List.of();
+    List<ScaleFactor> factors = mayScale ? ScaleFactors.find(tallies, steady, layout) : List.of();
+    if (forecasts != null) {
+      forecasts.onScaled(factors, layout);
+      forecasts.observe(values, steady, layout);
+    }
+    return factors;
   }
 
   @Override
@@ -132,8 +144,24 @@ final class DigestProposal implements DigestChecker.Proposal {
           kind == Kind.PROBED ? RowCodec.MOST_BITS : bitsFor(rows, number));
       if (!steady.get(number)) {
  updates.keepCentresOfLast();
-}
+      } else if (forecasts != null) {
+        updates.leanLast(leanOf(rows, number, forecasts.driftOf(number)));
+      }
     }
+  }
+
+  /** Returns as much of a drift as leaves each of an update's values well inside its new filter. */
+  private double leanOf(Rows rows, int number, double drift) {
+    Rule rule = layout.rule(number);
+    double most = Math.abs(drift);
+    for (int cell = rows.start(number); cell < rows.end(number) && most > 0; cell++) {
+      double value = Math.abs(rows.middle(cell));
+      double reach = rule.reachOf(rows.keyOf(cell), value, Combination.SUM);
+      // A filter that reaches a whole number either way holds most counts if its centre is whole.
+      boolean isCount = reach == Math.rint(reach) && reach < FEW;
+      most = value > 0 ? Math.min(most, isCount ? 0 : FURTHEST_LEAN * reach / value) : most;
+    }
+    return Math.copySign(most, drift);
   }
 
   /** A cell that is roaming, or is just as it was, gains nothing from a new centre. */

@@ -31,6 +31,7 @@ final class InstantDigests {
   private final DigestChecker checker;
   private final Layout layout;
   private final Dropouts dropouts;
+  private final Forecasts forecasts;
   private final boolean isBeat;
   private final int sources;
   private final Map<Integer, Request> requests = new HashMap<>();
@@ -46,6 +47,7 @@ final class InstantDigests {
     this.checker = session.checker();
     this.layout = checker.layout();
     this.dropouts = session.dropouts();
+    this.forecasts = session.forecasts();
     this.isBeat = session.assignment().timetable().isBeat(reports.instantUs());
     this.sources = session.assignment().occupied().cardinality();
   }
@@ -101,7 +103,7 @@ final class InstantDigests {
     BitSet lost = isBeat ? dropouts.at(reports.instantUs(), present) : new BitSet();
     TrueTallies truth = checker.tally(reports, listings);
     return checker.digest(
-        truth, presence, new DigestProposal(truth, layout, this::requestedListing, scales, lost), nowUs);
+        truth, presence, new DigestProposal(truth, layout, this::requestedListing, scales, lost, isBeat ? forecasts.at(reports.instantUs()) : null), nowUs);
   }
 
   /**

@@ -460,7 +460,7 @@ public final class Relay implements StateMachine, Link.Listener {
     session =
         next.active()
             ? new Session(
-                next, sourceTable.roster(), slots(next), checkerFor(next, continued), runs, new Dropouts())
+                next, sourceTable.roster(), slots(next), checkerFor(next, continued), runs, new Dropouts(), continued == null ? new Forecasts() : continued.forecasts())
             : null;
     List<SourceState> roster = sourceTable.roster();
     roster.forEach(this::recall);

@@ -16,7 +16,8 @@ record Session(
     ReportSchedule slots,
     DigestChecker checker,
     HeardRuns runs,
-    Dropouts dropouts) {
+    Dropouts dropouts,
+    Forecasts forecasts) {
   Session(
       Assignment assignment,
       List<SourceState> roster,
@@ -27,6 +28,6 @@ record Session(
         roster,
         slots,
         checker,
-        new HeardRuns((id, fingerprint) -> true, Long.MIN_VALUE / 2), new Dropouts());
+        new HeardRuns((id, fingerprint) -> true, Long.MIN_VALUE / 2), new Dropouts(), new Forecasts());
   }
 }

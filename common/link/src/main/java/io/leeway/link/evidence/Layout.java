@@ -405,6 +405,7 @@ public final class Layout {
     int number = updates.number(update);
     Entry entry = entry(number);
     Rows values = updates.values();
+    multiply(values, number, updates.factorOfCentres(update));
     if (updates.kind(update) == Update.Kind.CHANGES) {
       addChanged(centres, number, entry, centres);
     } else {
@@ -461,13 +462,12 @@ public final class Layout {
   private void scale(int number, double factor) {
     steps += centres.size(number);
     stale.set(number);
-    for (int cell = centres.start(number); cell < centres.end(number); cell++) {
-      centres.set(
-          cell,
-          factor * centres.lo(cell),
-          factor * centres.hi(cell),
-          centres.surely(cell),
-          centres.possibly(cell));
+    multiply(centres, number, factor);
+  }
+
+  private static void multiply(Rows rows, int row, double factor) {
+    for (int cell = rows.start(row); cell < rows.end(row); cell++) {
+      rows.set(cell, factor * rows.lo(cell), factor * rows.hi(cell), rows.surely(cell), rows.possibly(cell));
     }
   }
 

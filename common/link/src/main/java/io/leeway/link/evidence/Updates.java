@@ -33,6 +33,11 @@ public final class Updates {
   private static final int HAS_PEAK = 8;
   private static final int HAS_EXTRA_SERIES = 16;
   private static final int KEEPS_CENTRES = 32;
+  private static final int LEANS = 64;
+
+  /** A lean is sent as a whole number of these shares. */
+  private static final double LEAN_STEP = 0x1p-11;
+
   private static final Kind[] KINDS = Kind.values();
 
   /** An element can take one byte on the wire and fifty in memory. */
@@ -45,6 +50,7 @@ public final class Updates {
   private final IntList extraSeries = new IntArrayList();
   private final DoubleArrayList peaks = new DoubleArrayList();
   private final IntList bits = new IntArrayList();
+  private final IntList leans = new IntArrayList();
   private final BitSet keepingCentres = new BitSet();
 
   /* These number the keys of the digest that is being written or read, in order of their first use. */
@@ -64,6 +70,7 @@ public final class Updates {
     extraSeries.clear();
     peaks.clear();
     bits.clear();
+    leans.clear();
     keepingCentres.clear();
   }
 
@@ -81,11 +88,22 @@ public final class Updates {
     extraSeries.add(extra);
     peaks.add(peak);
     bits.add(mostBits);
+    leans.add(0);
   }
 
   /** Has the last update hold for its instant alone, even in a digest whose others become centres. */
   public void keepCentresOfLast() {
     keepingCentres.set(size() - 1);
+  }
+
+  /** Has the last update's values become centres once they have grown by about this share. */
+  public void leanLast(double share) {
+    leans.set(size() - 1, (int) (Math.max(-0.5, Math.min(0.5, share)) / LEAN_STEP));
+  }
+
+  /** Returns what an update's values are multiplied by as they become centres. */
+  public double factorOfCentres(int index) {
+    return 1 + LEAN_STEP * leans.getInt(index);
   }
 
   public boolean keepsCentres(int index) {
@@ -189,7 +207,7 @@ public final class Updates {
   private void write(int index, IntUnaryOperator nameOf, WireWriter out) {
     out.octet(
         kind(index).ordinal()
- | (keepsCentres(index) ? KEEPS_CENTRES : 0)
+ | (keepsCentres(index) ? KEEPS_CENTRES : 0) | (leans.getInt(index) == 0 ? 0 : LEANS)
             | (unknown(index).isEmpty() ? 0 : HAS_UNKNOWN)
             | (extraSeries(index) == 0 ? 0 : HAS_EXTRA_SERIES)
             | (Double.isNaN(peak(index)) ? 0 : HAS_PEAK));
@@ -203,6 +221,9 @@ public final class Updates {
     }
     if (!Double.isNaN(peak(index))) {
       out.float64(peak(index));
+    }
+    if (leans.getInt(index) != 0) {
+      out.signed(leans.getInt(index));
     }
   }
 
@@ -237,5 +258,6 @@ public final class Updates {
         (flags & HAS_PEAK) == 0 ? Double.NaN : in.float64(),
         RowCodec.MOST_BITS);
     keepingCentres.set(size() - 1, (flags & KEEPS_CENTRES) != 0);
+    leanLast((flags & LEANS) == 0 ? 0 : LEAN_STEP * in.signed());
   }
 }
