@@ -43,7 +43,7 @@ final class DigestProposal implements DigestChecker.Proposal {
   /**
    * A cell that is in a budget is sent sooner, since the width that it frees is given out again.
    */
-  private static final double USED_IF_BUDGETED = 0.1;
+  private static final double USED_IF_BUDGETED = 0.2;
 
   /** A new centre is at most this share of its slack away from the value that is sent. */
   private static final double FURTHEST_LEAN = 0.7;

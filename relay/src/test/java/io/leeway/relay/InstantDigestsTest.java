@@ -97,6 +97,18 @@ class InstantDigestsTest {
   }
 
   @Test
+  void aSumThatKeepsRisingGetsFiltersAheadOfIt() {
+    follow(Combination.SUM, new Slack(new HalfWidth(20, false), null), 0);
+    IntStream.range(0, 100).forEach(step -> beat(6 * step));
+
+    List<Digest> digests = IntStream.range(100, 220).mapToObj(step -> beat(6 * step)).toList();
+
+    // A filter around the value itself would be left at every fourth beat.
+    assertThat(digests.stream().mapToInt(Digest::reports).sum()).isBetween(120 / 7, 120 / 5);
+    assertThat(digests).allMatch(digest -> digest.covered().get(0));
+  }
+
+  @Test
   void aMaxCostsAReportOnlyWhenItMovesWhicheverMemberLeads() {
     follow(Combination.MAX, TEN, 0, 1, 2);
     beat();

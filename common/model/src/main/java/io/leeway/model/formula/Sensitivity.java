@@ -32,7 +32,7 @@ public final class Sensitivity {
   private static final double CONDITION_SHARE = 0.1;
 
   /** A group that is behind a ranking's leaders may be as wide as this share of its gap to them. */
-  private static final double SHARE_OF_GAP = 0.4;
+  private static final double SHARE_OF_GAP = 0.6;
 
   private final Formula formula;
   private final Formula.Inputs inputs;

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import java.util.DoubleSummaryStatistics;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
@@ -31,6 +32,9 @@ final class ExtremeRules {
   /** Its ceiling is this many allowed widths above the level. */
   private static final double CEILING = 0.15;
 
+  /** A result that swings by more than its width may fall below its lowest by this share of that. */
+  private static final double FURTHER_FALL = 0.5;
+
   /** Widths are rounded down to this grid, so that a rule seldom changes. */
   private static final FloatGrid WIDTHS = new FloatGrid(4);
 
@@ -58,12 +62,10 @@ final class ExtremeRules {
   /** Returns null if the term has no recent result to go by. */
   private static Slack.@Nullable Band bandOf(LiveTerm term, HalfWidth close, Range usual) {
     int direction = direction(term);
-    double least =
-        term.statistics()
-            .toKeepSharp()
-            .mapToDouble(pivot -> direction * pivot.middle())
-            .min()
-            .orElse(Double.NaN);
+    DoubleSummaryStatistics recent =
+        term.statistics().toKeepSharp().mapToDouble(pivot -> direction * pivot.middle()).summaryStatistics();
+    double swing = recent.getAverage() - recent.getMin() - 2 * close.at(recent.getMin());
+    double least = recent.getMin() - FURTHER_FALL * Math.max(0, swing);
     if (!Double.isFinite(least)) {
       return null;
     }

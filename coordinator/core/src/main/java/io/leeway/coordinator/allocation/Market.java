@@ -33,9 +33,6 @@ final class Market {
   /** A price that falls for ever could not recover in time when it is needed. */
   private static final double LOWEST_PRICE_SHARE = 1e-3;
 
-  /** A group's subjects often escape together, so each crowds the others only by this share. */
-  private static final double CROWDING = 1;
-
   private final List<Buyer> buyers = new ArrayList<>();
   private final Long2IntOpenHashMap groupNumbers = new Long2IntOpenHashMap();
   private boolean hasEveryBuyer;
@@ -219,7 +216,7 @@ final class Market {
 
   private double crowdingOf(int buyer) {
     double others = restlessnessOfGroups[groups[buyer]] - restlessness[buyer];
-    return Math.max(leastCrowding[buyer], CROWDING * others);
+    return Math.max(leastCrowding[buyer], others);
   }
 
   private double savingOf(int buyer) {

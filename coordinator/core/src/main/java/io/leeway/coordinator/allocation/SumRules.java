@@ -36,11 +36,8 @@ final class SumRules {
    */
   private static final double USUAL_ERROR = 0.4;
 
-  /**
-   * A subject's noise counts in a claim for width up to this multiple of what the whole sum is
-   * allowed.
-   */
-  private static final double MOST_DEMAND = 1;
+  /** A subject's noise counts in a claim for width up to so many equal parts of the allowance. */
+  private static final double MOST_DEMAND = 6;
 
   /** A key that has no budget has no more than this share of its value as its slack. */
   private static final float MOST_FOR_OTHERS = 0.25f;
@@ -220,7 +217,7 @@ final class SumRules {
       }
     }
     // A subject that is far noisier than any slack it could have would otherwise claim it all.
-    noise = Math.min(noise, MOST_DEMAND);
+    noise = Math.min(noise, Math.min(1, MOST_DEMAND / members.slices().size()));
     demand += Math.cbrt(noise * noise);
   }
 
