@@ -164,6 +164,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             registry,
             latestAnswers,
             answerListener,
+            pages,
             wiring::answerTimes);
     this.retries = new Retries(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers);
@@ -270,6 +271,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs = Math.min(nextUs, rounds.poll(now));
     pages.flush();
     nextUs = Math.min(nextUs, sharing.poll(now));
+    nextUs = Math.min(nextUs, coordinatorApi.questions().poll(now));
     maybeDoMaintenance(now);
     failover.poll(now.monotonicUs());
     recordedOutliers.poll(now.monotonicUs());
@@ -497,7 +499,12 @@ public final class Coordinator implements StateMachine, Link.Listener {
       TimeFix now = wallClock.read();
       long beatUs = timetable().beatAtOrBefore(instantUs);
       long beatAtUs = now.monotonicUs() - (now.time().latestUs() - beatUs);
-      return !relayManager.hasHeardHalfOfFleetSince(beatAtUs);
+      return !relayManager.hasHeardARelaySince(beatAtUs);
+    }
+
+    @Override
+    public long monotonicUs() {
+      return clock.monotonicUs();
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,6 +46,12 @@ public final class ReplayCommand implements Callable<Integer> {
   Duration clockError;
 
   @Option(
+      names = "--relay-clock-error",
+      paramLabel = "DURATION",
+      description = "The error that relays declare, even with a network.json.")
+  @Nullable Duration relayClockError;
+
+  @Option(
       names = "--lease",
       defaultValue = "2s",
       paramLabel = "DURATION",
@@ -72,6 +79,15 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Unless a network.json places them. Default: ${DEFAULT-VALUE}.")
   int coordinators;
 
+  // Questions are off by default, since they add their traffic to the figures. Turn them on to see
+  // how
+  // long they wait and what they cost the standing queries. See journal/questions.md.
+  @Option(
+      names = "--questions",
+      paramLabel = "N",
+      description = "Also ask so many new questions a second, after a warm-up of over a minute.")
+  int questions;
+
   @Option(names = "--record", paramLabel = "DIR", description = "Keep the run's record here.")
   @Nullable Path recordDir;
 
@@ -84,14 +100,17 @@ public final class ReplayCommand implements Callable<Integer> {
         new Replay.Setup(
             allocator,
             MICROSECONDS.convert(clockError),
+            relayClockError == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(MICROSECONDS.convert(relayClockError)),
             new Settings(new Timetable(MICROSECONDS.convert(lease)), 0, estimateBudget),
             MICROSECONDS.convert(roundTrip),
             coordinators);
     Workload workload = asSeries.applyTo(workloadOption.read());
     Replay.Result result =
         recordDir == null
-            ? Replay.run(workload, setup)
-            : Replay.run(workload, setup, RecordFolder.create(recordDir));
+            ? Replay.run(workload, setup, questions)
+            : Replay.run(workload, setup, questions, RecordFolder.create(recordDir));
     output.print(result, ReplayText::of);
     return (result.verdict().offences().isEmpty() ? Exit.OK : Exit.FAILED).code();
   }

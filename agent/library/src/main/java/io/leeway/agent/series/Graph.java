@@ -7,6 +7,7 @@ import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.LabelReplace;
+import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -16,6 +17,7 @@ import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /** The nodes of all the expressions that are evaluated, with one node for equal parts. */
 final class Graph {
@@ -60,11 +63,8 @@ final class Graph {
 
   void add(Feed feed) {
     feeds.add(feed);
-    for (Node node : nodes.values()) {
-      if (node instanceof SelectorNode leaf) {
-        leaf.follow(feed);
-      }
-    }
+    leaves().forEach(leaf -> leaf.follow(feed));
+    offerLoans();
   }
 
   /** Takes a feed out of use. A window that lacks its samples is unknown, even a later one. */
@@ -90,7 +90,7 @@ final class Graph {
     if (!closed.isEmpty()) {
       long nowUs = nowUs();
       closed.values().removeIf(untilUs -> untilUs < nowUs);
-      if (!feed.hasBeenRead()) {
+      if (feed.scrapes() == 0) {
         closed.keySet().forEach(feed::inheritFrom);
       }
     }
@@ -101,11 +101,7 @@ final class Graph {
     Map<Feed, List<SavedWindow>> windows = new LinkedHashMap<>();
     feeds.forEach(feed -> windows.put(feed, new ArrayList<>()));
     closed.keySet().forEach(feed -> windows.put(feed, new ArrayList<>()));
-    for (Node node : nodes.values()) {
-      if (node instanceof SelectorNode leaf) {
-        leaf.saveLongWindows(windows);
-      }
-    }
+    leaves().forEach(leaf -> leaf.saveLongWindows(windows));
     long oldestUs = nowUs() - MICROSECONDS.convert(SeriesSelector.LONGEST_HISTORY);
     windows.keySet().removeIf(feed -> feed.readAtUs() < oldestUs);
     windows.keySet().removeIf(feed -> feed.metrics().isEmpty() && feed.recording() == null);
@@ -126,6 +122,7 @@ final class Graph {
   /** Takes new labels of the server. Only leaves have history, so no other node is kept. */
   void relabel(Labels next) {
     server = next;
+    leaves().forEach(SelectorNode::stopBorrowing);
     nodes
         .values()
         .removeIf(node -> !(node instanceof SelectorNode leaf && leaf.tryToRelabel(next)));
@@ -134,8 +131,19 @@ final class Graph {
   /** Frees every node that none of these expressions uses, and its history with it. */
   void keepOnly(Collection<Root> roots) {
     Set<Node> used = new HashSet<>();
-    roots.forEach(root -> used.addAll(root.nodes()));
+    roots.forEach(root -> Collections.addAll(used, root.nodes()));
     nodes.values().retainAll(used);
+    offerLoans();
+  }
+
+  private void offerLoans() {
+    leaves().forEach(leaf -> leaf.borrowFrom((SelectorNode) nodes.get(leaf.withoutMatchers())));
+  }
+
+  private Stream<SelectorNode> leaves() {
+    return nodes.values().stream()
+        .filter(SelectorNode.class::isInstance)
+        .map(SelectorNode.class::cast);
   }
 
   private Node nodeOf(ServerExpression expression, Set<Node> parts) {
@@ -165,7 +173,9 @@ final class Graph {
   /** Makes the node of a part, which no other expression will share. */
   Node create(ServerExpression expression, List<Node> operands) {
     if (expression instanceof SeriesSelector selector) {
-      return leafOf(expression, selector);
+      return selector.metric().startsWith(NameSeries.PREFIX)
+          ? new NamesNode(new Selection(selector, selector, false, server, budget), this)
+          : leafOf(expression, selector);
     }
     if (expression instanceof WindowCall call) {
       return leafOf(expression, call.selector());

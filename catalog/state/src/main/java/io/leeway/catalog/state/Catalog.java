@@ -118,6 +118,15 @@ public final class Catalog {
     return queries.byId();
   }
 
+  /** The one-off questions, by id. They are answered as queries are, and are not among them. */
+  public SortedMap<String, StandingQuery> questions() {
+    return queries.questions();
+  }
+
+  public @Nullable StandingQuery queryOrQuestion(String id) {
+    return queries.queryOrQuestion(id);
+  }
+
   /** The ids of the queries that the last command had compiled again, by declaring a metric. */
   public List<String> lastCompiled() {
     return lastCompiled;
@@ -375,7 +384,7 @@ public final class Catalog {
 
   private Outcome put(PutQuery put, String token, long stampUs) {
     Query query = put.query().withDeclared(areGauges(put.query().expression()));
-    StandingQuery old = queries.byId().get(put.id());
+    StandingQuery old = queries.queryOrQuestion(put.id());
     if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
     }
@@ -430,23 +439,30 @@ public final class Catalog {
 
   /** What {@link CatalogLog#compact} keeps in place of the entries so far. */
   public byte[] toSnapshot() {
-    WireWriter out = new WireWriter().octet(Versions.STORED).unsigned(revision);
-    settings.write(out);
-    rosters.write(out, scanner);
-    placement.write(out);
-    out.list(queries.byId().values(), StandingQuery::write);
-    out.list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())));
-    out.optional(leaseChange, LeaseChange::write);
-    fleet.write(out);
+    return draftSnapshot().finish();
+  }
+
+  SnapshotDraft draftSnapshot() {
+    SnapshotDraft draft = new SnapshotDraft();
+    settings.write(draft.now().octet(Versions.STORED).unsigned(revision));
+    rosters.write(draft);
+    placement.write(draft.now());
+    draft.listLater(queries.withQuestions(), StandingQuery::write);
+    draft
+        .now()
+        .list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())))
+        .optional(leaseChange, LeaseChange::write);
+    fleet.write(draft);
+    WireWriter out = draft.now();
     knownRelays.write(out);
     writeOrder.write(out);
     readInstants.write(out);
     pages.write(out);
-    return out.toBytes();
+    return draft;
   }
 
+  /** Only keeps the scanner for later, so any thread may call this. */
   static Catalog fromSnapshot(byte[] snapshot, RosterScanner scanner) {
-
     return WireReader.decode(ByteBuffer.wrap(snapshot), in -> read(in, scanner));
   }
 
@@ -454,11 +470,7 @@ public final class Catalog {
     in.requireVersion(Versions.STORED, Versions.STORED);
     Catalog catalog =
         new Catalog(
-            in.unsigned(),
-            Settings.read(in),
-            RosterHistory.read(in, scanner),
-            Placement.read(in),
-            scanner);
+            in.unsigned(), Settings.read(in), RosterHistory.read(in), Placement.read(in), scanner);
     catalog.queries.follow(catalog.rosters.latest().metrics());
     in.list(StandingQuery::read).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {

@@ -8,6 +8,7 @@ import io.leeway.link.RelayHello;
 import io.leeway.link.Route;
 import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.seal.Expiry;
+import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
@@ -132,5 +133,15 @@ final class RelayConnection {
       relayClockUs = OptionalLong.empty();
     }
     link.send(new Heartbeat(echo, tellTime && echo == null ? now.time() : null));
+  }
+
+  /** Returns how unsure of the time the relay is for want of a clock, or zero if that is slight. */
+  long doubtUs() {
+    Long roundTripUs = roundTripUs();
+    return status().hasClock()
+            || roundTripUs == null
+            || roundTripUs <= ClockTimes.WORTHWHILE_GAIN_US
+        ? 0
+        : roundTripUs;
   }
 }

@@ -9,6 +9,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.Timetable;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,5 +28,22 @@ class StaleListTest {
         UndescribedMembers.of(Map.of(0, UndescribedRuns.of(List.of(refused))), roster, id -> false);
 
     assertThat(members.areMissedBy(Query.parse("sum(load) within 1").expression())).isFalse();
+  }
+
+  @Test
+  void aRunIsNotHandedOnByListsBetweenBeatsThatOvertakeEachBeatsOwn() {
+    Timetable timetable = Timetable.DEFAULT;
+    Member server = new Member("s", new TreeMap<>());
+    UndescribedRun run = new UndescribedRun(server, RunState.JOINING);
+    ZoneLists lists = new ZoneLists();
+    lists.learn(0, 0, UndescribedRuns.of(List.of(run)), timetable);
+    long beatUs = timetable.beatUs();
+
+    lists.learn(0, beatUs + 225_000, UndescribedRuns.NONE.asAddition(), timetable);
+    lists.learn(0, beatUs, UndescribedRuns.NONE, timetable);
+    lists.learn(0, beatUs + 450_000, UndescribedRuns.NONE.asAddition(), timetable);
+
+    assertThat(lists.at(beatUs + 225_000)).containsOnlyKeys(0);
+    assertThat(lists.at(beatUs + 450_000)).isEmpty();
   }
 }

@@ -258,6 +258,7 @@ final class ScriptedCluster {
               true,
               now,
               Map.of(ID, new AlertSnapshot.Entry(query(), answer, rows)),
+              Set.of(),
               Map.of(),
               replica.catalog().pages().ends().all().stream()
                   .filter(end -> end.query().equals(ID))

@@ -18,12 +18,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplayTest {
   private static final Replay.Setup SETUP =
-      new Replay.Setup(Allocator.PRICED, 100, Settings.DEFAULT, 0, 4);
+      new Replay.Setup(Allocator.PRICED, 100, OptionalLong.empty(), Settings.DEFAULT, 0, 4);
 
   @TempDir Path folder;
 

@@ -7,6 +7,7 @@ import io.leeway.coordinator.ClusterOverview;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.request.ApiClock;
+import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
@@ -60,10 +61,14 @@ public final class ScrapeEndpoints {
   }
 
   private Future<Reply> answers(ApiRequest request, Routes routes) {
-    Set<String> ids = new HashSet<>(request.allowing("query").parameters("query"));
+    Set<String> ids = new HashSet<>(request.allowing("query", "share").parameters("query"));
+    String share = request.parameter("share");
+    if (share != null && !(share.equals("own") && ids.isEmpty())) {
+      throw ApiException.badRequest("share must be 'own', and cannot be given with a query");
+    }
     return gateway
         .confirmUnlessAny(query -> true)
-        .compose(ready -> gateway.snapshot(ids))
+        .compose(ready -> share == null ? gateway.snapshot(ids) : gateway.snapshotAtHome(request))
         .compose(
             now ->
                 render(request, routes, () -> Exposition.of(now.answersByOwner(), clock.nowUs())));
