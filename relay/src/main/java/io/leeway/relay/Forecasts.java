@@ -24,8 +24,11 @@ final class Forecasts {
   /** A subject's mean and variance forget in about so many beats. */
   private static final int MEMORY = 25;
 
-  /** A move or a distance of more than this many deviations is a jump, and teaches nothing. */
+  /** A move of more than this many deviations is a jump, and teaches nothing. */
   private static final double JUMP = 5;
+
+  /** A distance from the mean counts as no more than so many deviations of a move. */
+  private static final double FURTHEST = 10;
 
   /** A subject's variance means little until it has been seen at so many beats. */
   private static final int FIRST_BEATS = 5;
@@ -77,10 +80,10 @@ final class Forecasts {
 
   /** Returns the share of itself by which a subject is expected to move in the next few beats. */
   double driftOf(int number) {
-    if (!observed.get(number) || !isOrdinary(number, levels[number] - means[number])) {
+    if (!observed.get(number) || beats[number] <= FIRST_BEATS) {
       return 0;
     }
-    double drift = requireNonNull(tendencies[number]).driftAfter(moves[number], levels[number] - means[number]);
+    double drift = requireNonNull(tendencies[number]).driftAfter(moves[number], distanceOf(number, levels[number]));
     return Double.isFinite(drift / levels[number]) ? drift / levels[number] : 0;
   }
 
@@ -95,19 +98,20 @@ final class Forecasts {
     Tendency tendency = requireNonNull(tendencies[number]);
     double level = total / tendency.scale();
     double move = beats[number] == 0 ? 0 : level - levels[number];
-    double lastDistance = levels[number] - means[number];
+    double lastDistance = distanceOf(number, levels[number]);
     beats[number] = Math.min(MEMORY, beats[number] + 1);
     means[number] += (level - means[number]) / beats[number];
-    if (isOrdinary(number, move) && isOrdinary(number, lastDistance)) {
-      tendency.learn(moves[number], lastDistance, move, level - means[number], variances[number]);
+    if (beats[number] > FIRST_BEATS && move * move < JUMP * JUMP * variances[number]) {
+      tendency.learn(moves[number], lastDistance, move, distanceOf(number, level), variances[number]);
     }
     variances[number] += (move * move - variances[number]) / beats[number];
     levels[number] = level;
     moves[number] = move;
   }
 
-  private boolean isOrdinary(int number, double change) {
-    return beats[number] > FIRST_BEATS && change * change < JUMP * JUMP * variances[number];
+  private double distanceOf(int number, double level) {
+    double furthest = FURTHEST * Math.sqrt(variances[number]);
+    return Math.max(-furthest, Math.min(furthest, level - means[number]));
   }
 
   /** Starts afresh once most of the questions that it knows must have gone. */
