@@ -67,11 +67,17 @@ final class DigestProposal implements DigestChecker.Proposal {
   private final BitSet matched = new BitSet();
 
   /**
-   * Takes the listing with which each subject was probed, if it was, whether the digest may have scale
-   * factors, the sources that have dropped out, and the forecasts if the instant is the latest beat.
+   * Takes the listing with which each subject was probed, if it was, whether the digest may have
+   * scale factors, the sources that have dropped out, and the forecasts if the instant is the
+   * latest beat.
    */
   DigestProposal(
-      TrueTallies truth, Layout layout, IntFunction<@Nullable Listing> probes, boolean mayScale, BitSet dropouts, @Nullable Forecasts forecasts) {
+      TrueTallies truth,
+      Layout layout,
+      IntFunction<@Nullable Listing> probes,
+      boolean mayScale,
+      BitSet dropouts,
+      @Nullable Forecasts forecasts) {
     this.forecasts = forecasts;
     this.truth = truth;
     this.tallies = truth.all();
@@ -83,7 +89,9 @@ final class DigestProposal implements DigestChecker.Proposal {
     this.mayScale = mayScale;
     this.steady = truth.numbers();
     if (!dropouts.isEmpty()) {
-      numbers.stream().filter(number -> subject(number).sources().anyIn(dropouts)).forEach(steady::clear);
+      numbers.stream()
+          .filter(number -> subject(number).sources().anyIn(dropouts))
+          .forEach(steady::clear);
     }
   }
 
@@ -110,7 +118,9 @@ final class DigestProposal implements DigestChecker.Proposal {
     }
     for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
       if (needed.get(number)
-          || (steady.get(number) && !layout.rule(number).isExact() && reported.contains(subject(number).sources()))) {
+          || (steady.get(number)
+              && !layout.rule(number).isExact()
+              && reported.contains(subject(number).sources()))) {
         propose(number, needed.get(number), filters.values(), updates);
       }
     }
@@ -143,7 +153,7 @@ final class DigestProposal implements DigestChecker.Proposal {
           hasNewPeak(number) ? tallies.peak(number) : Double.NaN,
           kind == Kind.PROBED ? RowCodec.MOST_BITS : bitsFor(rows, number));
       if (!steady.get(number)) {
- updates.keepCentresOfLast();
+        updates.keepCentresOfLast();
       } else if (forecasts != null) {
         updates.leanLast(leanOf(rows, number, forecasts.driftOf(number)));
       }

@@ -37,7 +37,8 @@ final class Forecasts {
   private final BitSet observed = new BitSet();
   private long beatUs = Long.MIN_VALUE;
 
-  // By subject number. A level is the sum of all a subject's keys, without its zone's scale factors.
+  // By subject number. A level is the sum of all a subject's keys, without its zone's scale
+  // factors.
   private @Nullable Subject[] subjects = {};
   private @Nullable Tendency[] tendencies = {};
   private int[] beats = {};
@@ -83,7 +84,9 @@ final class Forecasts {
     if (!observed.get(number) || beats[number] <= FIRST_BEATS) {
       return 0;
     }
-    double drift = requireNonNull(tendencies[number]).driftAfter(moves[number], distanceOf(number, levels[number]));
+    double drift =
+        requireNonNull(tendencies[number])
+            .driftAfter(moves[number], distanceOf(number, levels[number]));
     return Double.isFinite(drift / levels[number]) ? drift / levels[number] : 0;
   }
 
@@ -102,7 +105,8 @@ final class Forecasts {
     beats[number] = Math.min(MEMORY, beats[number] + 1);
     means[number] += (level - means[number]) / beats[number];
     if (beats[number] > FIRST_BEATS && move * move < JUMP * JUMP * variances[number]) {
-      tendency.learn(moves[number], lastDistance, move, distanceOf(number, level), variances[number]);
+      tendency.learn(
+          moves[number], lastDistance, move, distanceOf(number, level), variances[number]);
     }
     variances[number] += (move * move - variances[number]) / beats[number];
     levels[number] = level;
@@ -137,6 +141,7 @@ final class Forecasts {
 
   /** A histogram's cells are differences, which do not move in proportion. */
   private static boolean isForeseen(Subject subject) {
-    return subject.combination() == Combination.SUM && subject.question().histogramQuantile() == null;
+    return subject.combination() == Combination.SUM
+        && subject.question().histogramQuantile() == null;
   }
 }

@@ -103,7 +103,16 @@ final class InstantDigests {
     BitSet lost = isBeat ? dropouts.at(reports.instantUs(), present) : new BitSet();
     TrueTallies truth = checker.tally(reports, listings);
     return checker.digest(
-        truth, presence, new DigestProposal(truth, layout, this::requestedListing, scales, lost, isBeat ? forecasts.at(reports.instantUs()) : null), nowUs);
+        truth,
+        presence,
+        new DigestProposal(
+            truth,
+            layout,
+            this::requestedListing,
+            scales,
+            lost,
+            isBeat ? forecasts.at(reports.instantUs()) : null),
+        nowUs);
   }
 
   /**

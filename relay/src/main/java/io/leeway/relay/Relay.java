@@ -461,7 +461,13 @@ public final class Relay implements StateMachine, Link.Listener {
     session =
         next.active()
             ? new Session(
-                next, sourceTable.roster(), slots(next), checkerFor(next, continued), runs, new Dropouts(), continued == null ? new Forecasts() : continued.forecasts())
+                next,
+                sourceTable.roster(),
+                slots(next),
+                checkerFor(next, continued),
+                runs,
+                new Dropouts(),
+                continued == null ? new Forecasts() : continued.forecasts())
             : null;
     List<SourceState> roster = sourceTable.roster();
     roster.forEach(this::recall);

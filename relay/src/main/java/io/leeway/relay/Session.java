@@ -28,6 +28,8 @@ record Session(
         roster,
         slots,
         checker,
-        new HeardRuns((id, fingerprint) -> true, Long.MIN_VALUE / 2), new Dropouts(), new Forecasts());
+        new HeardRuns((id, fingerprint) -> true, Long.MIN_VALUE / 2),
+        new Dropouts(),
+        new Forecasts());
   }
 }

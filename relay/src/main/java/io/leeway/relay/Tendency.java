@@ -7,7 +7,9 @@ package io.leeway.relay;
  * by least-squares temporal differences. For a random walk both come out as zero.
  */
 final class Tendency {
-  /** Each beat's move counts for this share of the one before, since the filter may be gone by then. */
+  /**
+   * Each beat's move counts for this share of the one before, since the filter may be gone by then.
+   */
   private static final double DISCOUNT = 0.75;
 
   /** The fit forgets in about so many samples. */

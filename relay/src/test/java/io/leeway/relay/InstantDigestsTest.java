@@ -59,7 +59,9 @@ class InstantDigestsTest {
               .mapToObj(source -> new Assignment.Enrolled("s" + source, 0, Limits.NONE))
               .toList());
   private final DigestChecker checker = new DigestChecker(assignment);
-  private final Session session = new Session(assignment, List.of(), ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US), checker);
+  private final Session session =
+      new Session(
+          assignment, List.of(), ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US), checker);
   private long instantUs;
   private InstantReports reports = new InstantReports(0, List.of(), List.of());
 

@@ -467,7 +467,12 @@ public final class Layout {
 
   private static void multiply(Rows rows, int row, double factor) {
     for (int cell = rows.start(row); cell < rows.end(row); cell++) {
-      rows.set(cell, factor * rows.lo(cell), factor * rows.hi(cell), rows.surely(cell), rows.possibly(cell));
+      rows.set(
+          cell,
+          factor * rows.lo(cell),
+          factor * rows.hi(cell),
+          rows.surely(cell),
+          rows.possibly(cell));
     }
   }
 

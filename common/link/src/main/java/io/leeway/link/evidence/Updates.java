@@ -91,7 +91,9 @@ public final class Updates {
     leans.add(0);
   }
 
-  /** Has the last update hold for its instant alone, even in a digest whose others become centres. */
+  /**
+   * Has the last update hold for its instant alone, even in a digest whose others become centres.
+   */
   public void keepCentresOfLast() {
     keepingCentres.set(size() - 1);
   }
@@ -207,7 +209,8 @@ public final class Updates {
   private void write(int index, IntUnaryOperator nameOf, WireWriter out) {
     out.octet(
         kind(index).ordinal()
- | (keepsCentres(index) ? KEEPS_CENTRES : 0) | (leans.getInt(index) == 0 ? 0 : LEANS)
+            | (keepsCentres(index) ? KEEPS_CENTRES : 0)
+            | (leans.getInt(index) == 0 ? 0 : LEANS)
             | (unknown(index).isEmpty() ? 0 : HAS_UNKNOWN)
             | (extraSeries(index) == 0 ? 0 : HAS_EXTRA_SERIES)
             | (Double.isNaN(peak(index)) ? 0 : HAS_PEAK));

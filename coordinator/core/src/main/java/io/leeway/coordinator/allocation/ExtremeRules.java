@@ -1,6 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import java.util.DoubleSummaryStatistics;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
@@ -10,6 +9,7 @@ import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.number.Range;
+import java.util.DoubleSummaryStatistics;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,9 @@ final class ExtremeRules {
   /** Its ceiling is this many allowed widths above the level. */
   private static final double CEILING = 0.15;
 
-  /** A result that swings by more than its width may fall below its lowest by this share of that. */
+  /**
+   * A result that swings by more than its width may fall below its lowest by this share of that.
+   */
   private static final double FURTHER_FALL = 0.5;
 
   /** Widths are rounded down to this grid, so that a rule seldom changes. */
@@ -63,7 +65,10 @@ final class ExtremeRules {
   private static Slack.@Nullable Band bandOf(LiveTerm term, HalfWidth close, Range usual) {
     int direction = direction(term);
     DoubleSummaryStatistics recent =
-        term.statistics().toKeepSharp().mapToDouble(pivot -> direction * pivot.middle()).summaryStatistics();
+        term.statistics()
+            .toKeepSharp()
+            .mapToDouble(pivot -> direction * pivot.middle())
+            .summaryStatistics();
     double swing = recent.getAverage() - recent.getMin() - 2 * close.at(recent.getMin());
     double least = recent.getMin() - FURTHER_FALL * Math.max(0, swing);
     if (!Double.isFinite(least)) {
