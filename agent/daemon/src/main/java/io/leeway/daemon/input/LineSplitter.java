@@ -11,6 +11,14 @@ import java.util.function.Consumer;
  * #DAMAGE}, and so does the end of an overlong line. No label or number with that in it is taken.
  */
 final class LineSplitter {
+/** Reads the lines that it expects straight from their bytes, which saves making text of them. */
+interface Shortcut {
+Shortcut NONE = (bytes, start, count) -> start;
+
+/** Takes any number of whole lines, and returns where the next begins. */
+int takeLines(byte[] bytes, int start, int count);
+}
+
   /** Half of a surrogate pair, which no valid text has alone. */
   private static final String DAMAGE = String.valueOf(Character.MIN_LOW_SURROGATE);
 
@@ -24,14 +32,20 @@ final class LineSplitter {
   private int length;
 
   void feed(byte[] bytes, int count, Consumer<String> lines) {
-    int start = 0;
-    for (int i = 0; i < count; i++) {
-      if (bytes[i] == '\n') {
-        keep(bytes, start, i);
-        finish(lines);
-        start = i + 1;
-      }
-    }
+    feed(bytes, count, lines, Shortcut.NONE);
+}
+
+void feed(byte[] bytes, int count, Consumer<String> lines, Shortcut shortcut) {
+int start = 0;
+int at = 0;
+while (at < count) {
+if (bytes[at++] == '\n') {
+keep(bytes, start, at - 1);
+finish(lines);
+at = shortcut.takeLines(bytes, at, count);
+start = at;
+}
+}
     keep(bytes, start, count);
   }
 

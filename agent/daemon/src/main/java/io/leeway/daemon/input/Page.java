@@ -57,6 +57,10 @@ final class Page {
 
   /** Passes on each line as it comes. They are the whole page only if this returns normally. */
   void fetch(Consumer<String> lines) throws IOException {
+fetch(lines, LineSplitter.Shortcut.NONE);
+}
+
+void fetch(Consumer<String> lines, LineSplitter.Shortcut shortcut) throws IOException {
     long deadlineNs = System.nanoTime() + endpoint.timeout().toNanos();
     try {
       URL url = endpoint.url().toURL();
@@ -64,7 +68,7 @@ final class Page {
         if (redirects > MAX_REDIRECTS) {
           throw new IOException("it redirects over " + MAX_REDIRECTS + " times");
         }
-        url = fetch(url, deadlineNs, lines);
+        url = fetch(url, deadlineNs, lines, shortcut);
       }
     } catch (IOException | IllegalArgumentException e) {
       tls = null;
@@ -73,7 +77,7 @@ final class Page {
   }
 
   /** Returns where the page has moved to, or null once it has been read. */
-  private @Nullable URL fetch(URL url, long deadlineNs, Consumer<String> lines) throws IOException {
+  private @Nullable URL fetch(URL url, long deadlineNs, Consumer<String> lines, LineSplitter.Shortcut shortcut) throws IOException {
     HttpURLConnection connection = open(url, deadlineNs);
     try {
       int status = connection.getResponseCode();
@@ -88,7 +92,7 @@ final class Page {
       readBody(
           connection,
           deadlineNs,
-          lines.andThen(line -> hasEnded.set(line.strip().equals("# EOF"))));
+          lines.andThen(line -> hasEnded.set(line.strip().equals("# EOF"))), shortcut);
       if (String.valueOf(connection.getContentType()).startsWith(OPEN_METRICS) && !hasEnded.get()) {
         throw new IOException("it was cut short");
       }
@@ -154,7 +158,7 @@ final class Page {
     return url.getPort() < 0 ? url.getDefaultPort() : url.getPort();
   }
 
-  private void readBody(HttpURLConnection connection, long deadlineNs, Consumer<String> lines)
+  private void readBody(HttpURLConnection connection, long deadlineNs, Consumer<String> lines, LineSplitter.Shortcut shortcut)
       throws IOException {
     LineSplitter splitter = new LineSplitter();
     long totalBytes = 0;
@@ -164,7 +168,7 @@ final class Page {
         InputStream body = isZipped ? new GZIPInputStream(sent, buffer.length) : sent) {
       for (int count = body.read(buffer); count >= 0; count = body.read(buffer)) {
         millisUntil(deadlineNs);
-        splitter.feed(buffer, count, lines);
+        splitter.feed(buffer, count, lines, shortcut);
         totalBytes += count;
         withinLine = count > 0 ? buffer[count - 1] != '\n' : withinLine;
       }

@@ -1,5 +1,8 @@
 package io.leeway.daemon.input;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import io.leeway.protocol.wire.WireWriter;
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
@@ -19,13 +22,43 @@ final class PageParser {
   /** The metric that the agent itself adds for each page. */
   static final String UP = "up";
 
-  /** What a line says of its series. A line without a timestamp has NaN for it. */
-  record Sample(Labels labels, double value, double stampS) {}
+  /** What the latest line of a series said. A line without a timestamp has NaN for it. */
+static final class Sample {
+private final String series;
+private final String metric;
+private final Labels labels;
+
+/** How its usual line begins, or null if its text is damaged. */
+private final byte @Nullable [] opening;
+
+private double value;
+private double stampS;
+private boolean isOnPage;
+
+/** The series that followed this one on its page, and so is likely to on the next. */
+private @Nullable Sample next;
+
+private Sample(String metric, String series) {
+this.metric = metric.intern();
+this.opening = WireWriter.isWellFormed(series) ? (series + " ").getBytes(StandardCharsets.UTF_8) : null;
+this.series = series;
+this.labels = Labels.of(SeriesName.parse(series).labels());
+}
+
+/** Takes a line, and returns false if that only repeats an earlier one of the same page. */
+private boolean take(double nextValue, double nextStampS) {
+boolean isRepeat = isOnPage && Double.compare(value, nextValue) == 0 && Double.compare(stampS, nextStampS) == 0;
+value = nextValue;
+stampS = nextStampS;
+return !isRepeat;
+}
+}
 
   private final Scrape.Builder scrape;
   private final double nowS;
-  private final Map<String, Sample> earlier;
-  private final Map<String, Sample> parsed = new HashMap<>();
+  private final Map<String, Sample> samples;
+private @Nullable Sample last;
+private @Nullable Sample expected;
 
   /** Each metric's count of lines, by the hash of its name, since names may be long. */
   private final Map<Integer, int[]> lineCounts = new HashMap<>();
@@ -34,6 +67,7 @@ final class PageParser {
   private String metric = "";
   private boolean wanted;
   private boolean isSpare;
+private boolean isAmongSamples;
   private boolean hasText;
   private boolean hasSample;
   private long parsedBytes;
@@ -41,11 +75,19 @@ final class PageParser {
   private boolean isBlank = true;
   private @Nullable String problem;
 
-  /** Takes the {@link #samples} of the page before, and the wall clock. */
-  PageParser(Scrape.Builder scrape, Map<String, Sample> earlier, long wallUs) {
-    this.nowS = wallUs / 1e6;
-    this.scrape = scrape;
-    this.earlier = earlier;
+  /**
+* Begins a page.
+*
+* @param samples what the parser keeps from page to page, by each series' text up to its closing brace
+*/
+PageParser(Scrape.Builder scrape, Map<String, Sample> samples, long wallUs) {
+this.nowS = wallUs / 1e6;
+this.scrape = scrape;
+this.samples = samples;
+samples.values().removeIf(sample -> !sample.isOnPage);
+for (Sample sample : samples.values()) {
+sample.isOnPage = false;
+}
   }
 
   /**
@@ -55,6 +97,7 @@ final class PageParser {
    */
   void onLine(String text) {
     String line = text.strip();
+isAmongSamples = false;
     isBlank &= line.isEmpty();
     if (line.isEmpty() || line.charAt(0) == '#') {
       // A page whose lines end in carriage returns alone would pass for one comment.
@@ -72,8 +115,37 @@ final class PageParser {
         refuse(Unknown.MALFORMED, "a line of " + metric + " is wrong: " + e.getMessage());
       }
       wanted = scrape.accepts(metric);
-    }
-  }
+isAmongSamples = wanted;
+}
+}
+
+/**
+* Takes the lines that have only a plain number after the series that came next on the page
+* before. It stays within one metric, and returns where the first other line begins.
+*/
+int takeUsualLines(byte[] bytes, int from, int count) {
+int start = from;
+while (isAmongSamples && expected != null && expected.metric.equals(metric)) {
+Sample sample = expected;
+byte[] opening = sample.opening;
+int valueAt = opening == null ? count : start + opening.length;
+int end = valueAt;
+while (end < count && isPartOfNumber(bytes[end])) {
+end++;
+}
+if (opening == null || end >= count || bytes[end] != '\n' || !Arrays.equals(bytes, start, valueAt, opening, 0, opening.length)) {
+break;
+}
+try {
+add(sample, Double.parseDouble(new String(bytes, valueAt, end - valueAt, StandardCharsets.ISO_8859_1)), Double.NaN);
+} catch (NumberFormatException e) {
+break;
+}
+lineCount[0]++;
+start = end + 1;
+}
+return start;
+}
 
   /** Whether the page is something else, such as a health check's {@code OK}. */
   boolean hasTextButNoSample() {
@@ -85,10 +157,7 @@ final class PageParser {
     return isBlank;
   }
 
-  /** By the text of each series, from its name to its closing brace. */
-  Map<String, Sample> samples() {
-    return parsed;
-  }
+  
 
   int linesOf(String name) {
     int[] count = lineCounts.get(name.hashCode());
@@ -126,7 +195,7 @@ final class PageParser {
   }
 
   private void beginMetric(String name) {
-    metric = name;
+    metric = name.intern();
     wanted = scrape.accepts(name);
     isSpare = !scrape.wants(name);
     lineCount = lineCounts.getOrDefault(name.hashCode(), new int[1]);
@@ -139,7 +208,7 @@ final class PageParser {
     int start = skipBlanks(line, nameEnd);
     String series = metric;
     if (line.startsWith("{", start)) {
-      series = line.substring(0, afterClosingBrace(line, start));
+series = line.substring(0, afterClosingBrace(line, start));
       start = skipBlanks(line, series.length());
     } else if (start == nameEnd) {
       throw new IllegalArgumentException("its name does not end at a blank or a brace");
@@ -147,18 +216,29 @@ final class PageParser {
     String value = wordAt(line, start);
     String timestamp = wordAt(line, skipBlanks(line, start + value.length()));
     boolean isStamped = !timestamp.isEmpty() && !timestamp.startsWith("#");
-    Sample sample =
-        new Sample(labelsOf(series), number(value), isStamped ? seconds(timestamp) : Double.NaN);
-    if (isStamped && !isCurrent(sample.stampS())) {
-      refuse(
-          Unknown.INPUT_FAILED, "a sample of " + metric + " is stamped over five minutes from now");
-    } else if (!sample.equals(remember(series, sample))) {
-      scrape.add(metric, sample.labels(), sample.value());
-      if (isStamped) {
-        scrape.stampLast(metric, Math.round(sample.stampS() * 1e6));
-      }
-    }
-  }
+    Sample sample = sampleOf(series);
+double number = number(value);
+double stampS = isStamped ? seconds(timestamp) : Double.NaN;
+if (isStamped && !isCurrent(stampS)) {
+refuse(Unknown.INPUT_FAILED, "a sample of " + metric + " is stamped over five minutes from now");
+} else {
+add(sample, number, stampS);
+}
+}
+
+private void add(Sample sample, double value, double stampS) {
+if (sample.take(value, stampS)) {
+remember(sample);
+scrape.add(metric, sample.labels, value);
+if (!Double.isNaN(stampS)) {
+scrape.stampLast(metric, Math.round(stampS * 1e6));
+}
+}
+}
+
+private static boolean isPartOfNumber(byte next) {
+return (next >= '0' && next <= '9') || next == '.' || next == 'e' || next == '+' || next == '-';
+}
 
   /**
    * OpenMetrics counts in seconds, and the text format in milliseconds. No time could be either.
@@ -198,20 +278,32 @@ final class PageParser {
     return line.substring(start, end);
   }
 
-  private Labels labelsOf(String series) {
-    Sample before = earlier.get(series);
-    return before == null ? Labels.of(SeriesName.parse(series).labels()) : before.labels();
-  }
+  
 
-  /** Returns what an earlier line of this page said of the series, if that is known. */
-  private @Nullable Sample remember(String series, Sample sample) {
+private Sample sampleOf(String series) {
+Sample known = samples.get(series);
+return known == null ? new Sample(metric, series) : known;
+}
+
+  private void remember(Sample sample) {
     // Counting the text again leaves room for the page before, which is held beside this one.
-    long bytes = sample.labels().bytes() + (long) series.length();
+    long bytes = sample.labels.bytes() + (long) sample.series.length();
     spareBytes += isSpare ? bytes : 0;
     parsedBytes += isSpare ? 0 : bytes;
     boolean hasRoom =
         isSpare ? spareBytes <= scrape.maxBytes() / 2 : parsedBytes <= scrape.maxBytes();
-    return hasRoom ? parsed.put(series, sample) : null;
+    if (!hasRoom || sample.isOnPage) {
+return;
+} else if (sample != expected) {
+samples.put(sample.series, sample);
+}
+if (last != null) {
+last.next = sample;
+}
+sample.isOnPage = true;
+last = sample;
+expected = sample.next;
+sample.next = null;
   }
 
   private static int afterClosingBrace(String line, int from) {

@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import java.util.HashMap;
 import static io.leeway.daemon.input.PageParser.UP;
 import static java.util.Objects.requireNonNull;
 
@@ -68,7 +69,7 @@ public final class PrometheusInput implements Input {
   /** The series named {@code up} on the last page that was read, as a federated one has. */
   private Family pagesUp = Scrape.EMPTY.family(UP);
 
-  private Map<String, PageParser.Sample> lastSamples = Map.of();
+  private final Map<String, PageParser.Sample> lastSamples = new HashMap<>();
 
   /**
    * Both maps are from a gauge's name to what it selects.
@@ -167,7 +168,7 @@ public final class PrometheusInput implements Input {
 
   @Override
   public void check() throws IOException {
-    fetch(new PageParser(new Scrape.Builder(any -> false, any -> false, maxBytes), Map.of(), 0));
+    fetch(new PageParser(new Scrape.Builder(any -> false, any -> false, maxBytes), new HashMap<>(), 0));
   }
 
   @Override
@@ -179,7 +180,7 @@ public final class PrometheusInput implements Input {
         new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes);
     PageParser parser = new PageParser(builder, lastSamples, sample.wallUs());
     TimeInterval when = sample.time(() -> fetch(parser));
-    lastSamples = parser.samples();
+    
     lastReadTook = Duration.of(when.widthUs(), ChronoUnit.MICROS);
     Scrape scrape = health.judge(builder, parser::linesOf);
     pagesUp = scrape.metrics().getOrDefault(UP, Scrape.EMPTY.family(UP));
@@ -235,7 +236,7 @@ public final class PrometheusInput implements Input {
   }
 
   private void fetch(PageParser parser) throws IOException {
-    page.fetch(parser::onLine);
+    page.fetch(parser::onLine, parser::takeUsualLines);
     if (parser.hasTextButNoSample() || parser.isBlank()) {
       throw new IOException(
           "cannot read %s: it is %s"

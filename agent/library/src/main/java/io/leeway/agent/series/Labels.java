@@ -41,6 +41,9 @@ public final class Labels {
 
   private final int hash;
 
+/** This is their length once they have been found well formed, which every scrape asks. */
+private int checkedLength;
+
   private Labels(String[] own, String[] shared) {
     this(own, shared, hashOf(own) + hashOf(shared));
   }
@@ -145,7 +148,8 @@ public final class Labels {
 
   /** Counts the characters in the names and the values. */
   int length() {
-    return lengthOf(own) + lengthOf(shared);
+    int known = checkedLength;
+return known > 0 ? known : lengthOf(own) + lengthOf(shared);
   }
 
   /**
@@ -168,13 +172,12 @@ public final class Labels {
 
   /** Whether they are Unicode text. Labels that are not could become equal on the wire. */
   boolean areWellFormed() {
-    for (String text : pairs()) {
-      if (!WireWriter.isWellFormed(text)) {
-        return false;
-      }
-    }
-    return true;
-  }
+    if (checkedLength == 0 && !Arrays.stream(pairs()).allMatch(WireWriter::isWellFormed)) {
+return false;
+}
+checkedLength = length();
+return true;
+}
 
   public SortedMap<String, String> toMap() {
     String[] pairs = pairs();

@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.agent.series.Scrape;
@@ -22,7 +23,7 @@ public final class InputTarget implements Target {
     StatsdTotals statsd = new StatsdTotals(List.of("hits"), 1);
     StatsdSeries series = new StatsdSeries(new Staleness(Duration.ZERO, Duration.ZERO));
     Scrape.Builder scrape = new Scrape.Builder(metric -> true);
-    PageParser page = new PageParser(scrape, Map.of(), 0);
+    PageParser page = new PageParser(scrape, new HashMap<>(), 0);
     try (AccessLog log =
         new AccessLog(Path.of("unread"), URI.create("http://localhost/status"), Sampling.DEFAULT)) {
       Consumer<String> readers =
