@@ -1,7 +1,6 @@
 package io.leeway.relay;
 
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
-import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
@@ -63,9 +62,11 @@ final class CoordinatorLink {
   private final Deque<TimeFix> arrivals = new ArrayDeque<>();
 
   private @Nullable TimeFix quickest;
+  private long jitterUs;
   private List<Expiry> keysSent = List.of();
   private int heartbeatsSent;
   private boolean heartbeatWanted;
+  private boolean standsBy;
 
   CoordinatorLink(Link link, String dialled, long nowUs) {
     this.link = link;
@@ -124,7 +125,13 @@ final class CoordinatorLink {
       aliveSinceUs = nowUs;
     }
     heardAtUs = nowUs;
-    waitingSinceUs = route.isFromOwner() ? nowUs : NEVER;
+    waitingSinceUs = route.isFromOwner() && !standsBy ? nowUs : NEVER;
+  }
+
+  /** Notes whether the coordinator has just told the relay to stand by, and so will only reply. */
+  void setStandingBy(boolean told) {
+    standsBy = told;
+    onHeard(heardAtUs);
   }
 
   /** Moves on to SUSPECT or DEAD if it is time to, and returns whether it did. */
@@ -142,9 +149,7 @@ final class CoordinatorLink {
     }
     LivenessTimes timeouts = LivenessTimes.of(roundTrip);
     return waitingSinceUs
-        + (state == State.SUSPECT
-            ? timeouts.dropAfterUs()
-            : timeouts.suspectAfterUs(OWNER_HEARTBEAT_US));
+        + (state == State.SUSPECT ? timeouts.dropAfterUs() : timeouts.relaySuspectsAfterUs());
   }
 
   void sendKeysIfNew(List<Expiry> keys) {
@@ -166,6 +171,10 @@ final class CoordinatorLink {
     return quickest == null ? Long.MIN_VALUE : quickest.at(nowUs).latestUs();
   }
 
+  long jitterUs() {
+    return jitterUs;
+  }
+
   private void noteArrival(Echo echo, long nowUs) {
     long arrivedUs = echo.time().latestUs() - echo.heldUs();
     if (quickest != null) {
@@ -181,6 +190,10 @@ final class CoordinatorLink {
       arrivals.remove();
     }
     quickest = Collections.min(arrivals, Comparator.comparingLong(fix -> fix.at(nowUs).latestUs()));
+    jitterUs =
+        arrivals.stream()
+            .mapToLong(fix -> fix.at(nowUs).earliestUs() - arrivalUs(nowUs))
+            .reduce(0, Math::max);
   }
 
   /** Has the next poll send a heartbeat. */

@@ -5,12 +5,14 @@ import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
+import io.leeway.link.Probe;
 import io.leeway.link.Reassignment;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.Route;
 import io.leeway.link.RunRecords;
 import io.leeway.link.ShortAssignment;
+import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
@@ -66,6 +68,7 @@ final class Uplink {
   private long reviewAtUs = Long.MIN_VALUE;
 
   private boolean knewTheTime;
+  private boolean hasClock;
   private Hearing hearing = Hearing.UNKNOWN;
 
   /** Since when the owner has been answering and the successor has not. */
@@ -107,6 +110,11 @@ final class Uplink {
   /** See {@link CoordinatorLink#arrivalUs}. It is of the coordinator that gave the assignment. */
   long arrivalUs(long nowUs) {
     return assignedBy == null ? Long.MIN_VALUE : assignedBy.arrivalUs(nowUs);
+  }
+
+  /** Returns by how much the delays of the last few frames to that coordinator have differed. */
+  long jitterUs() {
+    return assignedBy == null ? 0 : assignedBy.jitterUs();
   }
 
   void onFrame(Link from, Frame frame, long nowUs) {
@@ -164,6 +172,11 @@ final class Uplink {
     hearing = latest;
   }
 
+  /** Says whether the relay knows the time by its own clock, which its next heartbeats tell. */
+  void noteClock(boolean isBelieved) {
+    hasClock = isBelieved;
+  }
+
   /** The listener is not told. */
   void closeLinks() {
     links.all().forEach(links::close);
@@ -174,8 +187,9 @@ final class Uplink {
     return link == assignedBy
         && link.state() == State.ALIVE
         && links.isAlive(links.successor())
-        && frame instanceof Heartbeat heartbeat
-        && heartbeat.echo() == null;
+        && (frame instanceof Plan
+            || frame instanceof Probe
+            || (frame instanceof Heartbeat heartbeat && heartbeat.echo() == null));
   }
 
   private long review(@Nullable TimeFix now, long nowUs) {
@@ -202,7 +216,12 @@ final class Uplink {
               nextUs,
               link.pollHeartbeat(
                   new Status(
-                      isActive(), rosterHash, unreachableFor(link, nowUs), hearing, heapBytes),
+                      isActive(),
+                      rosterHash,
+                      unreachableFor(link, nowUs),
+                      hearing,
+                      heapBytes,
+                      hasClock),
                   now == null,
                   nowUs));
       link.sendKeysIfNew(keys.get());
@@ -222,6 +241,7 @@ final class Uplink {
       ownerFailedAtUs.clear();
     }
     if (!route.isFromOwner()) {
+      link.setStandingBy(false);
       abandoned.remove(link);
       leave(link);
     }
@@ -257,6 +277,7 @@ final class Uplink {
       leave(assignedBy);
     }
     abandoned.remove(link);
+    link.setStandingBy(!next.active());
     assignedBy = link;
     assignment = next;
     rosterHash = ShortAssignment.hashOf(next.sources());

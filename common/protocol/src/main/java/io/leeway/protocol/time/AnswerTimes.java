@@ -17,6 +17,9 @@ import static io.leeway.protocol.time.Timetable.PREVIOUS_EXPIRY_US;
  * @param catalogRoundTripUs the least that a confirmation of the catalog takes
  */
 public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long catalogRoundTripUs) {
+  /** After a pause, an alert's condition must hold for this long, or for all of a shorter "for". */
+  public static final long UNBROKEN_WAIT_US = 10_000_000;
+
   /** All of a beat's evidence is due by then if every link is short: the last lease has ended. */
   public static final long LOCAL_DUE_US = ReportTimes.WIDEST_SPREAD_US + GRACE_US;
 
@@ -67,6 +70,14 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
   /** How long a partial waits for the first digest of a zone at this distance. */
   public static long digestWaitUs(long roundTripUs) {
     return DIGEST_WAIT_US + designedFor(roundTripUs);
+  }
+
+  /**
+   * Returns how long after an amendment that took so long the next may begin. A coordinator that is
+   * short of time then gathers more digests into each, and spends a quarter of its time on them.
+   */
+  public static long restAfterUs(long tookUs) {
+    return Math.min(3 * tookUs, PROBE_WORK_US);
   }
 
   /** The round trip of the farthest zone that is summarised together with one at this distance. */

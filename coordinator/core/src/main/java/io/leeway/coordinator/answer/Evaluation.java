@@ -58,7 +58,7 @@ public final class Evaluation {
     List<Operand> operands = new ArrayList<>(terms.size());
     for (int index = 0; index < terms.size(); index++) {
       KeyedSummary keys = terms.get(index).overAll();
-      meter.charge(keys.listed().size() + STEPS_PER_EXTRA_KEY * TermSummary.extraKeysOf(keys));
+      meter.charge(keys.size() + STEPS_PER_EXTRA_KEY * TermSummary.extraKeysOf(keys));
       operands.add(Operand.of(terms.get(index), query.expression(), index));
     }
     if (query.expression().isPlain() && !query.expression().isOfGauges() && terms.size() > 1) {
@@ -97,7 +97,9 @@ public final class Evaluation {
 
   /** Returns the results of its values, in order. */
   public List<Result> results() {
-    return values.stream().map(Value::result).toList();
+    List<Result> results = new ArrayList<>(values.size());
+    values.forEach(value -> results.add(value.result()));
+    return results;
   }
 
   /** Returns whether the members that reported may have groups that are not among the values. */
@@ -112,6 +114,16 @@ public final class Evaluation {
       if (condition != null
           && condition.overTolerated() == Truth.UNKNOWN
           && value.result().coverage().tolerated()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a value that has all its members misses its bound. */
+  public boolean isAnyTooWide() {
+    for (Value value : values) {
+      if (value.result().reason() == Reason.TOO_WIDE) {
         return true;
       }
     }

@@ -35,8 +35,8 @@ final class Guards {
     this.results = results;
     for (Group group : groups) {
       if (failure == null
-          && expression.hasGuards()
-          && expression.terms().size() < group.terms().size()) {
+          && expression.terms().size() < group.terms().size()
+          && expression.hasGuards()) {
         failure = read(group);
       }
     }

@@ -126,8 +126,20 @@ public final class OwnedZone {
   public List<RelayReport> describeRelays(long nowUs) {
     return relays().stream()
         .filter(relay -> isRecent(Math.max(relay.heardAtUs(), ownedSinceUs), relay, nowUs))
-        .map(relay -> new RelayReport(relay.hello().relay(), dutyOf(relay, nowUs), relay.keys()))
+        .map(
+            relay ->
+                new RelayReport(
+                    relay.hello().relay(), dutyOf(relay, nowUs), relay.keys(), relay.doubtUs()))
         .toList();
+  }
+
+  /** Sends a heartbeat to every relay but those that have been told to stand by. */
+  void sendHeartbeats(TimeFix now, boolean tellTime) {
+    for (RelayConnection relay : relays()) {
+      if (relay == active || !assigned.contains(relay)) {
+        relay.sendHeartbeat(now, tellTime);
+      }
+    }
   }
 
   void tellTime(TimeFix now) {

@@ -5,6 +5,7 @@ import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.formula.Labels;
@@ -12,10 +13,12 @@ import io.leeway.model.roster.Roster;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problem why this coordinator may know less than the others, if it may
  * @param hasCatalog false until it has loaded the catalog, and so knows which alerts there are
- * @param alerts by query id
+ * @param alerts those that this coordinator answers, by query id
+ * @param pagingElsewhere the ids of the other alerts that have active pages
  * @param rankings the queries that {@link ServerRankings} has registered, by their own ids
  */
 public record AlertSnapshot(
@@ -33,6 +37,7 @@ public record AlertSnapshot(
     boolean hasCatalog,
     Instant now,
     Map<String, Entry> alerts,
+    Set<String> pagingElsewhere,
     Map<String, Entry> rankings,
     List<PageEnds.End> ends,
     Roster roster) {
@@ -52,13 +57,18 @@ public record AlertSnapshot(
     Catalog catalog = api.catalog();
     Map<String, Entry> alerts = new HashMap<>();
     Map<String, Entry> rankings = new HashMap<>();
+    Set<String> pagingElsewhere = new HashSet<>();
     for (StandingQuery query : catalog.queries().values()) {
-      if (query.query().alert() != null) {
+      if (query.query().alert() != null && !api.answers(query.id())) {
+        if (catalog.pages().of(query.id()).values().stream().anyMatch(Page::isSent)) {
+          pagingElsewhere.add(query.id());
+        }
+      } else if (query.query().alert() != null) {
         List<Page> pages =
             catalog.pages().of(query.id()).values().stream().filter(Page::isSent).toList();
         alerts.put(query.id(), new Entry(query, api.latest(query), pages));
       } else if (query.isAlertRanking()) {
-        api.keepAnswering(Set.of(query.id()));
+
         rankings.put(query.id(), new Entry(query, api.latest(query), List.of()));
       }
     }
@@ -68,9 +78,20 @@ public record AlertSnapshot(
         catalog.revision() > 0,
         instantOf(api.nowUs()),
         alerts,
+        pagingElsewhere,
         rankings,
         catalog.pages().ends().all(),
         catalog.rosters().latest());
+  }
+
+  /** Returns the ids of the alerts that have pages, or are not clear. */
+  Set<String> troubled() {
+    return alerts.values().stream()
+        .filter(
+            alert ->
+                !alert.pages().isEmpty() || alert.answer().result().alert() != AlertState.CLEAR)
+        .map(alert -> alert.query().id())
+        .collect(Collectors.toSet());
   }
 
   /** Returns a recorded time, or the present if a wrong clock has put that in the future. */

@@ -121,6 +121,11 @@ final class SimulatedServer implements Life.Agent {
     startAgentIfAble();
   }
 
+  /** Its agent must be running. */
+  synchronized SeriesStore store() {
+    return Objects.requireNonNull(agent).series();
+  }
+
   synchronized List<AgentRow> runs() {
     return life == null ? List.of() : life.rows();
   }

@@ -32,6 +32,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a workload on a simulated cluster. */
 public final class Replay {
@@ -43,12 +45,14 @@ public final class Replay {
    * How the cluster is set up.
    *
    * @param clockErrorUs what every host declares; their clocks are in fact right
+   * @param relayClockErrorUs what relays declare instead, if anything
    * @param roundTripUs between a relay and a coordinator, on top of a local network's
    * @param coordinators how many there are, unless a network.json says
    */
   public record Setup(
       Allocator allocator,
       long clockErrorUs,
+      OptionalLong relayClockErrorUs,
       Settings settings,
       long roundTripUs,
       int coordinators) {}
@@ -60,7 +64,10 @@ public final class Replay {
    * @param reportsPercent the reports into coordinators, by kind
    */
   public record Result(
-      Verdict verdict, Map<String, Double> messagesPercent, Map<String, Double> reportsPercent) {}
+      Verdict verdict,
+      Map<String, Double> messagesPercent,
+      Map<String, Double> reportsPercent,
+      Askers.@Nullable Figures questions) {}
 
   private final World world = new World(1);
   private final Timeline timeline = world.timeline();
@@ -87,9 +94,14 @@ public final class Replay {
 
   /** Runs the workload and judges it, keeping no record. */
   public static Result run(Workload workload, Setup setup) throws IOException {
+    return run(workload, setup, 0);
+  }
+
+  /** The same, while {@link Askers} ask so many questions a second. */
+  public static Result run(Workload workload, Setup setup, int questions) throws IOException {
     Path scratch = Files.createTempDirectory("leeway-replay");
     try {
-      return run(workload, setup, RecordFolder.create(scratch));
+      return run(workload, setup, questions, RecordFolder.create(scratch));
     } finally {
       Folders.delete(scratch);
     }
@@ -97,8 +109,20 @@ public final class Replay {
 
   /** Runs the workload, fills the record's folder, and judges it. */
   public static Result run(Workload workload, Setup setup, RecordFolder record) throws IOException {
+    return run(workload, setup, 0, record);
+  }
+
+  /** The same, while {@link Askers} ask so many questions a second. */
+  public static Result run(Workload workload, Setup setup, int questions, RecordFolder record)
+      throws IOException {
+    if (questions > 0 && workload.exporters().isPresent()) {
+      throw new IllegalArgumentException(
+          "questions need a workload of gauges, which may be handed over as series");
+    }
     Replay replay = new Replay(workload, setup);
     replay.enrolFleet(setup.settings());
+    Askers askers = new Askers(replay.world, workload);
+    askers.schedule(replay.timeline.nowUs(), questions);
     replay.play(record);
     Outline outline = workload.outline();
     double streamed =
@@ -108,7 +132,8 @@ public final class Replay {
     return new Result(
         Judge.judge(workload, record),
         replay.traffic.messagesPercent(streamed),
-        replay.traffic.reportsPercent(streamed));
+        replay.traffic.reportsPercent(streamed),
+        askers.figures());
   }
 
   private void enrolFleet(Settings settings) {
