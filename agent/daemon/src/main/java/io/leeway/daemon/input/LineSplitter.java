@@ -11,13 +11,13 @@ import java.util.function.Consumer;
  * #DAMAGE}, and so does the end of an overlong line. No label or number with that in it is taken.
  */
 final class LineSplitter {
-/** Reads the lines that it expects straight from their bytes, which saves making text of them. */
-interface Shortcut {
-Shortcut NONE = (bytes, start, count) -> start;
+  /** Reads the lines that it expects straight from their bytes, which saves making text of them. */
+  interface Shortcut {
+    Shortcut NONE = (bytes, start, count) -> start;
 
-/** Takes any number of whole lines, and returns where the next begins. */
-int takeLines(byte[] bytes, int start, int count);
-}
+    /** Takes any number of whole lines, and returns where the next begins. */
+    int takeLines(byte[] bytes, int start, int count);
+  }
 
   /** Half of a surrogate pair, which no valid text has alone. */
   private static final String DAMAGE = String.valueOf(Character.MIN_LOW_SURROGATE);
@@ -33,19 +33,19 @@ int takeLines(byte[] bytes, int start, int count);
 
   void feed(byte[] bytes, int count, Consumer<String> lines) {
     feed(bytes, count, lines, Shortcut.NONE);
-}
+  }
 
-void feed(byte[] bytes, int count, Consumer<String> lines, Shortcut shortcut) {
-int start = 0;
-int at = 0;
-while (at < count) {
-if (bytes[at++] == '\n') {
-keep(bytes, start, at - 1);
-finish(lines);
-at = shortcut.takeLines(bytes, at, count);
-start = at;
-}
-}
+  void feed(byte[] bytes, int count, Consumer<String> lines, Shortcut shortcut) {
+    int start = 0;
+    int at = 0;
+    while (at < count) {
+      if (bytes[at++] == '\n') {
+        keep(bytes, start, at - 1);
+        finish(lines);
+        at = shortcut.takeLines(bytes, at, count);
+        start = at;
+      }
+    }
     keep(bytes, start, count);
   }
 

@@ -57,10 +57,10 @@ final class Page {
 
   /** Passes on each line as it comes. They are the whole page only if this returns normally. */
   void fetch(Consumer<String> lines) throws IOException {
-fetch(lines, LineSplitter.Shortcut.NONE);
-}
+    fetch(lines, LineSplitter.Shortcut.NONE);
+  }
 
-void fetch(Consumer<String> lines, LineSplitter.Shortcut shortcut) throws IOException {
+  void fetch(Consumer<String> lines, LineSplitter.Shortcut shortcut) throws IOException {
     long deadlineNs = System.nanoTime() + endpoint.timeout().toNanos();
     try {
       URL url = endpoint.url().toURL();
@@ -77,7 +77,9 @@ void fetch(Consumer<String> lines, LineSplitter.Shortcut shortcut) throws IOExce
   }
 
   /** Returns where the page has moved to, or null once it has been read. */
-  private @Nullable URL fetch(URL url, long deadlineNs, Consumer<String> lines, LineSplitter.Shortcut shortcut) throws IOException {
+  private @Nullable URL fetch(
+      URL url, long deadlineNs, Consumer<String> lines, LineSplitter.Shortcut shortcut)
+      throws IOException {
     HttpURLConnection connection = open(url, deadlineNs);
     try {
       int status = connection.getResponseCode();
@@ -92,7 +94,8 @@ void fetch(Consumer<String> lines, LineSplitter.Shortcut shortcut) throws IOExce
       readBody(
           connection,
           deadlineNs,
-          lines.andThen(line -> hasEnded.set(line.strip().equals("# EOF"))), shortcut);
+          lines.andThen(line -> hasEnded.set(line.strip().equals("# EOF"))),
+          shortcut);
       if (String.valueOf(connection.getContentType()).startsWith(OPEN_METRICS) && !hasEnded.get()) {
         throw new IOException("it was cut short");
       }
@@ -158,7 +161,11 @@ void fetch(Consumer<String> lines, LineSplitter.Shortcut shortcut) throws IOExce
     return url.getPort() < 0 ? url.getDefaultPort() : url.getPort();
   }
 
-  private void readBody(HttpURLConnection connection, long deadlineNs, Consumer<String> lines, LineSplitter.Shortcut shortcut)
+  private void readBody(
+      HttpURLConnection connection,
+      long deadlineNs,
+      Consumer<String> lines,
+      LineSplitter.Shortcut shortcut)
       throws IOException {
     LineSplitter splitter = new LineSplitter();
     long totalBytes = 0;

@@ -1,13 +1,13 @@
 package io.leeway.daemon.input;
 
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import io.leeway.protocol.wire.WireWriter;
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -23,42 +23,46 @@ final class PageParser {
   static final String UP = "up";
 
   /** What the latest line of a series said. A line without a timestamp has NaN for it. */
-static final class Sample {
-private final String series;
-private final String metric;
-private final Labels labels;
+  static final class Sample {
+    private final String series;
+    private final String metric;
+    private final Labels labels;
 
-/** How its usual line begins, or null if its text is damaged. */
-private final byte @Nullable [] opening;
+    /** How its usual line begins, or null if its text is damaged. */
+    private final byte @Nullable [] opening;
 
-private double value;
-private double stampS;
-private boolean isOnPage;
+    private double value;
+    private double stampS;
+    private boolean isOnPage;
 
-/** The series that followed this one on its page, and so is likely to on the next. */
-private @Nullable Sample next;
+    /** The series that followed this one on its page, and so is likely to on the next. */
+    private @Nullable Sample next;
 
-private Sample(String metric, String series) {
-this.metric = metric.intern();
-this.opening = WireWriter.isWellFormed(series) ? (series + " ").getBytes(StandardCharsets.UTF_8) : null;
-this.series = series;
-this.labels = Labels.of(SeriesName.parse(series).labels());
-}
+    private Sample(String metric, String series) {
+      this.metric = metric.intern();
+      this.opening =
+          WireWriter.isWellFormed(series) ? (series + " ").getBytes(StandardCharsets.UTF_8) : null;
+      this.series = series;
+      this.labels = Labels.of(SeriesName.parse(series).labels());
+    }
 
-/** Takes a line, and returns false if that only repeats an earlier one of the same page. */
-private boolean take(double nextValue, double nextStampS) {
-boolean isRepeat = isOnPage && Double.compare(value, nextValue) == 0 && Double.compare(stampS, nextStampS) == 0;
-value = nextValue;
-stampS = nextStampS;
-return !isRepeat;
-}
-}
+    /** Takes a line, and returns false if that only repeats an earlier one of the same page. */
+    private boolean take(double nextValue, double nextStampS) {
+      boolean isRepeat =
+          isOnPage
+              && Double.compare(value, nextValue) == 0
+              && Double.compare(stampS, nextStampS) == 0;
+      value = nextValue;
+      stampS = nextStampS;
+      return !isRepeat;
+    }
+  }
 
   private final Scrape.Builder scrape;
   private final double nowS;
   private final Map<String, Sample> samples;
-private @Nullable Sample last;
-private @Nullable Sample expected;
+  private @Nullable Sample last;
+  private @Nullable Sample expected;
 
   /** Each metric's count of lines, by the hash of its name, since names may be long. */
   private final Map<Integer, int[]> lineCounts = new HashMap<>();
@@ -67,7 +71,7 @@ private @Nullable Sample expected;
   private String metric = "";
   private boolean wanted;
   private boolean isSpare;
-private boolean isAmongSamples;
+  private boolean isAmongSamples;
   private boolean hasText;
   private boolean hasSample;
   private long parsedBytes;
@@ -76,18 +80,19 @@ private boolean isAmongSamples;
   private @Nullable String problem;
 
   /**
-* Begins a page.
-*
-* @param samples what the parser keeps from page to page, by each series' text up to its closing brace
-*/
-PageParser(Scrape.Builder scrape, Map<String, Sample> samples, long wallUs) {
-this.nowS = wallUs / 1e6;
-this.scrape = scrape;
-this.samples = samples;
-samples.values().removeIf(sample -> !sample.isOnPage);
-for (Sample sample : samples.values()) {
-sample.isOnPage = false;
-}
+   * Begins a page.
+   *
+   * @param samples what the parser keeps from page to page, by each series' text up to its closing
+   *     brace
+   */
+  PageParser(Scrape.Builder scrape, Map<String, Sample> samples, long wallUs) {
+    this.nowS = wallUs / 1e6;
+    this.scrape = scrape;
+    this.samples = samples;
+    samples.values().removeIf(sample -> !sample.isOnPage);
+    for (Sample sample : samples.values()) {
+      sample.isOnPage = false;
+    }
   }
 
   /**
@@ -97,7 +102,7 @@ sample.isOnPage = false;
    */
   void onLine(String text) {
     String line = text.strip();
-isAmongSamples = false;
+    isAmongSamples = false;
     isBlank &= line.isEmpty();
     if (line.isEmpty() || line.charAt(0) == '#') {
       // A page whose lines end in carriage returns alone would pass for one comment.
@@ -115,37 +120,44 @@ isAmongSamples = false;
         refuse(Unknown.MALFORMED, "a line of " + metric + " is wrong: " + e.getMessage());
       }
       wanted = scrape.accepts(metric);
-isAmongSamples = wanted;
-}
-}
+      isAmongSamples = wanted;
+    }
+  }
 
-/**
-* Takes the lines that have only a plain number after the series that came next on the page
-* before. It stays within one metric, and returns where the first other line begins.
-*/
-int takeUsualLines(byte[] bytes, int from, int count) {
-int start = from;
-while (isAmongSamples && expected != null && expected.metric.equals(metric)) {
-Sample sample = expected;
-byte[] opening = sample.opening;
-int valueAt = opening == null ? count : start + opening.length;
-int end = valueAt;
-while (end < count && isPartOfNumber(bytes[end])) {
-end++;
-}
-if (opening == null || end >= count || bytes[end] != '\n' || !Arrays.equals(bytes, start, valueAt, opening, 0, opening.length)) {
-break;
-}
-try {
-add(sample, Double.parseDouble(new String(bytes, valueAt, end - valueAt, StandardCharsets.ISO_8859_1)), Double.NaN);
-} catch (NumberFormatException e) {
-break;
-}
-lineCount[0]++;
-start = end + 1;
-}
-return start;
-}
+  /**
+   * Takes the lines that have only a plain number after the series that came next on the page
+   * before. It stays within one metric, and returns where the first other line begins.
+   */
+  int takeUsualLines(byte[] bytes, int from, int count) {
+    int start = from;
+    while (isAmongSamples && expected != null && expected.metric.equals(metric)) {
+      Sample sample = expected;
+      byte[] opening = sample.opening;
+      int valueAt = opening == null ? count : start + opening.length;
+      int end = valueAt;
+      while (end < count && isPartOfNumber(bytes[end])) {
+        end++;
+      }
+      if (opening == null
+          || end >= count
+          || bytes[end] != '\n'
+          || !Arrays.equals(bytes, start, valueAt, opening, 0, opening.length)) {
+        break;
+      }
+      try {
+        add(
+            sample,
+            Double.parseDouble(
+                new String(bytes, valueAt, end - valueAt, StandardCharsets.ISO_8859_1)),
+            Double.NaN);
+      } catch (NumberFormatException e) {
+        break;
+      }
+      lineCount[0]++;
+      start = end + 1;
+    }
+    return start;
+  }
 
   /** Whether the page is something else, such as a health check's {@code OK}. */
   boolean hasTextButNoSample() {
@@ -156,8 +168,6 @@ return start;
   boolean isBlank() {
     return isBlank;
   }
-
-  
 
   int linesOf(String name) {
     int[] count = lineCounts.get(name.hashCode());
@@ -208,7 +218,7 @@ return start;
     int start = skipBlanks(line, nameEnd);
     String series = metric;
     if (line.startsWith("{", start)) {
-series = line.substring(0, afterClosingBrace(line, start));
+      series = line.substring(0, afterClosingBrace(line, start));
       start = skipBlanks(line, series.length());
     } else if (start == nameEnd) {
       throw new IllegalArgumentException("its name does not end at a blank or a brace");
@@ -217,28 +227,29 @@ series = line.substring(0, afterClosingBrace(line, start));
     String timestamp = wordAt(line, skipBlanks(line, start + value.length()));
     boolean isStamped = !timestamp.isEmpty() && !timestamp.startsWith("#");
     Sample sample = sampleOf(series);
-double number = number(value);
-double stampS = isStamped ? seconds(timestamp) : Double.NaN;
-if (isStamped && !isCurrent(stampS)) {
-refuse(Unknown.INPUT_FAILED, "a sample of " + metric + " is stamped over five minutes from now");
-} else {
-add(sample, number, stampS);
-}
-}
+    double number = number(value);
+    double stampS = isStamped ? seconds(timestamp) : Double.NaN;
+    if (isStamped && !isCurrent(stampS)) {
+      refuse(
+          Unknown.INPUT_FAILED, "a sample of " + metric + " is stamped over five minutes from now");
+    } else {
+      add(sample, number, stampS);
+    }
+  }
 
-private void add(Sample sample, double value, double stampS) {
-if (sample.take(value, stampS)) {
-remember(sample);
-scrape.add(metric, sample.labels, value);
-if (!Double.isNaN(stampS)) {
-scrape.stampLast(metric, Math.round(stampS * 1e6));
-}
-}
-}
+  private void add(Sample sample, double value, double stampS) {
+    if (sample.take(value, stampS)) {
+      remember(sample);
+      scrape.add(metric, sample.labels, value);
+      if (!Double.isNaN(stampS)) {
+        scrape.stampLast(metric, Math.round(stampS * 1e6));
+      }
+    }
+  }
 
-private static boolean isPartOfNumber(byte next) {
-return (next >= '0' && next <= '9') || next == '.' || next == 'e' || next == '+' || next == '-';
-}
+  private static boolean isPartOfNumber(byte next) {
+    return (next >= '0' && next <= '9') || next == '.' || next == 'e' || next == '+' || next == '-';
+  }
 
   /**
    * OpenMetrics counts in seconds, and the text format in milliseconds. No time could be either.
@@ -278,12 +289,10 @@ return (next >= '0' && next <= '9') || next == '.' || next == 'e' || next == '+'
     return line.substring(start, end);
   }
 
-  
-
-private Sample sampleOf(String series) {
-Sample known = samples.get(series);
-return known == null ? new Sample(metric, series) : known;
-}
+  private Sample sampleOf(String series) {
+    Sample known = samples.get(series);
+    return known == null ? new Sample(metric, series) : known;
+  }
 
   private void remember(Sample sample) {
     // Counting the text again leaves room for the page before, which is held beside this one.
@@ -293,17 +302,17 @@ return known == null ? new Sample(metric, series) : known;
     boolean hasRoom =
         isSpare ? spareBytes <= scrape.maxBytes() / 2 : parsedBytes <= scrape.maxBytes();
     if (!hasRoom || sample.isOnPage) {
-return;
-} else if (sample != expected) {
-samples.put(sample.series, sample);
-}
-if (last != null) {
-last.next = sample;
-}
-sample.isOnPage = true;
-last = sample;
-expected = sample.next;
-sample.next = null;
+      return;
+    } else if (sample != expected) {
+      samples.put(sample.series, sample);
+    }
+    if (last != null) {
+      last.next = sample;
+    }
+    sample.isOnPage = true;
+    last = sample;
+    expected = sample.next;
+    sample.next = null;
   }
 
   private static int afterClosingBrace(String line, int from) {

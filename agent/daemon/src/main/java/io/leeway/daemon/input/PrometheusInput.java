@@ -1,6 +1,5 @@
 package io.leeway.daemon.input;
 
-import java.util.HashMap;
 import static io.leeway.daemon.input.PageParser.UP;
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -168,7 +168,9 @@ public final class PrometheusInput implements Input {
 
   @Override
   public void check() throws IOException {
-    fetch(new PageParser(new Scrape.Builder(any -> false, any -> false, maxBytes), new HashMap<>(), 0));
+    fetch(
+        new PageParser(
+            new Scrape.Builder(any -> false, any -> false, maxBytes), new HashMap<>(), 0));
   }
 
   @Override
@@ -180,7 +182,7 @@ public final class PrometheusInput implements Input {
         new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes);
     PageParser parser = new PageParser(builder, lastSamples, sample.wallUs());
     TimeInterval when = sample.time(() -> fetch(parser));
-    
+
     lastReadTook = Duration.of(when.widthUs(), ChronoUnit.MICROS);
     Scrape scrape = health.judge(builder, parser::linesOf);
     pagesUp = scrape.metrics().getOrDefault(UP, Scrape.EMPTY.family(UP));

@@ -1,11 +1,5 @@
 package io.leeway.daemon.input;
 
-import java.util.Random;
-import java.util.ArrayList;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,9 +13,15 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.keyed.KeyedValue;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -257,7 +257,7 @@ class PrometheusInputTest {
     Scrape.Builder scrape =
         new Scrape.Builder(metric -> true, metric -> true, SeriesLimits.INPUT_BYTES);
     Map<String, PageParser.Sample> samples = new HashMap<>();
-PageParser parser = new PageParser(scrape, samples, 0);
+    PageParser parser = new PageParser(scrape, samples, 0);
     for (String metric : List.of("a", "b", "c", "d")) {
       for (int i = 0; i < 4_900; i++) {
         parser.onLine("%s{k=\"%d%s\"} 1".formatted(metric, i, "x".repeat(900)));
@@ -366,34 +366,46 @@ PageParser parser = new PageParser(scrape, samples, 0);
     assertThat(reader.series.read("up")).isEqualTo("[job, web]=1.0");
   }
 
-@Test
-void aPageIsReadAlikeWhateverThePagesBeforeItWere() {
-List<String> names = List.of("a{k=\"1\"}", "a{k=\"12\"}", "a{k=\"\u00ff\"}", "a", "b{k=\"1\"}", "b{k=\"2\"}");
-List<String> odd = List.of("1e", "", "-", "1 0", "NaN", " 2", "1\r", "1x", "+.5e-3", "1 # {} 1");
-Random random = new Random(1);
-Map<String, PageParser.Sample> kept = new HashMap<>();
-for (int page = 0; page < 5_000; page++) {
-StringBuilder text = new StringBuilder();
-for (String name : names) {
-for (int copies = random.nextInt(12) == 0 ? random.nextInt(3) : 1; copies > 0; copies--) {
-text.append(random.nextInt(9) == 0 ? name : name.replace('\u00ff', '?')).append(' ');
-text.append(random.nextInt(30) == 0 ? odd.get(random.nextInt(odd.size())) : random.nextInt(3)).append('\n');
-}
-}
-assertThat(parse(text.toString(), kept)).as(text.toString()).isEqualTo(parse(text.toString(), new HashMap<>()));
-}
-}
+  @Test
+  void aPageIsReadAlikeWhateverThePagesBeforeItWere() {
+    List<String> names =
+        List.of("a{k=\"1\"}", "a{k=\"12\"}", "a{k=\"\u00ff\"}", "a", "b{k=\"1\"}", "b{k=\"2\"}");
+    List<String> odd =
+        List.of("1e", "", "-", "1 0", "NaN", " 2", "1\r", "1x", "+.5e-3", "1 # {} 1");
+    Random random = new Random(1);
+    Map<String, PageParser.Sample> kept = new HashMap<>();
+    for (int page = 0; page < 5_000; page++) {
+      StringBuilder text = new StringBuilder();
+      for (String name : names) {
+        for (int copies = random.nextInt(12) == 0 ? random.nextInt(3) : 1; copies > 0; copies--) {
+          text.append(random.nextInt(9) == 0 ? name : name.replace('\u00ff', '?')).append(' ');
+          text.append(
+                  random.nextInt(30) == 0 ? odd.get(random.nextInt(odd.size())) : random.nextInt(3))
+              .append('\n');
+        }
+      }
+      assertThat(parse(text.toString(), kept))
+          .as(text.toString())
+          .isEqualTo(parse(text.toString(), new HashMap<>()));
+    }
+  }
 
-private static List<Object> parse(String page, Map<String, PageParser.Sample> samples) {
-Scrape.Builder scrape = new Scrape.Builder(metric -> true);
-PageParser parser = new PageParser(scrape, samples, 0);
-byte[] bytes = page.getBytes(StandardCharsets.ISO_8859_1);
-new LineSplitter().feed(bytes, bytes.length, parser::onLine, parser::takeUsualLines);
-List<Object> found = new ArrayList<>();
-for (String metric : List.of("a", "b")) {
-Scrape.Family family = scrape.build().family(metric);
-Collections.addAll(found, family.series(), Arrays.toString(family.values()), family.stampsUs(), "" + family.problem(), parser.linesOf(metric));
-}
-return found;
-}
+  private static List<Object> parse(String page, Map<String, PageParser.Sample> samples) {
+    Scrape.Builder scrape = new Scrape.Builder(metric -> true);
+    PageParser parser = new PageParser(scrape, samples, 0);
+    byte[] bytes = page.getBytes(StandardCharsets.ISO_8859_1);
+    new LineSplitter().feed(bytes, bytes.length, parser::onLine, parser::takeUsualLines);
+    List<Object> found = new ArrayList<>();
+    for (String metric : List.of("a", "b")) {
+      Scrape.Family family = scrape.build().family(metric);
+      Collections.addAll(
+          found,
+          family.series(),
+          Arrays.toString(family.values()),
+          family.stampsUs(),
+          "" + family.problem(),
+          parser.linesOf(metric));
+    }
+    return found;
+  }
 }

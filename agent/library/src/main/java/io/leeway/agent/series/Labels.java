@@ -41,8 +41,8 @@ public final class Labels {
 
   private final int hash;
 
-/** This is their length once they have been found well formed, which every scrape asks. */
-private int checkedLength;
+  /** This is their length once they have been found well formed, which every scrape asks. */
+  private int checkedLength;
 
   private Labels(String[] own, String[] shared) {
     this(own, shared, hashOf(own) + hashOf(shared));
@@ -149,7 +149,7 @@ private int checkedLength;
   /** Counts the characters in the names and the values. */
   int length() {
     int known = checkedLength;
-return known > 0 ? known : lengthOf(own) + lengthOf(shared);
+    return known > 0 ? known : lengthOf(own) + lengthOf(shared);
   }
 
   /**
@@ -173,11 +173,11 @@ return known > 0 ? known : lengthOf(own) + lengthOf(shared);
   /** Whether they are Unicode text. Labels that are not could become equal on the wire. */
   boolean areWellFormed() {
     if (checkedLength == 0 && !Arrays.stream(pairs()).allMatch(WireWriter::isWellFormed)) {
-return false;
-}
-checkedLength = length();
-return true;
-}
+      return false;
+    }
+    checkedLength = length();
+    return true;
+  }
 
   public SortedMap<String, String> toMap() {
     String[] pairs = pairs();

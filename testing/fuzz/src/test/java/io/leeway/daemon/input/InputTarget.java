@@ -1,6 +1,5 @@
 package io.leeway.daemon.input;
 
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.agent.series.Scrape;
@@ -9,8 +8,8 @@ import io.leeway.protocol.time.TimeInterval;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
