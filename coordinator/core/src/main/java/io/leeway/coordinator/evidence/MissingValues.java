@@ -7,6 +7,8 @@ import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.keyed.Key;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /**
  * Adds a term's missing members to the values of those that reported. A missing member is one whose
@@ -39,7 +42,18 @@ final class MissingValues {
     add(range, members, true);
   }
 
-  /** The same for members that may have any number of series in place of the term's gauge. */
+  /** Adds some members of a zone, given the range of each by its place among them. */
+  void add(Zone zone, Positions sources, IntFunction<Range> ranges) {
+    if (ranges instanceof AssumedRanges.Uniform uniform) {
+      add(uniform.range(), sources.size());
+      return;
+    }
+    for (int place = 0; place < sources.size(); place++) {
+      add(zone.member(sources.get(place)), ranges.apply(place), true);
+    }
+  }
+
+  /** Adds members that may have any number of series in place of the term's gauge. */
   void addSeries(Range range, int members) {
     membersByRange.merge(new Assumed(range, false, false), members, Integer::sum);
   }
