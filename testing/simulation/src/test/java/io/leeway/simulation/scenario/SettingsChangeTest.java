@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.coordinator.answer.Status;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,7 +100,7 @@ class SettingsChangeTest {
         .map(Told::answer)
         .filteredOn(answer -> answer.timestampUs() == beatUs && answer.query().equals("all"))
         .isNotEmpty()
-        .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED && answer.missing() == 0);
+        .allMatch(answer -> answer.status() == Status.BOUNDED && answer.missing() == 0);
   }
 
   private void setLease(long seconds) {
