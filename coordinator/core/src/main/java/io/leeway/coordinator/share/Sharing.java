@@ -1,4 +1,5 @@
 package io.leeway.coordinator.share;
+import java.util.Objects;
 
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.StandingQuery;
@@ -32,6 +33,7 @@ import java.util.function.Supplier;
  */
 public final class Sharing {
   private final Peers peers;
+private final TermRegistry registry;
   private final AnsweredQueries answered;
   private final Subscribers subscribers;
   private final ClusterCounts counts;
@@ -47,6 +49,7 @@ public final class Sharing {
       AnsweredQueries.Pages pages,
       Supplier<AnswerTimes> times) {
     this.peers = peers;
+this.registry = registry;
     this.answered = new AnsweredQueries(self, registry, clients, pages, times, peers::broadcast);
     if (answering == Answering.ALL) {
       answered.keepAnswering(Set.of(), Long.MAX_VALUE);
@@ -99,9 +102,10 @@ public final class Sharing {
   }
 
   /** Brings the subscription up to date, and returns the queries that are newly answered. */
-  public BitSet update(Roster roster, Placement placement, long nowUs) {
+  public BitSet update(Roster roster, Placement placement, long beatUs, long nowUs) {
     BitSet added = answered.update(roster, placement, nowUs);
     if (!added.isEmpty()) {
+added.stream().mapToObj(registry::withNumber).filter(Objects::nonNull).forEach(query -> reads.onTakenOn(query.standing(), beatUs));
       expectFirstAnswers(nowUs);
     }
     return added;

@@ -1,4 +1,10 @@
 package io.leeway.server.series;
+import io.leeway.coordinator.answer.Ranked;
+import io.leeway.coordinator.answer.Result;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import static java.util.Objects.requireNonNull;
+import io.leeway.server.series.TrackIndex.Listed;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -109,47 +115,61 @@ public final class History implements AnswerListener {
   /** A group or a leader ends with the first answer that lacks it, as it does in a scrape. */
   private void add(Answer answer) {
     Track whole = index.find(Series.trackOf(answer.query()));
-    for (Track track : whole == null ? List.<Track>of() : whole.listed) {
-      if (track.newest >= oldest) {
-        page(track.newest).end(slot(track.newest), answer.timestampUs());
-      }
-    }
-    List<Track> tracks = new ArrayList<>();
-    Series.samplesOf(answer).forEach(sample -> tracks.add(add(sample.track(), sample.point())));
-    tracks.get(0).listed = List.copyOf(tracks.subList(1, tracks.size()));
-  }
+Listed last = whole == null ? Listed.NOTHING : whole.listed;
+endPartsOf(last, answer.timestampUs());
+whole = add(whole, () -> Series.trackOf(answer.query()), Series.pointOf(answer, answer.result()));
+List<Listed> leaders = addLeaders(answer, Map.of(), answer.result(), last);
+List<Listed> groups = new ArrayList<>(answer.groups().size());
+for (Answer.Group group : answer.groups()) {
+Listed known = Listed.near(last.groups(), groups.size(), group.labels());
+Track track = add(known.track(), () -> Series.trackOf(answer.query(), group.labels()), Series.pointOf(answer, group.result()));
+groups.add(new Listed(group.labels(), track, addLeaders(answer, group.labels(), group.result(), known), List.of()));
+}
+whole.listed = leaders.isEmpty() && groups.isEmpty() ? Listed.NOTHING : new Listed(Map.of(), whole, leaders, groups);
+}
 
-  private Track add(Map<String, String> labels, Point point) {
-    Track track = index.find(labels);
-    // An answer for the same instant is a better one, and takes the earlier one's place.
-    if (track == null || track.newestUs != point.timestampUs()) {
-      track = extend(labels);
-    }
-    track.newestUs = point.timestampUs();
-    track.deleted = false;
-    page(track.newest).set(slot(track.newest), point);
-    return track;
-  }
+private void endPartsOf(Listed whole, long atUs) {
+for (List<Listed> parts : List.of(whole.leaders(), whole.groups())) {
+for (Listed part : parts) {
+long newest = requireNonNull(part.track()).newest;
+if (newest >= oldest) { page(newest).end(slot(newest), atUs); }
+endPartsOf(part, atUs);
+} } }
 
-  /** Gives the next place in the ring to a track. */
-  private Track extend(Map<String, String> labels) {
-    if (count - oldest == capacity) {
-      dropOldest();
-    }
-    long number = count++;
-    if (number < capacity && slot(number) == 0) {
-      pages.add(new Page());
-    }
-    Page page = page(number);
-    boolean known = index.find(labels) != null;
-    Track track = index.refresh(labels);
-    page.tracks[slot(number)] = track;
-    page.distancesBack[slot(number)] = known ? (int) (number - track.newest) : 0;
-    track.newest = number;
-    return track;
-  }
+private List<Listed> addLeaders(Answer answer, Map<String, String> group, Result ranking, Listed last) {
+if (ranking.ranking().isEmpty()) { return List.of(); }
+List<Listed> leaders = new ArrayList<>();
+for (Ranked leader : ranking.ranking()) {
+if (Series.hasTrack(leader)) {
+Track track = add(Listed.near(last.leaders(), leaders.size(), leader.labels()).track(), () -> RankSeries.entry(answer, group, leader).track(), Series.pointOf(answer, ranking, leader.range(), leader.reported()));
+leaders.add(new Listed(leader.labels(), track, List.of(), List.of()));
+} }
+return leaders; }
 
-  private void dropOldest() {
+/** Adds a point to a track, whose labels are asked for only if the track is not at hand. */
+private Track add(@Nullable Track known, Supplier<Map<String, String>> labels, Point point) {
+Track track = known != null && known.isIndexed() ? known : index.find(labels.get());
+// An answer for the same instant is a better one, and takes the earlier one's place.
+if (track == null || track.newestUs != point.timestampUs()) { track = extend(track, labels); }
+track.newestUs = point.timestampUs();
+track.deleted = false;
+page(track.newest).set(slot(track.newest), point);
+return track; }
+
+/** Gives the next place in the ring to a track. */
+private Track extend(@Nullable Track known, Supplier<Map<String, String>> labels) {
+if (count - oldest == capacity) { dropOldest(); }
+long number = count++;
+if (number < capacity && slot(number) == 0) { pages.add(new Page()); }
+Page page = page(number);
+Track track = known != null && known.isIndexed() ? known : index.add(labels.get());
+index.refresh(track);
+page.tracks[slot(number)] = track;
+page.distancesBack[slot(number)] = track == known ? (int) (number - track.newest) : 0;
+track.newest = number;
+return track; }
+
+private void dropOldest() {
     Track track = page(oldest).removeTrack(slot(oldest));
     if (track.newest == oldest) {
       index.remove(track);

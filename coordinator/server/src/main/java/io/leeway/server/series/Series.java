@@ -93,12 +93,14 @@ public enum Series implements MetricFamily {
     return samples;
   }
 
-  /** Each leader of a ranking of series or groups has a track, with the ranking's status. */
+  /** Returns false for a server in a ranking of one gauge. */
+static boolean hasTrack(Ranked leader) { return !leader.labels().isEmpty() || leader.source().isEmpty(); }
+
+/** Each leader of a ranking of series or groups has a track, with the ranking's status. */
   private static List<Sample> leadersOf(Answer answer, Map<String, String> group, Result ranking) {
     List<Sample> samples = new ArrayList<>();
     for (Ranked leader : ranking.ranking()) {
-      boolean isServerOfGauge = leader.labels().isEmpty() && !leader.source().isEmpty();
-      if (!isServerOfGauge) {
+      if (hasTrack(leader)) {
         Point point = pointOf(answer, ranking, leader.range(), leader.reported());
         samples.add(new Sample(RankSeries.entry(answer, group, leader).track(), point));
       }
@@ -121,11 +123,11 @@ public enum Series implements MetricFamily {
     return condition ? 1.0 : 0.0;
   }
 
-  private static Point pointOf(Answer answer, Result result) {
+  static Point pointOf(Answer answer, Result result) {
     return pointOf(answer, result, result.range(), result.reported());
   }
 
-  private static Point pointOf(
+  static Point pointOf(
       Answer answer, Result result, @Nullable Range range, @Nullable Range reported) {
     return new Point(
         answer.timestampUs(),

@@ -9,9 +9,13 @@ import org.jspecify.annotations.Nullable;
  * queries with numbered groups would collide by the hundred. It has an order, so that names chosen
  * to collide are still found quickly.
  */
-record TrackKey(Map<String, String> labels) implements Comparable<TrackKey> {
-  @Override
-  public int hashCode() {
+record TrackKey(Map<String, String> labels, int hash) implements Comparable<TrackKey> {
+TrackKey(Map<String, String> labels) { this(labels, hashOf(labels)); }
+
+@Override
+public int hashCode() { return hash; }
+
+private static int hashOf(Map<String, String> labels) {
     int hash = 0;
     for (Map.Entry<String, String> label : labels.entrySet()) {
       hash += HashCommon.murmurHash3(label.hashCode());
