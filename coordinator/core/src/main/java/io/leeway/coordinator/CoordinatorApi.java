@@ -24,6 +24,8 @@ import io.leeway.coordinator.explain.QueryStatistics;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.frame.Refresh;
+import io.leeway.coordinator.question.QuestionResult;
+import io.leeway.coordinator.question.Questions;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.round.SilentSources;
 import io.leeway.coordinator.share.Sharing;
@@ -73,6 +75,7 @@ public final class CoordinatorApi {
   private final Surveyor surveyor;
   private final RefreshBudget refreshBudget;
   private final ReadOrder readOrder;
+  private final Questions questions;
   private final SilenceRetirer silenceRetirer;
   private long troubleAtUs = Long.MAX_VALUE;
 
@@ -104,6 +107,7 @@ public final class CoordinatorApi {
     this.surveyor = surveyor;
     this.silenceRetirer = silenceRetirer;
     this.readOrder = new ReadOrder(replica, wallClock);
+    this.questions = new Questions(id, replica, admission, latestAnswers, sharing);
     this.refreshBudget = new RefreshBudget(wallClock.read().monotonicUs());
   }
 
@@ -298,6 +302,20 @@ public final class CoordinatorApi {
         members -> refreshBudget.tryTake(members, roster, now.monotonicUs()),
         now,
         done);
+  }
+
+  /** As {@link Questions#ask}. */
+  public void ask(Query question, boolean willRepeat, Consumer<QuestionResult> done) {
+    String problem = problem();
+    if (problem == null) {
+      questions.ask(question, willRepeat, wallClock.read().monotonicUs(), done);
+    } else {
+      done.accept(new QuestionResult.Failed(problem));
+    }
+  }
+
+  Questions questions() {
+    return questions;
   }
 
   /** As {@link Admission#problemWith}. */

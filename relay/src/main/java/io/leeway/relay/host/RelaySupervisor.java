@@ -39,8 +39,8 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
     this.relay = newRelay.get();
   }
 
-  void onDatagram(InetSocketAddress from, Datagram datagram, long salt) {
-    deliver(running -> running.onDatagram(from, datagram, salt));
+  void onDatagram(InetSocketAddress from, Datagram datagram, long salt, long arrivedAtUs) {
+    deliver(running -> running.onDatagram(from, datagram, salt, arrivedAtUs));
   }
 
   void onKeyRequest(String source, SortedMap<String, String> labels, Verdict verdict) {

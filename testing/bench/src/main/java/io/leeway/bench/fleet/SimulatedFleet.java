@@ -2,6 +2,7 @@ package io.leeway.bench.fleet;
 
 import io.leeway.agent.AgentLoop;
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Shard;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -100,6 +102,11 @@ public final class SimulatedFleet implements AutoCloseable {
   /** Stops a server's agent for good. Any thread may call. */
   public void kill(int source) {
     servers.stream().filter(server -> server.index == source).forEach(SimulatedServer::stop);
+  }
+
+  /** Gives each server's present agent one more input, and returns those inputs. */
+  public <T> List<T> addInputs(BiFunction<SeriesStore, Integer, T> input) {
+    return servers.stream().map(server -> input.apply(server.store(), server.index)).toList();
   }
 
   /** Returns what the agents of the servers that have changes did. */
