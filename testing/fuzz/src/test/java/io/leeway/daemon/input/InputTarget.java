@@ -8,8 +8,8 @@ import io.leeway.protocol.time.TimeInterval;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -22,7 +22,7 @@ public final class InputTarget implements Target {
     StatsdTotals statsd = new StatsdTotals(List.of("hits"), 1);
     StatsdSeries series = new StatsdSeries(new Staleness(Duration.ZERO, Duration.ZERO));
     Scrape.Builder scrape = new Scrape.Builder(metric -> true);
-    PageParser page = new PageParser(scrape, Map.of(), 0);
+    PageParser page = new PageParser(scrape, new HashMap<>(), 0);
     try (AccessLog log =
         new AccessLog(Path.of("unread"), URI.create("http://localhost/status"), Sampling.DEFAULT)) {
       Consumer<String> readers =
