@@ -298,8 +298,12 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
   private void updateSubscription(TimeFix now) {
     BitSet added =
-        sharing.update(rounds.rosterInFocus(now), replica.catalog().placement(), timetable().beatAtOrBefore(now.time().earliestUs()), now.monotonicUs());
-if (!added.isEmpty()) {
+        sharing.update(
+            rounds.rosterInFocus(now),
+            replica.catalog().placement(),
+            timetable().beatAtOrBefore(now.time().earliestUs()),
+            now.monotonicUs());
+    if (!added.isEmpty()) {
       rounds.onSubscribed(added);
     }
   }

@@ -167,9 +167,10 @@ class AlertmanagerTest {
     fleet.live(5);
 
     fleet.failuresOfCulprit().set(0);
-long windowCleanNs = System.nanoTime() + Duration.ofSeconds(6).toNanos();
-fleet.liveUntil(() -> alertmanager.told(HOT).size() > 1);
-assertThat(Duration.ofNanos(System.nanoTime() - windowCleanNs)).isLessThan(Duration.ofSeconds(10));
+    long windowCleanNs = System.nanoTime() + Duration.ofSeconds(6).toNanos();
+    fleet.liveUntil(() -> alertmanager.told(HOT).size() > 1);
+    assertThat(Duration.ofNanos(System.nanoTime() - windowCleanNs))
+        .isLessThan(Duration.ofSeconds(10));
     assertThat(alertmanager.told(HOT)).containsExactly("firing", "resolved");
 
     fleet.failuresOfCulprit().set(100);

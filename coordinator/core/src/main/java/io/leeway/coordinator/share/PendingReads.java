@@ -1,6 +1,4 @@
 package io.leeway.coordinator.share;
-import java.util.HashMap;
-import java.util.Map;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
@@ -9,7 +7,9 @@ import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 
 /**
@@ -24,10 +24,12 @@ final class PendingReads {
   /** The first answers to all the queries taken on so far are due by then. */
   private long dueAtUs = Long.MIN_VALUE;
 
-  /** By query, the timestamp of the answer that is left from before the query was taken on again. */
-private final Map<String, Long> leftOverUs = new HashMap<>();
+  /**
+   * By query, the timestamp of the answer that is left from before the query was taken on again.
+   */
+  private final Map<String, Long> leftOverUs = new HashMap<>();
 
-private long closedBeatUs = Long.MIN_VALUE;
+  private long closedBeatUs = Long.MIN_VALUE;
 
   PendingReads(LatestAnswers latestAnswers) {
     this.latestAnswers = latestAnswers;
@@ -36,12 +38,18 @@ private long closedBeatUs = Long.MIN_VALUE;
   /** Reads now wait for this beat's answers, even if an earlier one has not expired. */
   void onBeatClosed(long beatUs) {
     closedBeatUs = beatUs;
-leftOverUs.clear(); }
+    leftOverUs.clear();
+  }
 
-/** Its peers may have answered the present beat, so reads do not settle for what it had before. */
-void onTakenOn(StandingQuery query, long beatUs) {
-Answer last = latestAnswers.current(query, beatUs);
-if (last != null && last.timestampUs() < beatUs) { leftOverUs.put(query.id(), last.timestampUs()); } }
+  /**
+   * Its peers may have answered the present beat, so reads do not settle for what it had before.
+   */
+  void onTakenOn(StandingQuery query, long beatUs) {
+    Answer last = latestAnswers.current(query, beatUs);
+    if (last != null && last.timestampUs() < beatUs) {
+      leftOverUs.put(query.id(), last.timestampUs());
+    }
+  }
 
   void expectAnswersBy(long atUs) {
     dueAtUs = Math.max(dueAtUs, atUs);
@@ -82,6 +90,8 @@ if (last != null && last.timestampUs() < beatUs) { leftOverUs.put(query.id(), la
 
   private boolean hasAnswer(StandingQuery query, TimeFix now) {
     Answer answer = latestAnswers.current(query, now.time().latestUs());
-    return answer != null && answer.timestampUs() >= closedBeatUs && answer.timestampUs() > leftOverUs.getOrDefault(query.id(), Long.MIN_VALUE);
+    return answer != null
+        && answer.timestampUs() >= closedBeatUs
+        && answer.timestampUs() > leftOverUs.getOrDefault(query.id(), Long.MIN_VALUE);
   }
 }

@@ -1,5 +1,4 @@
 package io.leeway.coordinator.share;
-import java.util.Objects;
 
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.StandingQuery;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -33,7 +33,7 @@ import java.util.function.Supplier;
  */
 public final class Sharing {
   private final Peers peers;
-private final TermRegistry registry;
+  private final TermRegistry registry;
   private final AnsweredQueries answered;
   private final Subscribers subscribers;
   private final ClusterCounts counts;
@@ -49,7 +49,7 @@ private final TermRegistry registry;
       AnsweredQueries.Pages pages,
       Supplier<AnswerTimes> times) {
     this.peers = peers;
-this.registry = registry;
+    this.registry = registry;
     this.answered = new AnsweredQueries(self, registry, clients, pages, times, peers::broadcast);
     if (answering == Answering.ALL) {
       answered.keepAnswering(Set.of(), Long.MAX_VALUE);
@@ -105,7 +105,10 @@ this.registry = registry;
   public BitSet update(Roster roster, Placement placement, long beatUs, long nowUs) {
     BitSet added = answered.update(roster, placement, nowUs);
     if (!added.isEmpty()) {
-added.stream().mapToObj(registry::withNumber).filter(Objects::nonNull).forEach(query -> reads.onTakenOn(query.standing(), beatUs));
+      added.stream()
+          .mapToObj(registry::withNumber)
+          .filter(Objects::nonNull)
+          .forEach(query -> reads.onTakenOn(query.standing(), beatUs));
       expectFirstAnswers(nowUs);
     }
     return added;

@@ -1,19 +1,20 @@
 package io.leeway.server.series;
-import io.leeway.coordinator.answer.Ranked;
-import io.leeway.coordinator.answer.Result;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
+
 import static java.util.Objects.requireNonNull;
-import io.leeway.server.series.TrackIndex.Listed;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.coordinator.answer.Ranked;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.server.series.TrackIndex.Listed;
 import io.leeway.server.series.TrackIndex.Track;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The most recent answers, in a fixed number of bytes. Any thread may call.
@@ -115,61 +116,95 @@ public final class History implements AnswerListener {
   /** A group or a leader ends with the first answer that lacks it, as it does in a scrape. */
   private void add(Answer answer) {
     Track whole = index.find(Series.trackOf(answer.query()));
-Listed last = whole == null ? Listed.NOTHING : whole.listed;
-endPartsOf(last, answer.timestampUs());
-whole = add(whole, () -> Series.trackOf(answer.query()), Series.pointOf(answer, answer.result()));
-List<Listed> leaders = addLeaders(answer, Map.of(), answer.result(), last);
-List<Listed> groups = new ArrayList<>(answer.groups().size());
-for (Answer.Group group : answer.groups()) {
-Listed known = Listed.near(last.groups(), groups.size(), group.labels());
-Track track = add(known.track(), () -> Series.trackOf(answer.query(), group.labels()), Series.pointOf(answer, group.result()));
-groups.add(new Listed(group.labels(), track, addLeaders(answer, group.labels(), group.result(), known), List.of()));
-}
-whole.listed = leaders.isEmpty() && groups.isEmpty() ? Listed.NOTHING : new Listed(Map.of(), whole, leaders, groups);
-}
+    Listed last = whole == null ? Listed.NOTHING : whole.listed;
+    endPartsOf(last, answer.timestampUs());
+    whole =
+        add(whole, () -> Series.trackOf(answer.query()), Series.pointOf(answer, answer.result()));
+    List<Listed> leaders = addLeaders(answer, Map.of(), answer.result(), last);
+    List<Listed> groups = new ArrayList<>(answer.groups().size());
+    for (Answer.Group group : answer.groups()) {
+      Listed known = Listed.near(last.groups(), groups.size(), group.labels());
+      Track track =
+          add(
+              known.track(),
+              () -> Series.trackOf(answer.query(), group.labels()),
+              Series.pointOf(answer, group.result()));
+      groups.add(
+          new Listed(
+              group.labels(),
+              track,
+              addLeaders(answer, group.labels(), group.result(), known),
+              List.of()));
+    }
+    whole.listed =
+        leaders.isEmpty() && groups.isEmpty()
+            ? Listed.NOTHING
+            : new Listed(Map.of(), whole, leaders, groups);
+  }
 
-private void endPartsOf(Listed whole, long atUs) {
-for (List<Listed> parts : List.of(whole.leaders(), whole.groups())) {
-for (Listed part : parts) {
-long newest = requireNonNull(part.track()).newest;
-if (newest >= oldest) { page(newest).end(slot(newest), atUs); }
-endPartsOf(part, atUs);
-} } }
+  private void endPartsOf(Listed whole, long atUs) {
+    for (List<Listed> parts : List.of(whole.leaders(), whole.groups())) {
+      for (Listed part : parts) {
+        long newest = requireNonNull(part.track()).newest;
+        if (newest >= oldest) {
+          page(newest).end(slot(newest), atUs);
+        }
+        endPartsOf(part, atUs);
+      }
+    }
+  }
 
-private List<Listed> addLeaders(Answer answer, Map<String, String> group, Result ranking, Listed last) {
-if (ranking.ranking().isEmpty()) { return List.of(); }
-List<Listed> leaders = new ArrayList<>();
-for (Ranked leader : ranking.ranking()) {
-if (Series.hasTrack(leader)) {
-Track track = add(Listed.near(last.leaders(), leaders.size(), leader.labels()).track(), () -> RankSeries.entry(answer, group, leader).track(), Series.pointOf(answer, ranking, leader.range(), leader.reported()));
-leaders.add(new Listed(leader.labels(), track, List.of(), List.of()));
-} }
-return leaders; }
+  private List<Listed> addLeaders(
+      Answer answer, Map<String, String> group, Result ranking, Listed last) {
+    if (ranking.ranking().isEmpty()) {
+      return List.of();
+    }
+    List<Listed> leaders = new ArrayList<>();
+    for (Ranked leader : ranking.ranking()) {
+      if (Series.hasTrack(leader)) {
+        Track track =
+            add(
+                Listed.near(last.leaders(), leaders.size(), leader.labels()).track(),
+                () -> RankSeries.entry(answer, group, leader).track(),
+                Series.pointOf(answer, ranking, leader.range(), leader.reported()));
+        leaders.add(new Listed(leader.labels(), track, List.of(), List.of()));
+      }
+    }
+    return leaders;
+  }
 
-/** Adds a point to a track, whose labels are asked for only if the track is not at hand. */
-private Track add(@Nullable Track known, Supplier<Map<String, String>> labels, Point point) {
-Track track = known != null && known.isIndexed() ? known : index.find(labels.get());
-// An answer for the same instant is a better one, and takes the earlier one's place.
-if (track == null || track.newestUs != point.timestampUs()) { track = extend(track, labels); }
-track.newestUs = point.timestampUs();
-track.deleted = false;
-page(track.newest).set(slot(track.newest), point);
-return track; }
+  /** Adds a point to a track, whose labels are asked for only if the track is not at hand. */
+  private Track add(@Nullable Track known, Supplier<Map<String, String>> labels, Point point) {
+    Track track = known != null && known.isIndexed() ? known : index.find(labels.get());
+    // An answer for the same instant is a better one, and takes the earlier one's place.
+    if (track == null || track.newestUs != point.timestampUs()) {
+      track = extend(track, labels);
+    }
+    track.newestUs = point.timestampUs();
+    track.deleted = false;
+    page(track.newest).set(slot(track.newest), point);
+    return track;
+  }
 
-/** Gives the next place in the ring to a track. */
-private Track extend(@Nullable Track known, Supplier<Map<String, String>> labels) {
-if (count - oldest == capacity) { dropOldest(); }
-long number = count++;
-if (number < capacity && slot(number) == 0) { pages.add(new Page()); }
-Page page = page(number);
-Track track = known != null && known.isIndexed() ? known : index.add(labels.get());
-index.refresh(track);
-page.tracks[slot(number)] = track;
-page.distancesBack[slot(number)] = track == known ? (int) (number - track.newest) : 0;
-track.newest = number;
-return track; }
+  /** Gives the next place in the ring to a track. */
+  private Track extend(@Nullable Track known, Supplier<Map<String, String>> labels) {
+    if (count - oldest == capacity) {
+      dropOldest();
+    }
+    long number = count++;
+    if (number < capacity && slot(number) == 0) {
+      pages.add(new Page());
+    }
+    Page page = page(number);
+    Track track = known != null && known.isIndexed() ? known : index.add(labels.get());
+    index.refresh(track);
+    page.tracks[slot(number)] = track;
+    page.distancesBack[slot(number)] = track == known ? (int) (number - track.newest) : 0;
+    track.newest = number;
+    return track;
+  }
 
-private void dropOldest() {
+  private void dropOldest() {
     Track track = page(oldest).removeTrack(slot(oldest));
     if (track.newest == oldest) {
       index.remove(track);

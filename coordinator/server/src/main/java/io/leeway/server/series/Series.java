@@ -94,9 +94,11 @@ public enum Series implements MetricFamily {
   }
 
   /** Returns false for a server in a ranking of one gauge. */
-static boolean hasTrack(Ranked leader) { return !leader.labels().isEmpty() || leader.source().isEmpty(); }
+  static boolean hasTrack(Ranked leader) {
+    return !leader.labels().isEmpty() || leader.source().isEmpty();
+  }
 
-/** Each leader of a ranking of series or groups has a track, with the ranking's status. */
+  /** Each leader of a ranking of series or groups has a track, with the ranking's status. */
   private static List<Sample> leadersOf(Answer answer, Map<String, String> group, Result ranking) {
     List<Sample> samples = new ArrayList<>();
     for (Ranked leader : ranking.ranking()) {

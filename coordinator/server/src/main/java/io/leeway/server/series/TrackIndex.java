@@ -27,34 +27,44 @@ final class TrackIndex {
     boolean deleted;
 
     /** For the track of a whole query, the tracks of its last answer. */
-Listed listed = Listed.NOTHING;
+    Listed listed = Listed.NOTHING;
 
     /** Null once it has left the index, since its points may stay in the ring for longer. */
     private @Nullable TrackKey key;
 
-private @Nullable Share share;
+    private @Nullable Share share;
 
-boolean isIndexed() { return key != null; }
-}
+    boolean isIndexed() {
+      return key != null;
+    }
+  }
 
-/**
- * The track of an answer, of one of its groups or of a leader, under the labels that the answer gave
- * it. The next answer mostly lists the same, whose labels then need not be spelt and looked up again.
- */
-record Listed(Map<String, String> labels, @Nullable Track track, List<Listed> leaders, List<Listed> groups) {
-static final Listed NOTHING = new Listed(Map.of(), null, List.of(), List.of());
+  /**
+   * The track of an answer, of one of its groups or of a leader, under the labels that the answer
+   * gave it. The next answer mostly lists the same, whose labels then need not be spelt and looked
+   * up again.
+   */
+  record Listed(
+      Map<String, String> labels,
+      @Nullable Track track,
+      List<Listed> leaders,
+      List<Listed> groups) {
+    static final Listed NOTHING = new Listed(Map.of(), null, List.of(), List.of());
 
-/** Leaders seldom move further than this from beat to beat, and nor do groups. */
-private static final int REACH = 4;
+    /** Leaders seldom move further than this from beat to beat, and nor do groups. */
+    private static final int REACH = 4;
 
-/** Returns the one with these labels, if it is near to a place. */
-static Listed near(List<Listed> all, int place, Map<String, String> labels) {
-for (int step = 0; step <= 2 * REACH; step++) {
-int index = place + (step % 2 == 0 ? step / 2 : -(step + 1) / 2);
-if (index >= 0 && index < all.size() && all.get(index).labels.equals(labels)) { return all.get(index); }
-}
-return NOTHING; }
-}
+    /** Returns the one with these labels, if it is near to a place. */
+    static Listed near(List<Listed> all, int place, Map<String, String> labels) {
+      for (int step = 0; step <= 2 * REACH; step++) {
+        int index = place + (step % 2 == 0 ? step / 2 : -(step + 1) / 2);
+        if (index >= 0 && index < all.size() && all.get(index).labels.equals(labels)) {
+          return all.get(index);
+        }
+      }
+      return NOTHING;
+    }
+  }
 
   /** One query's tracks, with the stalest first. */
   private static final class Share {
@@ -91,24 +101,28 @@ return NOTHING; }
   }
 
   /** Makes a track of the index its query's freshest. */
-void refresh(Track track) { Map<TrackKey, Track> tracks = requireNonNull(track.share).tracks;
-TrackKey key = requireNonNull(track.key);
-tracks.remove(key);
-tracks.put(key, track); }
+  void refresh(Track track) {
+    Map<TrackKey, Track> tracks = requireNonNull(track.share).tracks;
+    TrackKey key = requireNonNull(track.key);
+    tracks.remove(key);
+    tracks.put(key, track);
+  }
 
-void remove(Track track) {
-TrackKey key = track.key;
-if (key != null) {
-Share share = requireNonNull(track.share);
-track.key = null;
-track.share = null;
-track.listed = Listed.NOTHING;
-share.tracks.remove(key);
-resize(share, -bytesOf(key)); } }
+  void remove(Track track) {
+    TrackKey key = track.key;
+    if (key != null) {
+      Share share = requireNonNull(track.share);
+      track.key = null;
+      track.share = null;
+      track.listed = Listed.NOTHING;
+      share.tracks.remove(key);
+      resize(share, -bytesOf(key));
+    }
+  }
 
-/** Adds a track that it lacks, as its query's freshest. */
-Track add(Map<String, String> labels) {
-TrackKey key = new TrackKey(labels);
+  /** Adds a track that it lacks, as its query's freshest. */
+  Track add(Map<String, String> labels) {
+    TrackKey key = new TrackKey(labels);
     while (bytesLeft < bytesOf(key) && !bySize.isEmpty()) {
       remove(bySize.last().tracks.values().iterator().next());
     }
@@ -116,7 +130,7 @@ TrackKey key = new TrackKey(labels);
     track.key = key;
     Share share = byQuery.computeIfAbsent(Series.queryOf(key.labels()), Share::new);
     track.share = share;
-share.tracks.put(key, track);
+    share.tracks.put(key, track);
     resize(share, bytesOf(key));
     return track;
   }

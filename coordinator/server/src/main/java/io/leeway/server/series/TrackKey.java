@@ -10,12 +10,16 @@ import org.jspecify.annotations.Nullable;
  * to collide are still found quickly.
  */
 record TrackKey(Map<String, String> labels, int hash) implements Comparable<TrackKey> {
-TrackKey(Map<String, String> labels) { this(labels, hashOf(labels)); }
+  TrackKey(Map<String, String> labels) {
+    this(labels, hashOf(labels));
+  }
 
-@Override
-public int hashCode() { return hash; }
+  @Override
+  public int hashCode() {
+    return hash;
+  }
 
-private static int hashOf(Map<String, String> labels) {
+  private static int hashOf(Map<String, String> labels) {
     int hash = 0;
     for (Map.Entry<String, String> label : labels.entrySet()) {
       hash += HashCommon.murmurHash3(label.hashCode());

@@ -77,22 +77,24 @@ class SharingTest {
   }
 
   @Test
-void aReadJustAfterItsInterestHasLapsedGivesThePresentBeat() {
-CoordinatorHost idle = withoutAnswers();
-scene.runPastBeat(BEAT_US - 100_000);
-idle.request(api -> api.watch(Set.of("all")));
-scene.run(2 * BEAT_US);
-assertThat(answerers(scene.run(400_000), "all")).isNotEmpty().doesNotContain(idle);
-List<Answer> read = new ArrayList<>();
+  void aReadJustAfterItsInterestHasLapsedGivesThePresentBeat() {
+    CoordinatorHost idle = withoutAnswers();
+    scene.runPastBeat(BEAT_US - 100_000);
+    idle.request(api -> api.watch(Set.of("all")));
+    scene.run(2 * BEAT_US);
+    assertThat(answerers(scene.run(400_000), "all")).isNotEmpty().doesNotContain(idle);
+    List<Answer> read = new ArrayList<>();
 
-idle.request(api -> api.whenAnswered(Set.of("all"), () -> read.add(scene.read(idle, "all"))));
-scene.run(20_000);
+    idle.request(api -> api.whenAnswered(Set.of("all"), () -> read.add(scene.read(idle, "all"))));
+    scene.run(20_000);
 
-assertThat(read).extracting(Answer::timestampUs).containsExactly(Timetable.DEFAULT.beatAtOrBefore(scene.nowUs()));
-}
+    assertThat(read)
+        .extracting(Answer::timestampUs)
+        .containsExactly(Timetable.DEFAULT.beatAtOrBefore(scene.nowUs()));
+  }
 
-@Test
-void aReaderBlamesNoSourceOfACoordinatorThatDiedBeforeItCouldBeAsked() {
+  @Test
+  void aReaderBlamesNoSourceOfACoordinatorThatDiedBeforeItCouldBeAsked() {
     CoordinatorHost idle = withoutAnswers();
     scene.ownerOf("a").kill();
 
