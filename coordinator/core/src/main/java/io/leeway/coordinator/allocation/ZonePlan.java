@@ -11,11 +11,11 @@ import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Subject;
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.seal.Sha256;
 import java.nio.ByteBuffer;
@@ -49,6 +49,7 @@ public final class ZonePlan {
   private static final int PARTS_OF_THE_ROOM = 100;
 
   private final RelaySession session;
+  private final RowIndex index = new RowIndex();
   private final Warmups warmups = new Warmups();
   private final Map<Subject, PlannedSubject> subjects = new HashMap<>();
   private final Map<LiveTerm, PlannedSubject> byTerm = new HashMap<>();
@@ -79,6 +80,7 @@ public final class ZonePlan {
   private List<Plan.Addition> added = new ArrayList<>();
   private long addedSinceUs = Long.MIN_VALUE;
   private final BitSet withNewRules = new BitSet();
+  private final BitSet withNewTargets = new BitSet();
   private @Nullable MovePlan moves;
   private boolean hasPlannedMoves;
 
@@ -287,11 +289,13 @@ public final class ZonePlan {
     if (!hasPlannedMoves || !byMetric.isEmpty()) {
       hasPlannedMoves = true;
       List<MovePlan.NewTarget> targets =
-          byMetric.values().stream()
-              .flatMap(Set::stream)
-              .map(PlannedSubject::takeNewTarget)
+          withNewTargets.stream()
+              .mapToObj(byNumber::get)
+              .filter(subject -> subject != null && subject.metric() >= 0)
+              .map(subject -> requireNonNull(subject).takeNewTarget())
               .filter(Objects::nonNull)
               .toList();
+      withNewTargets.clear();
       moves =
           new MovePlan((float) noiseMultiple, (float) (budget * session.zone().size()), targets);
     }
@@ -300,6 +304,10 @@ public final class ZonePlan {
   /** Adds to the next plan any change in what the servers in maintenance are to evaluate. */
   void planWarmups(Supplier<Set<Expression>> queriesLookingBack) {
     warmups.follow(zone, queriesLookingBack);
+  }
+
+  void onTargetChanged(PlannedSubject subject) {
+    withNewTargets.set(subject.number());
   }
 
   void onRuleChanged(PlannedSubject subject) {
@@ -326,9 +334,9 @@ public final class ZonePlan {
     withNewRules.stream()
         .forEach(
             number -> {
-              Rule rule = requireNonNull(byNumber.get(number)).takeNewRule();
+              Plan.NewRule rule = requireNonNull(byNumber.get(number)).takeNewRule();
               if (rule != null) {
-                rules.add(new Plan.NewRule(number, rule));
+                rules.add(rule);
               }
             });
     withNewRules.clear();
@@ -395,10 +403,7 @@ public final class ZonePlan {
   private void onRecentred(int number, Rows centres, Rows values) {
     PlannedSubject subject = number < byNumber.size() ? byNumber.get(number) : null;
     if (subject != null) {
-      subject.onRecentred(
-          KeyedSummary.of(centres, number).listed(),
-          KeyedSummary.of(values, number).listed(),
-          session.instantUs());
+      subject.onRecentred(centres, values, index, session.instantUs());
     }
   }
 }
