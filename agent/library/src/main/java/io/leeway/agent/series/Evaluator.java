@@ -8,13 +8,13 @@ import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ final class Evaluator {
   private final WorkBudget budget;
   private final Graph graph;
   private final Lock lock = new ReentrantLock();
-  private final Map<ResultLog, Root> roots = new LinkedHashMap<>();
+  private final List<Root> roots = new ArrayList<>();
   private volatile Request requested = new Request(Map.of(), Set.of());
   private @Nullable Request adopted = requested;
 
@@ -83,7 +83,7 @@ final class Evaluator {
         () -> {
           server = next;
           graph.relabel(next);
-          roots.keySet().forEach(log -> log.addUnknown(Unknown.NOT_EVALUATED));
+          roots.forEach(root -> root.log().addUnknown(Unknown.NOT_EVALUATED));
           roots.clear();
           adopted = null;
         });
@@ -173,7 +173,7 @@ final class Evaluator {
     adoptRequest();
     budget.beginEvaluation(feed.isOfGauges());
     long nowUs = clock.monotonicUs();
-    for (Root root : roots.values()) {
+    for (Root root : roots) {
       root.resumeIfDue(graph, nowUs, feed.isOfGauges());
       budget.beginTurn(root.hasHadAValue(), nowUs);
       try {
@@ -187,7 +187,11 @@ final class Evaluator {
         suspend(root, Unknown.TOO_MUCH_WORK, nowUs + waitUs, budget.isCutToAllowance());
       }
     }
-    graph.nodes().forEach(Node::endEvaluation);
+    for (Root root : roots) {
+      for (Node node : root.nodes()) {
+        node.endEvaluation();
+      }
+    }
   }
 
   private void update(Root root, Node node, Consumer<SelectorNode> change, long nowUs) {
@@ -214,8 +218,9 @@ final class Evaluator {
     cells = Node.cellsOf(graph.nodes());
     while (cells > SeriesLimits.CELLS) {
       Root newest =
-          roots.values().stream()
-              .filter(root -> Node.cellsOf(root.nodes()) > SeriesLimits.CELLS / roots.size())
+          roots.stream()
+              .filter(
+                  root -> Node.cellsOf(List.of(root.nodes())) > SeriesLimits.CELLS / roots.size())
               .reduce((older, newer) -> newer)
               .orElseThrow();
       suspend(newest, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
@@ -237,7 +242,7 @@ final class Evaluator {
 
   private void suspend(Root root, Unknown reason, long untilUs, boolean orUntilInput) {
     root.suspend(reason, untilUs, orUntilInput);
-    graph.keepOnly(roots.values());
+    graph.keepOnly(roots);
   }
 
   private void adoptRequest() {
@@ -246,13 +251,17 @@ final class Evaluator {
       return;
     }
     adopted = request;
+    Set<ResultLog> running = roots.stream().map(Root::log).collect(Collectors.toSet());
     request
         .logs()
         .forEach(
-            (expression, log) ->
-                roots.computeIfAbsent(
-                    log, first -> new Root(expression, graph.nodesOf(expression), server, log)));
-    roots.keySet().retainAll(new HashSet<>(request.logs().values()));
-    graph.keepOnly(roots.values());
+            (expression, log) -> {
+              if (!running.contains(log)) {
+                roots.add(new Root(expression, graph.nodesOf(expression), server, log));
+              }
+            });
+    Set<ResultLog> wanted = new HashSet<>(request.logs().values());
+    roots.removeIf(root -> !wanted.contains(root.log()));
+    graph.keepOnly(roots);
   }
 }
