@@ -61,6 +61,18 @@ final class Folder {
     this.servers = servers;
   }
 
+  /** Names the columns that a subject needs. All subjects do so before any demands a reading. */
+  void want(int number) {
+    for (Columns.Choice choice : columns.choicesOf(number)) {
+      if (isEvaluatedByAgents(choice.column())) {
+        readings.want(choice.column());
+      }
+      if (isEvaluatedByAgents(choice.countColumn())) {
+        readings.want(choice.countColumn());
+      }
+    }
+  }
+
   /** Demands the readings that a subject needs. All subjects do so before any is folded. */
   void demand(int number, Subject subject) {
     Positions members = subject.sources();
@@ -143,13 +155,14 @@ final class Folder {
     if (reports.isRelabelled(source)) {
       return Unknown.INVALID_KEY;
     }
-    Reading gauge = reports.gauge(source, column.gauge());
-    if (!gauge.isKnown()) {
+    GaugeReadings gauges = reports.gauges();
+    int gauge = gauges.find(source, column.gauge());
+    if (gauge < 0) {
       return Unknown.INPUT_FAILED;
     }
     // An agent keeps an infinite value as the largest double.
-    double lo = gauge.lo() == -Double.MAX_VALUE ? Double.NEGATIVE_INFINITY : gauge.lo();
-    double hi = gauge.hi() == Double.MAX_VALUE ? Double.POSITIVE_INFINITY : gauge.hi();
+    double lo = gauges.lo(gauge) == -Double.MAX_VALUE ? Double.NEGATIVE_INFINITY : gauges.lo(gauge);
+    double hi = gauges.hi(gauge) == Double.MAX_VALUE ? Double.POSITIVE_INFINITY : gauges.hi(gauge);
     Range passes = column.test(lo, hi);
     if (passes != null) {
       lo = passes.lo();
@@ -159,7 +172,7 @@ final class Folder {
     last.keepGauge(source, reports.instantUs(), lo, hi);
     if (combination == Combination.MAX || combination == Combination.MIN) {
       peak =
-          combination.further(peak, combination == Combination.MAX ? gauge.peak() : gauge.trough());
+          combination.further(peak, combination == Combination.MAX ? gauges.peak(gauge) : gauges.trough(gauge));
     }
     return null;
   }

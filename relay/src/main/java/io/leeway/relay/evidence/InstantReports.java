@@ -24,6 +24,7 @@ public final class InstantReports {
   private final BitSet present = new BitSet();
   private final BitSet relabelled = new BitSet();
   private final BitSet late = new BitSet();
+  private final GaugeReadings gauges;
   private final List<RangeCheck> ranges;
   private boolean isDigested;
 
@@ -32,6 +33,7 @@ public final class InstantReports {
     this.sources = sources;
     this.metrics = metrics;
     this.reports = new SourceReport[sources.size()];
+    this.gauges = new GaugeReadings(sources.size());
     this.ranges =
         IntStream.range(0, metrics.size())
             .mapToObj(metric -> new RangeCheck(new BitSet(), Outliers.none(metric)))
@@ -47,6 +49,7 @@ public final class InstantReports {
     }
     reports[source] = said;
     present.set(source);
+    gauges.add(source, said);
     relabelled.set(source, enrolled(source).isRelabelled(said.member(), said.fingerprint()));
     for (int metric = 0; metric < metrics.size(); metric++) {
       checkRange(source, said, metrics.get(metric), ranges.get(metric));
@@ -104,8 +107,12 @@ public final class InstantReports {
     return relabelled.get(source);
   }
 
-  Reading gauge(int source, String name) {
-    return report(source).gauge(name);
+  GaugeReadings gauges() {
+    return gauges;
+  }
+
+  int slots() {
+    return reports.length;
   }
 
   /** The source must be present. */

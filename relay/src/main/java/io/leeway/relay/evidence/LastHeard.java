@@ -1,5 +1,8 @@
 package io.leeway.relay.evidence;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.metric.Metric;
@@ -19,34 +22,39 @@ public final class LastHeard {
   /** The gauge was somewhere in a range, no later than a time. */
   record Held(Range range, long untilUs) {}
 
-  private final Map<String, Held> byGauge = new HashMap<>();
+  /* These are the fields of one gauge's entry. The first two are the bits of doubles. */
+  private static final int LO = 0;
+  private static final int HI = 1;
+  private static final int UNTIL = 2;
+  private static final int FIELDS = 3;
+  private static final long NEVER = Long.MIN_VALUE;
+
+  private List<String> names = List.of();
+  private long[] entries = {};
 
   /** A known reading replaces whatever was held before its instant. */
   public void onReport(SourceReport said) {
-    List<String> gauges = said.gauges();
+    turnTo(said.gauges());
     long instantUs = said.report().instantUs();
-    for (int gauge = 0; gauge < gauges.size(); gauge++) {
+    for (int gauge = 0; gauge < names.size(); gauge++) {
       Reading reading = said.report().readings().get(gauge);
       if (reading.isKnown()) {
-        byGauge.merge(
-            gauges.get(gauge),
-            new Held(new Range(reading.lo(), reading.hi()), instantUs),
-            (earlier, fresh) -> earlier.untilUs() < instantUs ? fresh : both(earlier, fresh));
+        boolean isLater = entries[gauge * FIELDS + UNTIL] < instantUs;
+        hold(gauge * FIELDS, reading.lo(), reading.hi(), instantUs, isLater);
       }
     }
-    forgetAllBut(gauges);
   }
 
   public void onMove(List<String> gauges, Move move) {
     if (!Double.isNaN(move.value())) {
-      byGauge.merge(gauges.get(move.gauge()), heldBy(move), LastHeard::both);
-      forgetAllBut(gauges);
+      turnTo(gauges);
+      hold(move.gauge() * FIELDS, move.value(), move.value(), move.when().latestUs(), false);
     }
   }
 
   /** Another relay has been hearing the source, and may know better. */
   public void forget() {
-    byGauge.clear();
+    Arrays.fill(entries, NEVER);
   }
 
   /**
@@ -56,7 +64,7 @@ public final class LastHeard {
   public UndescribedRun compare(Member member, RunState state, List<Metric> metrics) {
     UndescribedRun run = new UndescribedRun(member, state);
     for (Metric metric : metrics) {
-      Held held = byGauge.get(metric.name());
+      Held held = of(metric.name());
       if (held != null) {
         Range assumed = member.assumedRange(metric);
         run.noteCompared(
@@ -66,21 +74,37 @@ public final class LastHeard {
     return run;
   }
 
-  Map<String, Held> byGauge() {
-    return byGauge;
+  /** Returns null if nothing has been heard of a gauge. */
+  @Nullable Held of(String gauge) {
+    int entry = names.indexOf(gauge) * FIELDS;
+    return entry < 0 || entries[entry + UNTIL] == NEVER ? null : new Held(new Range(end(entry + LO), end(entry + HI)), entries[entry + UNTIL]);
   }
 
-  private static Held heldBy(Move move) {
-    return new Held(new Range(move.value(), move.value()), move.when().latestUs());
+  private void hold(int entry, double lo, double hi, long untilUs, boolean replaces) {
+    boolean isAlone = replaces || entries[entry + UNTIL] == NEVER;
+    entries[entry + LO] = Double.doubleToRawLongBits(isAlone ? lo : Math.min(lo, end(entry + LO)));
+    entries[entry + HI] = Double.doubleToRawLongBits(isAlone ? hi : Math.max(hi, end(entry + HI)));
+    entries[entry + UNTIL] = Math.max(entries[entry + UNTIL], untilUs);
   }
 
-  private static Held both(Held one, Held other) {
-    return new Held(one.range().hull(other.range()), Math.max(one.untilUs(), other.untilUs()));
+  private double end(int field) {
+    return Double.longBitsToDouble(entries[field]);
   }
 
-  private void forgetAllBut(List<String> gauges) {
-    if (byGauge.size() > gauges.size()) {
-      byGauge.keySet().retainAll(gauges);
+  /** Keeps only the gauges that the source has now, in its order. */
+  @SuppressWarnings("ReferenceEquality") // One run always gives the same list.
+  private void turnTo(List<String> gauges) {
+    if (gauges != names) {
+      long[] kept = new long[gauges.size() * FIELDS];
+      Arrays.fill(kept, NEVER);
+      for (int gauge = 0; gauge < gauges.size(); gauge++) {
+        int before = names.indexOf(gauges.get(gauge));
+        if (before >= 0) {
+          System.arraycopy(entries, before * FIELDS, kept, gauge * FIELDS, FIELDS);
+        }
+      }
+      names = gauges;
+      entries = kept;
     }
   }
 }

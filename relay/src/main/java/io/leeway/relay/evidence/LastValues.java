@@ -78,7 +78,7 @@ final class LastValues {
     Held heldFor(long instantUs) {
       boolean isOne =
           one.instantUs == instantUs
-              || (other.instantUs != instantUs && one.instantUs < other.instantUs);
+              || (other.instantUs != instantUs && one.entries < other.entries);
       return isOne ? one : other;
     }
   }

@@ -31,7 +31,7 @@ final class MovedOutliers {
   void compare(int source, LastHeard heard) {
     List<Metric> metrics = assignment.metrics();
     for (int metric = 0; metric < metrics.size(); metric++) {
-      LastHeard.Held held = heard.byGauge().get(metrics.get(metric).name());
+      LastHeard.Held held = heard.of(metrics.get(metric).name());
       if (held != null) {
         compared.computeIfAbsent(metric, first -> new BitSet()).set(source);
         Range assumed = metrics.get(metric).assumedRange(assignment.sources().get(source).limits());

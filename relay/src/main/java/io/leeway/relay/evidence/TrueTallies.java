@@ -71,6 +71,9 @@ public final class TrueTallies {
     Folder folder = new Folder(space, inputs, lastValues, servers);
     for (int number : oldestFirst) {
       numbers.set(number);
+      folder.want(number);
+    }
+    for (int number : oldestFirst) {
       folder.demand(number, subject(number));
     }
     space.readings.shareOut(present.cardinality());

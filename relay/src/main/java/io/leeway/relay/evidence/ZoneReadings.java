@@ -32,7 +32,6 @@ final class ZoneReadings {
    */
   private static final int NO_SERIES = 0;
 
-  private static final int NOT_IN_REPORT = Integer.MIN_VALUE;
   private static final Unknown[] REASONS = Unknown.values();
 
   /** Limits the work that one source causes: its values count once for each tally that has them. */
@@ -48,7 +47,8 @@ final class ZoneReadings {
 
   private final Rows kept = new Rows(new KeyTable());
   private final Rows passing = new Rows(kept.keys());
-  private final Long2IntMap bySourceAndColumn = new Long2IntOpenHashMap(16, 0.5f);
+  private final ReadingIndex numbers = new ReadingIndex();
+  private final BitSet wantedColumns = new BitSet();
   private final BitSet decoded = new BitSet();
 
   /* By reading: where it is in its report, how many values it has, and how many the tallies want. */
@@ -64,10 +64,6 @@ final class ZoneReadings {
 
   private @Nullable Inputs inputs;
 
-  ZoneReadings() {
-    bySourceAndColumn.defaultReturnValue(NOT_IN_REPORT);
-  }
-
   /** Returns why a reading has no values, or null if it has. */
   static @Nullable Unknown reasonOf(int reading) {
     return reading < 0 ? REASONS[~reading] : null;
@@ -76,20 +72,32 @@ final class ZoneReadings {
   void begin(Inputs next) {
     inputs = next;
     kept.clear(next.keys());
-    bySourceAndColumn.clear();
+    numbers.clear(next.reports.slots(), next.columns.all().size());
+    wantedColumns.clear();
     decoded.clear();
     List.of(offsets, sizes, demands, firstOfReports).forEach(IntArrayList::clear);
     add(Readings.NOWHERE, 0);
     keptReadings = NO_SERIES + 1;
   }
 
-  /** Returns a present source's reading of a column that agents evaluate. */
+  /** Has a column decoded. All that are wanted are named before any reading is asked for. */
+  void want(int column) {
+    if (!wantedColumns.get(column)) {
+      wantedColumns.set(column);
+      int screen = inputs().columns.screenOf(inputs().columns.get(column));
+      if (screen != Columns.NONE) {
+        wantedColumns.set(screen);
+      }
+    }
+  }
+
+  /** Returns a present source's reading of a wanted column. */
   int find(int source, int column) {
     if (!decoded.get(source)) {
       decode(source);
     }
-    int reading = bySourceAndColumn.get(pair(source, column));
-    return reading == NOT_IN_REPORT ? inPlaceOf(source, column) : reading;
+    int reading = numbers.get(source, column);
+    return reading == ReadingIndex.NONE ? inPlaceOf(source, column) : reading;
   }
 
   /** Notes that one more tally wants a reading. */
@@ -175,9 +183,7 @@ final class ZoneReadings {
     boolean keeps = kept.cells() < inputs().budget.cells() && hasRoomForKeys();
     Rows into = keeps ? kept : emptyPassing();
     if (!inputs().reports.report(source).expressions().read(into, new Filer(source, into))) {
-      for (long id : inputs().reports.report(source).expressions().expressions()) {
-        bySourceAndColumn.remove(pair(source, inputs().columns.indexOf(id)));
-      }
+      wantedColumns.stream().forEach(column -> numbers.put(source, column, ReadingIndex.NONE));
     }
     keptReadings = keeps ? offsets.size() : keptReadings;
   }
@@ -194,7 +200,7 @@ final class ZoneReadings {
     } else if (said == Readings.OF_OLD_AGENT) {
       return ~Unknown.AGENT_OUTDATED.ordinal();
     }
-    int screen = bySourceAndColumn.get(pair(source, columns.screenOf(column)));
+    int screen = columns.screenOf(column) == Columns.NONE ? ReadingIndex.NONE : numbers.get(source, columns.screenOf(column));
     if (screen > NO_SERIES && sizes.getInt(screen) == 0) {
       return NO_SERIES;
     }
@@ -207,10 +213,6 @@ final class ZoneReadings {
     sizes.add(size);
     demands.add(0);
     return offsets.size() - 1;
-  }
-
-  private static long pair(int source, int column) {
-    return (long) column * Zone.MAX_SLOTS + source;
   }
 
   /** Numbers the readings of one source's report. */
@@ -230,9 +232,14 @@ final class ZoneReadings {
     }
 
     @Override
-    public @Nullable KeyValidator begin(long expression) {
+    public boolean begin(long expression) {
       column = columns.indexOf(expression);
-      return column == Columns.NONE ? null : columns.get(column).validator();
+      return column != Columns.NONE && wantedColumns.get(column);
+    }
+
+    @Override
+    public @Nullable KeyValidator testOfKeys() {
+      return columns.get(column).validator();
     }
 
     @Override
@@ -242,9 +249,6 @@ final class ZoneReadings {
 
     @Override
     public void end(@Nullable Unknown given, int offset, int size) {
-      if (column == Columns.NONE) {
-        return;
-      }
       Unknown reason = given;
       if (columns.get(column).namesLostGauge(enrolled)) {
         // The agent would say that it has no such series, and so shrink a sum.
@@ -254,7 +258,7 @@ final class ZoneReadings {
         reason = Unknown.INVALID_KEY;
       }
       int reading = reason == null ? add(offset, size) : ~reason.ordinal();
-      bySourceAndColumn.put(pair(source, column), reading);
+      numbers.put(source, column, reading);
       if (reason == null && into == kept) {
         kept.close(reading);
       }

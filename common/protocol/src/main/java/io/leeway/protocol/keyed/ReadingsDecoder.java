@@ -19,14 +19,18 @@ import org.jspecify.annotations.Nullable;
 public final class ReadingsDecoder {
   private static final Unknown[] REASONS = Unknown.values();
   private static final int BYTES_PER_EXPRESSION = 32;
+  private static final char[] NO_ENDS = {};
 
   /** Takes a report's readings, one after another. */
   public interface Sink {
+    /** Turns to an expression, and returns whether it wants the reading. */
+    boolean begin(long expression);
+
     /**
-     * Turns to an expression, and returns an object that stands for the test of its keys, or null
-     * if they need none. A key is not put to the same test twice in a row.
+     * Returns an object that stands for the test of the expression's keys, or null if they need none.
+     * A key is not put to the same test twice in a row.
      */
-    @Nullable Object begin(long expression);
+    @Nullable Object testOfKeys();
 
     /** Returns whether the agent may report a key of the expression. */
     boolean accepts(Key key);
@@ -50,6 +54,7 @@ public final class ReadingsDecoder {
 
     /* The expressions of the last report that was asked for them, and the bytes that name them. */
     List<Long> lastIds = List.of();
+    long[] unboxedIds = {};
     byte[] lastHeader = {0};
 
     Edition(int number) {
@@ -76,6 +81,9 @@ public final class ReadingsDecoder {
 
     private Bytes body;
     private Edition edition;
+
+    /** Where each reading ends, once all have been read, so that later digests can pass over some. */
+    private char[] ends = NO_ENDS;
 
     private Readings(Bytes body, Edition edition) {
       this.body = body;
@@ -137,7 +145,7 @@ public final class ReadingsDecoder {
         return ids.isEmpty()
             || body.decodeFrom(
                 edition.lastHeader.length,
-                in -> new Reader(edition.keys, into, sink).read(ids, in));
+                in -> read(ids, new Reader(edition.keys, into, sink), in));
       } catch (MalformedMessageException e) {
         into.discard();
         return false;
@@ -160,8 +168,24 @@ public final class ReadingsDecoder {
                   }));
     }
 
+    private boolean read(List<Long> ids, Reader reader, WireReader in) {
+      char[] found = ends == NO_ENDS ? new char[ids.size()] : ends;
+      for (int index = 0; index < ids.size(); index++) {
+        boolean isWanted = reader.sink.begin(edition.unboxedIds[index]);
+        if (isWanted || ends == NO_ENDS) {
+          reader.read(isWanted, in);
+          found[index] = (char) in.position();
+        } else {
+          in.moveTo(ends[index]);
+        }
+      }
+      ends = found;
+      return true;
+    }
+
     private List<Long> readIdsOnly(WireReader in) {
       edition.lastIds = List.copyOf(readIds(in));
+      edition.unboxedIds = edition.lastIds.stream().mapToLong(id -> id).toArray();
       edition.lastHeader = Arrays.copyOf(body.toArray(), in.position());
       in.skipRest();
       return edition.lastIds;
@@ -195,18 +219,17 @@ public final class ReadingsDecoder {
       names.numberIn(table);
     }
 
-    boolean read(List<Long> ids, WireReader in) {
-      for (int index = 0; index < ids.size(); index++) {
-        test = sink.begin(ids.get(index));
-        int state = in.octet();
-        WireReader.require(state <= REASONS.length, "an unknown reason");
-        int offset = in.position();
-        int first = into.nextCell();
-        Unknown reason = state > 0 ? REASONS[state - 1] : readValues(in);
+    void read(boolean isWanted, WireReader in) {
+      test = isWanted ? sink.testOfKeys() : null;
+      int state = in.octet();
+      WireReader.require(state <= REASONS.length, "an unknown reason");
+      int offset = in.position();
+      int first = into.nextCell();
+      Unknown reason = state > 0 ? REASONS[state - 1] : readValues(in);
+      if (isWanted) {
         sink.end(reason, offset, into.nextCell() - first);
-        into.discard();
       }
-      return true;
+      into.discard();
     }
 
     @Override

@@ -80,7 +80,7 @@ public final class RowCodec {
       for (int number = head / 2; number < head / 2 + length; number++) {
         int key = fromWire.applyAsInt(number);
         require(key >= 0, "an unknown name");
-        into.add(key, 0, 0, 0, 0);
+        into.addKey(key);
       }
       left -= length;
     }

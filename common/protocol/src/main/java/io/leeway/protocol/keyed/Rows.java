@@ -151,6 +151,12 @@ public final class Rows {
     nextCell++;
   }
 
+  /** Adds a cell whose value is about to be {@linkplain #set set}. */
+  void addKey(int key) {
+    makeRoom(1);
+    counts[3 * nextCell++] = key;
+  }
+
   public void add(Rows from, int cell) {
     int key = keys.numberOf(from.keys, from.key(cell));
     add(key, from.lo(cell), from.hi(cell), from.surely(cell), from.possibly(cell));

@@ -174,6 +174,11 @@ public final class WireReader {
     return bytes.position();
   }
 
+  /** Goes on reading from an offset that {@link #position} has given. */
+  public void moveTo(int position) {
+    bytes.position(position);
+  }
+
   public boolean hasRemaining() {
     return bytes.hasRemaining();
   }
@@ -262,7 +267,22 @@ public final class WireReader {
     return length;
   }
 
+  /** Reads a number of up to eight bytes without a branch on its length, which is hard to predict. */
   private long raw() {
+    int start = bytes.position();
+    long word = bytes.remaining() < Long.BYTES ? -1 : Long.reverseBytes(bytes.getLong(start));
+    long lastBytes = ~word & 0x8080808080808080L;
+    if (lastBytes == 0) {
+      return rawByteByByte();
+    }
+    bytes.position(start + Long.numberOfTrailingZeros(lastBytes) / Byte.SIZE + 1);
+    long value = word & (lastBytes ^ (lastBytes - 1));
+    value = (value & 0x007F007F007F007FL) | (value & 0x7F007F007F007F00L) >>> 1;
+    value = (value & 0x00003FFF00003FFFL) | (value & 0x3FFF00003FFF0000L) >>> 2;
+    return (value & 0x000000000FFFFFFFL) | (value & 0x0FFFFFFF00000000L) >>> 4;
+  }
+
+  private long rawByteByByte() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = octet();

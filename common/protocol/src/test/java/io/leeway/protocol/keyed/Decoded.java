@@ -22,8 +22,13 @@ public final class Decoded implements ReadingsDecoder.Sink {
   }
 
   @Override
-  public @Nullable Object begin(long expression) {
+  public boolean begin(long expression) {
     id = expression;
+    return true;
+  }
+
+  @Override
+  public @Nullable Object testOfKeys() {
     return null;
   }
 

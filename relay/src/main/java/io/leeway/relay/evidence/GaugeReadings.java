@@ -1,0 +1,75 @@
+package io.leeway.relay.evidence;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+import io.leeway.protocol.datagram.Reading;
+
+/**
+ * The gauges of a zone's sources at one instant. They are copied to one array as each report
+ * arrives, since the report has left the processor's cache by the time of the digest.
+ */
+final class GaugeReadings {
+  private static final int FIELDS = 3;
+
+  /** For each reading: its two ends, and the bits of its peak and its trough. */
+  private final LongArrayList fields = new LongArrayList();
+
+  /* By source: the names of its gauges, and where its readings begin. */
+  private final List<List<String>> names;
+  private final int[] starts;
+
+  /* Most sources share one list of names, so the last search is remembered. */
+  private List<String> searched = List.of();
+  private String sought = "";
+  private int found = -1;
+
+  GaugeReadings(int sources) {
+    this.names = new ArrayList<>(Collections.nCopies(sources, List.of()));
+    this.starts = new int[sources];
+  }
+
+  void add(int source, SourceReport said) {
+    names.set(source, said.gauges());
+    starts[source] = fields.size();
+    if (fields.isEmpty()) {
+      fields.ensureCapacity(FIELDS * starts.length * said.gauges().size());
+    }
+    for (int gauge = 0; gauge < said.gauges().size(); gauge++) {
+      Reading reading = said.report().readings().get(gauge);
+      fields.add(Double.doubleToRawLongBits(reading.lo()));
+      fields.add(Double.doubleToRawLongBits(reading.hi()));
+      fields.add((long) Float.floatToRawIntBits(reading.peak()) << Integer.SIZE | Integer.toUnsignedLong(Float.floatToRawIntBits(reading.trough())));
+    }
+  }
+
+  /** Returns a source's reading of a gauge, or -1 if it has none that is known. */
+  @SuppressWarnings("ReferenceEquality") // Equal objects only cost another search.
+  int find(int source, String gauge) {
+    if (names.get(source) != searched || gauge != sought) {
+      searched = names.get(source);
+      sought = gauge;
+      found = searched.indexOf(gauge);
+    }
+    int reading = starts[source] + FIELDS * found;
+    return found >= 0 && lo(reading) <= hi(reading) ? reading : -1;
+  }
+
+  double lo(int reading) {
+    return Double.longBitsToDouble(fields.getLong(reading));
+  }
+
+  double hi(int reading) {
+    return Double.longBitsToDouble(fields.getLong(reading + 1));
+  }
+
+  float peak(int reading) {
+    return Float.intBitsToFloat((int) (fields.getLong(reading + 2) >> Integer.SIZE));
+  }
+
+  float trough(int reading) {
+    return Float.intBitsToFloat((int) fields.getLong(reading + 2));
+  }
+}
