@@ -7,6 +7,7 @@ import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.LabelReplace;
+import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -172,7 +173,9 @@ final class Graph {
   /** Makes the node of a part, which no other expression will share. */
   Node create(ServerExpression expression, List<Node> operands) {
     if (expression instanceof SeriesSelector selector) {
-      return leafOf(expression, selector);
+      return selector.metric().startsWith(NameSeries.PREFIX)
+          ? new NamesNode(new Selection(selector, selector, false, server, budget), this)
+          : leafOf(expression, selector);
     }
     if (expression instanceof WindowCall call) {
       return leafOf(expression, call.selector());
