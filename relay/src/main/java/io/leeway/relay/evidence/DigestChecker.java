@@ -1,5 +1,7 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.model.formula.CellWriter;
+
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -38,10 +40,7 @@ public final class DigestChecker {
   private final MovedOutliers moved;
   private final ZoneBudget budget;
   private final LastValues lastValues;
-
-  /** By position, the key that is a source's id. */
-  private final Key[] servers;
-
+  private final Folder.Kept kept;
   private Columns columns;
 
   public DigestChecker(Assignment assignment) {
@@ -66,8 +65,8 @@ public final class DigestChecker {
     this.columns =
         new Columns(layout, assignment.sources().size(), earlier == null ? null : earlier.columns);
     this.lastValues = earlier == null ? new LastValues(assignment, budget) : earlier.lastValues;
-    this.servers =
-        assignment.sources().stream().map(source -> Key.of(source.id())).toArray(Key[]::new);
+    List<Key> servers = assignment.sources().stream().map(source -> Key.of(source.id())).toList();
+    this.kept = new Folder.Kept(lastValues, servers, earlier == null ? new CellWriter() : earlier.kept.cellWriter());
     outliers.watch(columns.all());
   }
 
@@ -110,7 +109,7 @@ public final class DigestChecker {
     layout.renewKeys(left.keyBytes() / 2);
     ZoneReadings.Inputs inputs =
         new ZoneReadings.Inputs(reports, columns, outliers, layout.keys(), left);
-    return new TrueTallies(inputs, layout, lastValues, servers, listings);
+    return new TrueTallies(inputs, layout, kept, listings);
   }
 
   /** Returns the values with which some sources were last counted in a tally of this session. */

@@ -1,5 +1,7 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.model.formula.CellWriter;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Subject;
@@ -32,16 +34,20 @@ import org.jspecify.annotations.Nullable;
  * having no value, or combined exactly once.
  */
 final class Folder {
+  /**
+   * What a session keeps from one digest to the next.
+   *
+   * @param servers by position, the key that is a source's id
+   */
+  record Kept(LastValues lastValues, List<Key> servers, CellWriter cellWriter) {}
+
   private final Workspace space;
   private final ZoneReadings readings;
   private final RowCombiner combiner;
   private final InstantReports reports;
   private final Columns columns;
   private final KeyTable keys;
-  private final LastValues lastValues;
-
-  /** By position, the key that is a source's id. */
-  private final Key[] servers;
+  private final Kept session;
 
   /* These are of the subject that is being folded. */
   private final Map<Unknown, BitSet> unknown = new EnumMap<>(Unknown.class);
@@ -50,15 +56,14 @@ final class Folder {
   private int extraSeries;
   private double peak;
 
-  Folder(Workspace space, ZoneReadings.Inputs inputs, LastValues lastValues, Key[] servers) {
+  Folder(Workspace space, ZoneReadings.Inputs inputs, Kept session) {
     this.space = space;
     this.readings = space.readings;
     this.combiner = space.combiner;
     this.reports = inputs.reports();
     this.columns = inputs.columns();
     this.keys = inputs.keys();
-    this.lastValues = lastValues;
-    this.servers = servers;
+    this.session = session;
   }
 
   /** Names the columns that a subject needs. All subjects do so before any demands a reading. */
@@ -98,7 +103,7 @@ final class Folder {
     extraSeries = 0;
     peak = Double.NaN;
     combiner.begin(keys, combination, served);
-    LastValues.OfQuestion last = lastValues.of(subject.question());
+    LastValues.OfQuestion last = session.lastValues().of(subject.question());
     Columns.Choice[] choices = columns.choicesOf(number);
     Positions members = subject.sources();
     for (int member = 0; member < members.size(); member++) {
@@ -212,7 +217,7 @@ final class Folder {
   private void addForemost(int source, Rows rows, int row) {
     RowCombiner alone = space.ofOneServer;
     alone.begin(rows.keys(), combination, listing);
-    alone.addServer(rows.keys().numberOf(servers[source]), rows, row);
+    alone.addServer(rows.keys().numberOf(session.servers().get(source)), rows, row);
     space.scratch.clear(rows.keys());
     alone.write(
         listing.withValueBits(FloatGrid.BITS_OF_A_DOUBLE),
@@ -223,7 +228,7 @@ final class Folder {
   }
 
   private int keyOf(int source) {
-    return combination.keepsServersApart() ? keys.numberOf(servers[source]) : KeyTable.NONE;
+    return combination.keepsServersApart() ? keys.numberOf(session.servers().get(source)) : KeyTable.NONE;
   }
 
   /**
@@ -279,9 +284,16 @@ final class Folder {
 
   /** Replaces the sum of a histogram's buckets with its cells, of the listing's window only. */
   private void makeCells(Aggregation sum, double q, int members) {
-    KeyedSummary cells = HistogramCells.of(combiner.uncut(), sum, q, listing.window(), members);
+    space.scratch.clear(keys);
+    space.cells.clear(keys);
+    combiner.writeAll(space.scratch, 0);
+    session.cellWriter().write(space.scratch, 0, sum, q, listing.window(), members, space.cells);
     combiner.begin(keys, combination, Listing.ALL);
-    combiner.add(HistogramCells.fit(cells, sum.by().labels(), q, listing.wanted()));
+    if (KeyedSummary.weightOf(space.cells, 0) <= KeyedSummary.MAX_WEIGHT) {
+      combiner.add(space.cells, 0);
+    } else {
+      combiner.add(HistogramCells.fit(KeyedSummary.of(space.cells, 0), q, listing.wanted()));
+    }
   }
 
   private List<UnknownSources> takeUnknown() {

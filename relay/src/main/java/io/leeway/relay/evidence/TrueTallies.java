@@ -53,8 +53,7 @@ public final class TrueTallies {
   TrueTallies(
       ZoneReadings.Inputs inputs,
       Layout layout,
-      LastValues lastValues,
-      Key[] servers,
+      Folder.Kept session,
       @Nullable Listing[] listings) {
     this.layout = layout;
     this.budget = inputs.budget();
@@ -68,7 +67,7 @@ public final class TrueTallies {
 
     space.truth.clear(inputs.keys());
     space.readings.begin(inputs);
-    Folder folder = new Folder(space, inputs, lastValues, servers);
+    Folder folder = new Folder(space, inputs, session);
     for (int number : oldestFirst) {
       numbers.set(number);
       folder.want(number);
@@ -138,6 +137,7 @@ public final class TrueTallies {
    * Once the keys fill their budget, each further subject may add an equal share of half as much.
    */
   private void foldAll(Folder folder) {
+    int mostCells = budget.cells();
     for (int age = 0; age < oldestFirst.length; age++) {
       int number = oldestFirst[age];
       Subject subject = subject(number);
@@ -153,8 +153,9 @@ public final class TrueTallies {
       } else {
         refuse(age);
       }
-      if (space.truth.values().cells() > budget.cells() + oldestFirst.length) {
+      if (space.truth.values().cells() > mostCells) {
         makeRoom();
+        mostCells = Math.max(mostCells, space.truth.values().cells() + budget.cells() / 8);
       }
     }
   }

@@ -19,6 +19,7 @@ final class Workspace {
   final RowCombiner ofOneServer = new RowCombiner();
   final RowIndex index = new RowIndex();
   final Rows scratch = new Rows(new KeyTable());
+  final Rows cells = new Rows(scratch.keys());
   final Tallies truth = new Tallies(scratch.keys());
   final Tallies claims = new Tallies(scratch.keys());
   final Updates updates = new Updates(scratch.keys());

@@ -123,13 +123,13 @@ final class RunsOfId {
     } else if (run.obstacle != null && run.obstacle != RunState.TWIN) {
       return run.obstacle;
     }
-    // Another relay may have heard the recorded run after this one began. That matters only if
-    // this one has fallen silent, since a living run is about to succeed a silent one anyway.
+    // Another relay may have heard the recorded run after this one began. A living run that was too
+    // young to have succeeded it there is taken for a restart all the same.
+    boolean isRestarting =
+        run.isAlive(nowUs, timetable)
+            && run.firstHeardAtUs + RunTimes.successionUs(timetable) + timetable.leaseUs() > servingSinceUs;
     boolean mayOverlapRecord =
-        recorded != RunId.UNKNOWN
-            && run.replaces != recorded
-            && !run.isAlive(nowUs, timetable)
-            && run.firstHeardAtUs < servingSinceUs;
+        recorded != RunId.UNKNOWN && run.replaces != recorded && !isRestarting && run.firstHeardAtUs < servingSinceUs;
     return mayOverlapRecord || others(run).anyMatch(run::overlaps)
         ? RunState.TWIN
         : RunState.JOINING;

@@ -16,22 +16,6 @@ record Bucket(Range span, Interpolation interpolation) {
     UNKNOWN
   }
 
-  /** An exponential bucket that has no scale, as the one around zero, is not interpolated. */
-  Bucket {
-    if (interpolation == Interpolation.LOGARITHMIC && !hasScale(span)) {
-      interpolation = Interpolation.UNKNOWN;
-    }
-  }
-
-  static Bucket unknown(Range span) {
-    return new Bucket(span, Interpolation.UNKNOWN);
-  }
-
-  static boolean hasScale(Range span) {
-    double ratio = span.hi() / span.lo();
-    return Double.isFinite(ratio) && ratio > 0 && ratio != 1;
-  }
-
   boolean isUnknown() {
     return interpolation == Interpolation.UNKNOWN;
   }

@@ -1,5 +1,9 @@
 package io.leeway.model.formula;
 
+import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
@@ -17,50 +21,131 @@ final class Buckets {
   /** A logarithm that is this close to a whole number is that of an edge. */
   private static final double ROUNDING = 1e-6;
 
-  private Buckets() {}
+  private final Ranges spans = new Ranges();
+  private final List<Interpolation> interpolations = new ArrayList<>();
+  private final BitSet certain = new BitSet();
 
-  /**
-   * Returns buckets in order that do not overlap, and that each hold some of the given ones whole.
-   * Nothing is interpolated where those overlap, or if the scale is in doubt.
-   */
-  static List<Bucket> merge(List<Bucket> certain, List<Bucket> doubtful) {
-    List<Bucket> all = new ArrayList<>(certain);
-    all.addAll(doubtful);
-    IntSummaryStatistics scales =
-        all.stream().mapToInt(Buckets::scaleOf).filter(it -> it != NO_SCALE).summaryStatistics();
-    int scale = scales.getMin();
-    if (scale < scales.getMax()) {
-      all.replaceAll(bucket -> new Bucket(atScale(bucket.span(), scale), bucket.interpolation()));
-    }
-    if (scale != NO_SCALE
-        && certain.stream().allMatch(it -> it.isUnknown() || scaleOf(it) != scale)) {
-      all.replaceAll(bucket -> Bucket.unknown(bucket.span()));
-    }
-    all.sort(
-        Comparator.comparing(
-            Bucket::span, Comparator.comparingDouble(Range::lo).thenComparingDouble(Range::hi)));
-    List<Bucket> merged = new ArrayList<>();
-    for (Bucket bucket : all) {
-      int last = merged.size() - 1;
-      if (last < 0 || !overlap(merged.get(last).span(), bucket.span())) {
-        merged.add(bucket);
-      } else if (!bucket.equals(merged.get(last))) {
-        merged.set(last, Bucket.unknown(merged.get(last).span().hull(bucket.span())));
-      }
-    }
-    return merged;
+  /** The spans at the scale of the sum, and their indexes in rising order. */
+  private final Ranges scaled = new Ranges();
+
+  private final IntArrayList rising = new IntArrayList();
+  private final IntComparator bySpan = this::compare;
+
+  /* A scale costs two logarithms, and most buckets have that of the last. */
+  private double lastRatio;
+  private int lastScale;
+
+  void clear() {
+    spans.clear();
+    interpolations.clear();
+    certain.clear();
   }
 
-  private static boolean overlap(Range first, Range second) {
-    return second.lo() < first.hi() || second.hi() == first.hi();
+  /** An exponential bucket that has no scale, as the one around zero, is not interpolated. */
+  void add(double lower, double upper, Interpolation interpolation, boolean isCertain) {
+    certain.set(spans.size(), isCertain);
+    spans.add(lower, upper);
+    interpolations.add(possible(interpolation, lower, upper));
+  }
+
+  double upper(int index) {
+    return spans.hi(index);
+  }
+
+  boolean isCertain(int index) {
+    return certain.get(index);
+  }
+
+  /**
+   * Gives a histogram a bucket up to each different upper edge, and one up to infinity. As in
+   * Prometheus, a first bucket that ends above zero begins at zero.
+   */
+  void chainInto(Histogram histogram) {
+    sortAt(NO_SCALE);
+    for (int place = 0; place <= rising.size(); place++) {
+      double edge = place < rising.size() ? upper(rising.getInt(place)) : Double.POSITIVE_INFINITY;
+      int last = histogram.size() - 1;
+      if (last < 0) {
+        histogram.addBucket(edge > 0 ? 0 : Double.NEGATIVE_INFINITY, edge, Interpolation.LINEAR);
+      } else if (edge != histogram.upper(last)) {
+        histogram.addBucket(histogram.upper(last), edge, Interpolation.LINEAR);
+      }
+    }
+  }
+
+  /**
+   * Gives a histogram buckets that do not overlap, and that each hold some of these whole. Nothing
+   * is interpolated where these overlap, or if the scale is in doubt.
+   */
+  void mergeInto(Histogram histogram) {
+    int coarsest = NO_SCALE;
+    int coarsestCertain = NO_SCALE;
+    int finest = Integer.MIN_VALUE;
+    for (int index = 0; index < spans.size(); index++) {
+      int scale = scaleOf(index);
+      boolean showsScale = certain.get(index) && interpolations.get(index) != Interpolation.UNKNOWN;
+      coarsest = Math.min(coarsest, scale);
+      coarsestCertain = showsScale ? Math.min(coarsestCertain, scale) : coarsestCertain;
+      finest = scale == NO_SCALE ? finest : Math.max(finest, scale);
+    }
+    sortAt(coarsest < finest ? coarsest : NO_SCALE);
+    for (int place = 0; place < rising.size(); place++) {
+      int index = rising.getInt(place);
+      Interpolation own = coarsestCertain == coarsest ? interpolations.get(index) : Interpolation.UNKNOWN;
+      merge(scaled.lo(index), scaled.hi(index), possible(own, scaled.lo(index), scaled.hi(index)), histogram);
+    }
+  }
+
+  private static void merge(double lower, double upper, Interpolation interpolation, Histogram into) {
+    int last = into.size() - 1;
+    if (last < 0 || (lower >= into.upper(last) && upper != into.upper(last))) {
+      into.addBucket(lower, upper, interpolation);
+    } else if (lower != into.lower(last) || upper != into.upper(last) || interpolation != into.interpolation(last)) {
+      into.blurLastBucket(upper);
+    }
+  }
+
+  private void sortAt(int scale) {
+    scaled.clear();
+    rising.clear();
+    boolean areInOrder = true;
+    for (int index = 0; index < spans.size(); index++) {
+      scaled.add(spans.lo(index), spans.hi(index));
+      if (scale != NO_SCALE) {
+        Range span = atScale(spans.get(index), scale);
+        scaled.set(index, span.lo(), span.hi());
+      }
+      rising.add(index);
+      areInOrder &= index == 0 || compare(index - 1, index) <= 0;
+    }
+    if (!areInOrder) {
+      rising.unstableSort(bySpan);
+    }
+  }
+
+  private int compare(int one, int other) {
+    int order = Double.compare(scaled.lo(one), scaled.lo(other));
+    return order == 0 ? Double.compare(scaled.hi(one), scaled.hi(other)) : order;
+  }
+
+  private static Interpolation possible(Interpolation wanted, double lower, double upper) {
+    return wanted == Interpolation.LOGARITHMIC && !isScale(upper / lower) ? Interpolation.UNKNOWN : wanted;
+  }
+
+  private static boolean isScale(double ratio) {
+    return Double.isFinite(ratio) && ratio > 0 && ratio != 1;
   }
 
   /** At the scale s, there are 2^s buckets to a doubling. */
-  private static int scaleOf(Bucket bucket) {
-    Range span = bucket.span();
-    return bucket.interpolation() != Interpolation.LINEAR && Bucket.hasScale(span)
-        ? (int) Math.round(-log2(Math.abs(log2(span.hi() / span.lo()))))
-        : NO_SCALE;
+  private int scaleOf(int index) {
+    double ratio = spans.hi(index) / spans.lo(index);
+    if (interpolations.get(index) == Interpolation.LINEAR || !isScale(ratio)) {
+      return NO_SCALE;
+    } else if (Math.abs(ratio - lastRatio) > ROUNDING * Math.min(ratio, Math.abs(ratio - 1))) {
+      lastRatio = ratio;
+      lastScale = (int) Math.round(-log2(Math.abs(log2(ratio))));
+    }
+    return lastScale;
   }
 
   /** Moves both edges out to those of a scale. */

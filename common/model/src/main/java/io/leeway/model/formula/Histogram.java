@@ -17,15 +17,8 @@ import java.util.stream.Stream;
  * A histogram, as one quantile sees it. The <i>remainder</i> at an edge is the quantile's rank less
  * the number of observations up to that edge. It falls from edge to edge, and the quantile is in
  * the bucket where it reaches zero.
- *
- * @param isClassic whether its counts were cumulative, which merged buckets may no longer show
- * @param buckets in order, and not overlapping
- * @param remainders one more than the buckets: that before the first, and that after each
  */
-record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> remainders) {
-  private static final double INFINITY = Double.POSITIVE_INFINITY;
-  private static final Range NONE = Range.exactly(0);
-
+final class Histogram {
   /**
    * The search for a tolerance tries so many, between the greatest remainder and a millionth of it.
    */
@@ -36,158 +29,122 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
    */
   private static final int MOST_BUCKETS_REACHED = 4;
 
-  /** Takes the counts of the buckets, by their values of one of these labels. */
-  static Histogram of(double q, List<String> labels, Map<String, Sample> counts) {
-    return labels.contains(HistogramQuantile.EDGE)
-        ? ofClassic(q, counts)
-        : ofExponential(q, counts);
+  /** The edges of the buckets, which are in order and do not overlap. */
+  private final Ranges spans;
+
+  private final List<Interpolation> interpolations;
+  private final Ranges remainders = new Ranges();
+  private double q;
+
+  /** Whether its counts were cumulative, which merged buckets may no longer show. */
+  private boolean isClassic;
+
+  Histogram() {
+    this.spans = new Ranges();
+    this.interpolations = new ArrayList<>();
   }
 
-  /**
-   * Takes cumulative counts by the text of their edges. Prometheus raises a count that falls to the
-   * highest before it, and each count here allows for that.
-   */
-  static Histogram ofClassic(double q, Map<String, Sample> counts) {
-    NavigableMap<Double, List<Sample>> byEdge = byEdge(counts);
-    List<Range> cumulative = new ArrayList<>();
-    double most = -INFINITY;
-    for (List<Sample> spellings : byEdge.values()) {
-      Range count = sumOf(spellings);
-      most = Math.max(most, count.hi());
-      cumulative.add(areCertain(spellings) ? new Range(count.lo(), most) : Range.ALL);
-    }
-    return of(q, true, bucketsUpTo(byEdge.navigableKeySet()), cumulative);
+  /** Shares the buckets of another, and has no remainders yet. */
+  private Histogram(Histogram other) {
+    this.spans = other.spans;
+    this.interpolations = other.interpolations;
+    this.q = other.q;
+    this.isClassic = other.isClassic;
   }
 
-  /**
-   * Takes a classic histogram's total, and the count above each finite edge. A high quantile's
-   * remainders are then differences of small counts, so their doubt is small too. A count that is
-   * more than one before it is allowed for as in {@link #ofClassic}.
-   */
-  static Histogram ofCountsAbove(double q, Map<String, Sample> counts) {
-    NavigableMap<Double, List<Sample>> byEdge = byEdge(counts);
-    List<Bucket> buckets = bucketsUpTo(byEdge.navigableKeySet());
-    List<Sample> totals = byEdge.pollLastEntry().getValue();
-    Range total = areCertain(totals) ? sumOf(totals) : Range.ALL;
-    List<Range> above = new ArrayList<>();
-    double least = INFINITY;
-    for (List<Sample> spellings : byEdge.values()) {
-      Range count = sumOf(spellings);
-      least = areCertain(spellings) ? Math.min(least, count.lo()) : least;
-      above.add(areCertain(spellings) ? new Range(least, count.hi()) : Range.ALL);
-      total = Math.max(0, count.lo()) > total.hi() ? Range.ALL : total;
-    }
-    Range aboveAll = new Range(Math.min(least, 0), 0);
-    above.add(aboveAll);
-    Range share = Range.exactly(q);
-    Range raised = aboveAll.negated().times(share);
-    Range beyondRank = total.times(share.plus(Range.exactly(-1))).plus(raised);
-    List<Range> remainders = new ArrayList<>(List.of(total.times(share).plus(raised)));
-    above.forEach(count -> remainders.add(count.plus(beyondRank)));
-    return new Histogram(q, true, buckets, remainders);
+  /** Starts afresh, with no buckets. */
+  void clear(double quantile, boolean hasCumulativeCounts) {
+    q = quantile;
+    isClassic = hasCumulativeCounts;
+    spans.clear();
+    interpolations.clear();
+    remainders.fill(1, 0);
   }
 
-  /** Puts spellings of one edge, as 1 and 1.0, together. The last edge is always infinite. */
-  private static NavigableMap<Double, List<Sample>> byEdge(Map<String, Sample> counts) {
-    NavigableMap<Double, List<Sample>> byEdge = new TreeMap<>();
-    counts.forEach(
-        (edge, count) -> byEdge.computeIfAbsent(parse(edge), it -> new ArrayList<>()).add(count));
-    byEdge.remove(Double.NaN);
-    byEdge.putIfAbsent(INFINITY, List.of(Sample.possible(null)));
-    return byEdge;
+  /** Adds a bucket after the others, with a remainder of zero. */
+  void addBucket(double lower, double upper, Interpolation interpolation) {
+    spans.add(lower, upper);
+    interpolations.add(interpolation);
+    remainders.add(0, 0);
   }
 
-  /** As in Prometheus, a first bucket that ends above zero begins at zero. */
-  private static List<Bucket> bucketsUpTo(SortedSet<Double> edges) {
-    List<Bucket> buckets = new ArrayList<>();
-    double lowerEdge = edges.first() > 0 ? 0 : -INFINITY;
-    for (double edge : edges) {
-      buckets.add(new Bucket(new Range(lowerEdge, edge), Interpolation.LINEAR));
-      lowerEdge = edge;
-    }
-    return buckets;
+  /** Has the last bucket reach at least to an edge, with nothing interpolated in it. */
+  void blurLastBucket(double edge) {
+    int last = size() - 1;
+    spans.set(last, lower(last), Math.max(upper(last), edge));
+    interpolations.set(last, Interpolation.UNKNOWN);
   }
 
-  private static boolean areCertain(List<Sample> counts) {
-    return counts.stream().allMatch(count -> count.presence() == Truth.TRUE);
+  /** Returns how many buckets it has. */
+  int size() {
+    return spans.size();
   }
 
-  /** Takes the count of each bucket by the text of its span. */
-  static Histogram ofExponential(double q, Map<String, Sample> counts) {
-    List<Bucket> doubtful = new ArrayList<>();
-    List<Bucket> certain = new ArrayList<>();
-    NavigableMap<Double, List<Sample>> byUpperEdge = new TreeMap<>();
-    counts.forEach(
-        (text, count) -> {
-          Range span = parseSpan(text);
-          byUpperEdge.computeIfAbsent(span.hi(), it -> new ArrayList<>()).add(count);
-          (count.presence() == Truth.TRUE ? certain : doubtful)
-              .add(new Bucket(span, Interpolation.LOGARITHMIC));
-        });
-    List<Bucket> buckets = Buckets.merge(certain, doubtful);
-    List<Range> inBuckets = new ArrayList<>();
-    for (Bucket bucket : buckets) {
-      Map<Double, List<Sample>> inside = byUpperEdge.headMap(bucket.span().hi(), true);
-      inBuckets.add(sumOf(inside.values().stream().flatMap(List::stream).toList()));
-      inside.clear();
-    }
-    if (inBuckets.stream().allMatch(count -> count.lo() >= 0)) {
-      return ofOwnCounts(q, buckets, inBuckets);
-    }
-    List<Range> cumulative = new ArrayList<>();
-    Range sum = NONE;
-    double most = -INFINITY;
-    for (Range count : inBuckets) {
-      sum = sum.plus(count);
-      most = Math.max(most, sum.hi());
-      cumulative.add(new Range(sum.lo(), most));
-    }
-    return of(q, false, buckets, cumulative);
+  double lower(int bucket) {
+    return spans.lo(bucket);
   }
 
-  /**
-   * A remainder is also q times the count above its edge, less 1 - q times the count up to it. That
-   * uses each count once, so its doubt is not multiplied, and empty buckets leave exactly zero.
-   */
-  private static Histogram ofOwnCounts(double q, List<Bucket> buckets, List<Range> inBuckets) {
-    Deque<Range> above = new ArrayDeque<>(List.of(NONE));
-    for (int index = inBuckets.size() - 1; index >= 0; index--) {
-      above.addFirst(above.getFirst().plus(inBuckets.get(index)));
-    }
-    Range share = Range.exactly(q);
-    Range shareLessOne = share.plus(Range.exactly(-1));
-    List<Range> remainders = new ArrayList<>(List.of(above.removeFirst().times(share)));
-    Range upTo = NONE;
-    for (Range count : inBuckets) {
-      upTo = upTo.plus(count);
-      remainders.add(above.removeFirst().times(share).plus(upTo.times(shareLessOne)));
-    }
-    return new Histogram(q, false, buckets, remainders);
+  double upper(int bucket) {
+    return spans.hi(bucket);
   }
 
-  private static Histogram of(
-      double q, boolean isClassic, List<Bucket> buckets, List<Range> cumulative) {
-    Range total = cumulative.isEmpty() ? NONE : cumulative.get(cumulative.size() - 1);
-    if (cumulative.stream().anyMatch(count -> count.hi() < 0)) {
-      total = Range.ALL;
+  Interpolation interpolation(int bucket) {
+    return interpolations.get(bucket);
+  }
+
+  /** Returns the remainder before the first bucket, and that after each. Its maker writes them. */
+  Ranges remainders() {
+    return remainders;
+  }
+
+  /** Returns how many buckets end below a value, which is all of them for NaN. */
+  int bucketsBelow(double value) {
+    int below = 0;
+    for (int end = size(); below < end; ) {
+      int middle = (below + end) >>> 1;
+      if (upper(middle) >= value) {
+        end = middle;
+      } else {
+        below = middle + 1;
+      }
     }
-    Range rank = total.times(Range.exactly(q));
-    List<Range> remainders = new ArrayList<>(List.of(rank));
-    cumulative.forEach(count -> remainders.add(rank.plus(count.negated())));
-    return new Histogram(q, isClassic, buckets, remainders);
+    return below;
+  }
+
+  /** Returns the first bucket that ends above a value, or else the last. */
+  int firstBucketAbove(double value) {
+    return Math.max(0, Math.min(size() - 1, bucketsBelow(Math.nextUp(value))));
+  }
+
+  /** Returns whether nothing is interpolated in the buckets from one until another. */
+  boolean areUnknown(int first, int end) {
+    for (int bucket = first; bucket < end; bucket++) {
+      if (interpolation(bucket) != Interpolation.UNKNOWN) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether a bucket stands for those that were left out at one end. */
+  boolean isLeftOut(int bucket) {
+    return interpolation(bucket) == Interpolation.UNKNOWN && spans.isOpen(bucket);
   }
 
   /** Whether it has a quantile. Prometheus's is NaN without observations, or without edges. */
   Truth isDefined() {
-    boolean hasNoEdge = isClassic && buckets.size() < 2 && !buckets.get(0).isUnknown();
-    if (hasNoEdge || remainders.stream().allMatch(NONE::equals)) {
-      return Truth.FALSE;
+    boolean isEmpty = true;
+    boolean hasObservations = false;
+    for (int edge = 0; edge < remainders.size() && !hasObservations; edge++) {
+      isEmpty &= remainders.lo(edge) == 0 && remainders.hi(edge) == 0;
+      hasObservations = remainders.lo(edge) > 0 || remainders.hi(edge) < 0;
     }
-    // Prometheus looks for the least of a classic histogram in its first bucket, even if empty.
-    boolean hasObservations =
-        q == 0 && isClassic
-            ? !buckets.get(0).isUnknown() && remainders.get(1).hi() < 0
-            : remainders.stream().anyMatch(it -> it.lo() > 0 || it.hi() < 0);
+    if (isEmpty || (isClassic && size() < 2 && !areUnknown(0, 1))) {
+      return Truth.FALSE;
+    } else if (q == 0 && isClassic) {
+      // Prometheus looks for the least of a classic histogram in its first bucket, even if empty.
+      hasObservations = !areUnknown(0, 1) && remainders.hi(1) < 0;
+    }
     return hasObservations ? Truth.TRUE : Truth.UNKNOWN;
   }
 
@@ -206,12 +163,9 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
    * more on each side.
    */
   Range bucketsAround(Range window, int margin) {
-    int first = 0;
-    while (first < buckets.size() - 1 && buckets.get(first).span().hi() <= window.lo()) {
-      first++;
-    }
+    int first = firstBucketAbove(window.lo());
     int last = first;
-    while (last < buckets.size() - 1 && buckets.get(last + 1).span().lo() < window.hi()) {
+    while (last < size() - 1 && lower(last + 1) < window.hi()) {
       last++;
     }
     return edgesOf(first - margin, last + margin);
@@ -219,13 +173,11 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
 
   /** Returns whether the quantile may be among the buckets that were left out at either end. */
   boolean hidesQuantile() {
-    return Stream.of(buckets.get(lowestBucket()), buckets.get(highestBucket()))
-        .anyMatch(bucket -> bucket.isUnknown() && bucket.span().isOpen());
+    return isLeftOut(lowestBucket()) || isLeftOut(highestBucket());
   }
 
   private Range edgesOf(int first, int last) {
-    Range lowest = buckets.get(Math.max(0, first)).span();
-    return lowest.hull(buckets.get(Math.min(buckets.size() - 1, last)).span());
+    return spans.get(Math.max(0, first)).hull(spans.get(Math.min(size() - 1, last)));
   }
 
   /**
@@ -233,17 +185,21 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
    * and greatest when they all are.
    */
   Range value() {
-    if (isClassic && remainders.subList(1, buckets.size()).stream().allMatch(Range::isOpen)) {
+    boolean mayLackEdges = isClassic;
+    for (int edge = 1; edge < size() && mayLackEdges; edge++) {
+      mayLackEdges = remainders.isOpen(edge);
+    }
+    if (mayLackEdges) {
       // It may have no finite edge, and then the number is NaN.
       return Range.ALL;
     }
     int low = lowestBucket();
     int high = highestBucket();
-    double least = shareOf(remainders.get(low).lo(), -remainders.get(low + 1).lo());
-    double leastAfter = shareOf(-remainders.get(high + 1).hi(), remainders.get(high).hi());
+    double least = shareOf(remainders.lo(low), -remainders.lo(low + 1));
+    double leastAfter = shareOf(-remainders.hi(high + 1), remainders.hi(high));
     double most = -Range.sumAtMost(leastAfter, -1);
-    Range lower = Range.exactly(buckets.get(low).valueAt(least).lo());
-    return lower.hull(Range.exactly(buckets.get(high).valueAt(most).hi()));
+    Range lower = Range.exactly(bucketAt(low).valueAt(least).lo());
+    return lower.hull(Range.exactly(bucketAt(high).valueAt(most).hi()));
   }
 
   /**
@@ -254,14 +210,18 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
     if (isDefined() != Truth.TRUE) {
       return 0;
     }
-    double failing = remainders.stream().mapToDouble(Range::smallestMagnitude).max().orElse(0);
+    double failing = 0;
+    for (int edge = 0; edge < remainders.size(); edge++) {
+      failing = Math.max(failing, remainders.get(edge).smallestMagnitude());
+    }
+    Histogram blurred = new Histogram(this);
     double passing = failing / 1e6;
     double tolerance = 0;
     for (int tried = 0; tried < TOLERANCES_TRIED; tried++) {
       double trial = Math.sqrt(passing) * Math.sqrt(failing);
-      Histogram furthest = blurred(2 * trial);
-      boolean isLocal = furthest.highestBucket() - furthest.lowestBucket() < MOST_BUCKETS_REACHED;
-      if (isLocal && !reach(trial).isOpen() && blurred(trial).value().width() <= width) {
+      blurred.blur(this, 2 * trial);
+      boolean isLocal = blurred.highestBucket() - blurred.lowestBucket() < MOST_BUCKETS_REACHED;
+      if (isLocal && !blurred.valueOrAll().isOpen() && blurred.blur(this, trial).value().width() <= width) {
         passing = trial;
         tolerance = trial;
       } else {
@@ -276,18 +236,30 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
    * each reaches twice as far.
    */
   Range reach(double slack) {
-    Histogram furthest = blurred(2 * slack);
-    return furthest.isDefined() == Truth.TRUE ? furthest.value() : Range.ALL;
+    return new Histogram(this).blur(this, 2 * slack).valueOrAll();
   }
 
-  private Histogram blurred(double reach) {
-    Range blur = new Range(-reach, reach);
-    return new Histogram(q, isClassic, buckets, remainders.stream().map(blur::plus).toList());
+  private Range valueOrAll() {
+    return isDefined() == Truth.TRUE ? value() : Range.ALL;
+  }
+
+  /** Takes the remainders of a histogram with the same buckets, widened by so much either way. */
+  private Histogram blur(Histogram sharp, double reach) {
+    remainders.clear();
+    for (int edge = 0; edge < sharp.remainders.size(); edge++) {
+      remainders.add(-reach, reach);
+      remainders.plus(edge, sharp.remainders.lo(edge), sharp.remainders.hi(edge));
+    }
+    return this;
+  }
+
+  private Bucket bucketAt(int index) {
+    return new Bucket(spans.get(index), interpolation(index));
   }
 
   private int lowestBucket() {
-    int index = buckets.size() - 1;
-    while (index > 0 && remainders.get(index).lo() <= 0) {
+    int index = size() - 1;
+    while (index > 0 && remainders.lo(index) <= 0) {
       index--;
     }
     return index;
@@ -296,13 +268,13 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
   /** If the rank is just at an edge, Prometheus may take the next exponential bucket in use. */
   private int highestBucket() {
     boolean stopsAtZero = q == 1 || (q > 0 && isClassic);
-    for (int index = 0; index < buckets.size() - 1; index++) {
-      double after = remainders.get(index + 1).hi();
+    for (int index = 0; index < size() - 1; index++) {
+      double after = remainders.hi(index + 1);
       if (after < 0 || (after == 0 && stopsAtZero)) {
         return index;
       }
     }
-    return buckets.size() - 1;
+    return size() - 1;
   }
 
   /** Returns at most {@code part / (part + rest)}, where neither is less than zero. */
@@ -312,17 +284,6 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
     }
     double whole = -Range.sumAtMost(-part, -Math.max(0, rest));
     return Math.max(0, Range.quotientAtMost(part, whole));
-  }
-
-  private static Range sumOf(Collection<Sample> counts) {
-    return counts.stream().map(Sample::orZero).reduce(NONE, Range::plus);
-  }
-
-  /** Observations in a bucket with any other label may be anywhere. */
-  private static Range parseSpan(String text) {
-    String[] edges = text.split(",", -1);
-    Range span = edges.length == 2 ? new Range(parse(edges[0]), parse(edges[1])) : Range.ALL;
-    return span.lo() <= span.hi() ? span : Range.ALL;
   }
 
   /** Returns NaN if the text is not a number. */

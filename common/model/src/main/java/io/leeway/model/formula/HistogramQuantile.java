@@ -1,5 +1,8 @@
 package io.leeway.model.formula;
 
+import io.leeway.simulation.trial.Inputs;
+import java.util.function.Supplier;
+
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.NumericLabels;
@@ -70,7 +73,23 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
 
   @Override
   public Vector compute(Inputs inputs) {
-    return operand.evaluate(inputs).reduceBy(labels(), buckets -> quantileOf(buckets, inputs));
+    Vector buckets = operand.evaluate(inputs);
+    if (!isOfCells) {
+      BucketCounts.Kind kind = BucketCounts.Kind.of(operand.labels());
+      return buckets.reduceBy(
+          labels(),
+          part -> quantileOf(new Sample(null, part.existence(), part.presence()), part, () -> BucketCounts.histogramOf(q, kind, byBucket(part)), inputs));
+    }
+    Map<Labels, Sample> quantiles = new HashMap<>();
+    List<String> labels = labels();
+    for (CellSum sum : CellSum.byHistogram(buckets.size(), buckets::key, buckets::sample)) {
+      boolean exists = sum.places().intStream().anyMatch(at -> buckets.sample(at).exists() == Truth.TRUE);
+      quantiles.put(
+          buckets.labels(sum.places().getInt(0)).only(labels),
+          quantileOf(exists ? Sample.certain(null) : Sample.possible(null), buckets, () -> sum.toHistogram(q, inputs.meter()), inputs));
+    }
+    Sample others = buckets.unlisted() == null ? null : Sample.possible(Range.ALL);
+    return labels.isEmpty() ? Vector.of(quantiles.getOrDefault(Labels.NONE, others)) : new Vector(quantiles, others);
   }
 
   @Override
@@ -89,15 +108,12 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
    */
   Map<Labels, Double> widthsOfCells(Vector cells, Map<Labels, Double> allowed, WorkMeter meter) {
     Map<Labels, Double> widths = new HashMap<>();
-    cells
-        .partition(labels())
-        .forEach(
-            (group, part) -> {
-              double tolerance =
-                  HistogramCells.add(q, byBucket(part), meter)
-                      .toleranceFor(allowed.getOrDefault(group, 0.0));
-              part.listed().keySet().forEach(cell -> widths.put(cell, 2 * tolerance));
-            });
+    List<String> labels = labels();
+    for (CellSum sum : CellSum.byHistogram(cells.size(), cells::key, cells::sample)) {
+      // The cells of one histogram differ only in their edges, so they have the same labels.
+      Labels group = cells.labels(sum.places().getInt(0));
+      widths.put(group, 2 * sum.toHistogram(q, meter).toleranceFor(allowed.getOrDefault(group.only(labels), 0.0)));
+    }
     return widths;
   }
 
@@ -109,16 +125,12 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
     return counts;
   }
 
-  private Sample quantileOf(Vector buckets, Inputs inputs) {
-    Sample quantile = new Sample(null, buckets.existence(), buckets.presence());
+  private static Sample quantileOf(Sample quantile, Vector buckets, Supplier<Histogram> whole, Inputs inputs) {
     if (buckets.unlisted() != null) {
       // There may be any other buckets, with any edges.
       return quantile.withRange(Range.ALL);
     }
-    Histogram histogram =
-        isOfCells
-            ? HistogramCells.add(q, byBucket(buckets), inputs.meter())
-            : Histogram.of(q, operand.labels(), byBucket(buckets));
+    Histogram histogram = whole.get();
     return switch (histogram.isDefined()) {
       case FALSE -> quantile.asNaN();
       case UNKNOWN -> quantile;

@@ -32,22 +32,20 @@ class HistogramPlanningTest {
             0.5,
             Range.ALL,
             1);
-    String last = textOf(honest.listed().get(honest.listed().size() - 1));
-    String toTheEnd = last.substring(last.lastIndexOf(','));
     List<KeyedValue> overlapping =
         honest.listed().stream()
-            .map(cell -> cell.withKey(Key.of(textOf(cell).replaceFirst(",[^,]*$", toTheEnd))))
+            .map(cell -> cell.withKey(toTheEnd(cell.key())))
             .toList();
 
     assertThat(reachOf(honest).isOpen()).isFalse();
     assertThat(reachOf(new KeyedSummary(overlapping, null))).isEqualTo(Range.ALL);
   }
 
-  private static String textOf(KeyedValue cell) {
-    return cell.key().values().get(0);
+  private static Key toTheEnd(Key cell) {
+    return cell.withoutEdges().withEdges(cell.edge(0), cell.edge(1), CellKeys.AFTER_ALL, cell.edge(3));
   }
 
   private static Range reachOf(KeyedSummary cells) {
-    return HistogramCells.reachOfQuantiles(cells, LABELS, 0.5, key -> 0);
+    return HistogramCells.reachOfQuantiles(cells, 0.5, key -> 0);
   }
 }

@@ -1,5 +1,12 @@
 package io.leeway.model.formula;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
+
+import io.leeway.model.formula.BucketCounts.Kind;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -69,9 +76,9 @@ class HistogramQuantileTest {
             : List.of("-4,-2", "-2,-1", "0,0", "1,2", "2,4", "4,8");
     double q = random.nextInt(4) == 0 ? random.nextInt(2) : random.nextDouble();
     Map<String, Sample> all = new HashMap<>();
-    Map<String, Sample> sums = new HashMap<>();
+    Map<Key, Sample> sums = new HashMap<>();
     for (int coordinators = random.nextInt(1, 4); coordinators > 0; coordinators--) {
-      Map<String, Sample> partial = new HashMap<>();
+      Map<Key, Sample> partial = new HashMap<>();
       for (int zones = random.nextInt(1, 4); zones > 0; zones--) {
         Map<String, Sample> counts = new HashMap<>();
         double count = 0;
@@ -82,22 +89,22 @@ class HistogramQuantileTest {
             add(all, bucket, Range.exactly(count));
           }
         }
-        addNearQuantile(partial, Histogram.of(q, labels, counts), random);
+        addNearQuantile(partial, BucketCounts.histogramOf(q, Kind.of(labels), counts), random);
       }
-      addNearQuantile(sums, HistogramCells.add(q, partial, WorkMeter.unlimited()), random);
+      addNearQuantile(sums, sumOf(q, partial), random);
     }
 
-    Histogram sum = HistogramCells.add(q, sums, WorkMeter.unlimited());
+    Histogram sum = sumOf(q, sums);
 
     assertThat(sum.isDefined()).isNotEqualTo(Truth.FALSE);
     if (sum.isDefined() == Truth.TRUE) {
-      assertHolds(Sample.certain(sum.value()), Histogram.of(q, labels, all).value().middle());
+      assertHolds(Sample.certain(sum.value()), BucketCounts.histogramOf(q, Kind.of(labels), all).value().middle());
     }
   }
 
   private static void addNearQuantile(
-      Map<String, Sample> sums, Histogram histogram, Random random) {
-    HistogramCells.of(histogram, histogram.bucketsAround(random.nextInt(4)))
+      Map<Key, Sample> sums, Histogram histogram, Random random) {
+    cellsOf(histogram, histogram.bucketsAround(random.nextInt(4)))
         .forEach((cell, remainder) -> add(sums, cell, remainder));
   }
 
@@ -162,11 +169,11 @@ class HistogramQuantileTest {
           added.merge(edge, count, Double::sum);
         }
       }
-      groups.add(Histogram.ofClassic(q, counts));
+      groups.add(BucketCounts.histogramOf(q, Kind.CLASSIC, counts));
     }
     Arrays.sort(observed);
 
-    assertCellsHold(groups, interpolate(q, added), observed[index], areAlike, random);
+    assertCellsHold(q, groups, interpolate(q, added), observed[index], areAlike, random);
   }
 
   @Property(tries = 5_000, seed = "18")
@@ -181,11 +188,11 @@ class HistogramQuantileTest {
       coarsest = Math.min(coarsest, scale);
       Map<String, Sample> counts = new HashMap<>();
       Arrays.stream(some).forEach(value -> add(counts, spanOf(value, scale), Range.exactly(1)));
-      groups.add(Histogram.ofExponential(q, counts));
+      groups.add(BucketCounts.histogramOf(q, Kind.EXPONENTIAL, counts));
     }
     Arrays.sort(observed);
 
-    assertCellsHold(groups, interpolate(index, observed, coarsest), observed[index], true, random);
+    assertCellsHold(q, groups, interpolate(index, observed, coarsest), observed[index], true, random);
   }
 
   @Property(tries = 5_000, seed = "18")
@@ -193,7 +200,7 @@ class HistogramQuantileTest {
     List<String> spans = List.of("-4,-2", "-2,-1", "0,0", "1,2", "2,4");
     double q = random.nextDouble();
     Map<String, Sample> all = new HashMap<>();
-    Map<String, Sample> sums = new HashMap<>();
+    Map<Key, Sample> sums = new HashMap<>();
     for (int groups = random.nextInt(1, 4); groups > 0; groups--) {
       Map<String, Sample> counts = new HashMap<>();
       for (int observed = random.nextInt(1, 6); observed > 0; observed--) {
@@ -202,15 +209,15 @@ class HistogramQuantileTest {
         add(all, span, Range.exactly(1));
       }
       double from = random.nextInt(-5, 5);
-      HistogramCells.of(
-              Histogram.ofExponential(q, counts), new Range(from, from + random.nextInt(4)))
+      cellsOf(
+              BucketCounts.histogramOf(q, Kind.EXPONENTIAL, counts), new Range(from, from + random.nextInt(4)))
           .forEach((cell, remainder) -> add(sums, cell, remainder));
     }
 
-    Histogram sum = HistogramCells.add(q, sums, WorkMeter.unlimited());
+    Histogram sum = sumOf(q, sums);
 
     if (sum.isDefined() == Truth.TRUE) {
-      assertHolds(Sample.certain(sum.value()), Histogram.ofExponential(q, all).value().middle());
+      assertHolds(Sample.certain(sum.value()), BucketCounts.histogramOf(q, Kind.EXPONENTIAL, all).value().middle());
     }
   }
 
@@ -220,7 +227,7 @@ class HistogramQuantileTest {
     List<String> spans = List.of("-4,-2", "-2,-1", "1,2", "2,4", "4,8");
     boolean isSure = random.nextBoolean();
     Map<String, Sample> exact = new HashMap<>();
-    Map<String, Sample> sums = new HashMap<>();
+    Map<Key, Sample> sums = new HashMap<>();
     for (int groups = random.nextInt(1, 4); groups > 0; groups--) {
       Map<String, Sample> counts = new HashMap<>();
       for (String span : spans) {
@@ -234,12 +241,12 @@ class HistogramQuantileTest {
         }
       }
       double from = random.nextInt(-5, 9);
-      HistogramCells.of(
-              Histogram.ofExponential(1, counts), isSure ? Range.ALL : new Range(from, from + 4))
+      cellsOf(
+              BucketCounts.histogramOf(1, Kind.EXPONENTIAL, counts), isSure ? Range.ALL : new Range(from, from + 4))
           .forEach((cell, remainder) -> add(sums, cell, remainder));
     }
 
-    Histogram sum = HistogramCells.add(1, sums, WorkMeter.unlimited());
+    Histogram sum = sumOf(1, sums);
 
     // Counts that fall are raised, so the greatest is where their running total first peaks.
     double greatest = Double.NaN;
@@ -261,7 +268,7 @@ class HistogramQuantileTest {
   @Property(tries = 5_000, seed = "18")
   void theLeastOfClassicHistogramsHasNoValueIfPrometheussIsNaN(@ForAll Random random) {
     TreeMap<Double, Double> added = new TreeMap<>();
-    Map<String, Sample> sums = new HashMap<>();
+    Map<Key, Sample> sums = new HashMap<>();
     for (int groups = random.nextInt(1, 4); groups > 0; groups--) {
       Map<String, Sample> counts = new HashMap<>();
       double count = 0;
@@ -274,11 +281,11 @@ class HistogramQuantileTest {
       }
       double from = random.nextInt(-2, 5);
       Range window = random.nextBoolean() ? Range.ALL : new Range(from, from + 1);
-      HistogramCells.of(Histogram.ofClassic(0, counts), window)
+      cellsOf(BucketCounts.histogramOf(0, Kind.CLASSIC, counts), window)
           .forEach((cell, remainder) -> add(sums, cell, remainder));
     }
 
-    Histogram sum = HistogramCells.add(0, sums, WorkMeter.unlimited());
+    Histogram sum = sumOf(0, sums);
 
     if (sum.isDefined() == Truth.TRUE) {
       assertHolds(Sample.certain(sum.value()), interpolate(0, added));
@@ -287,17 +294,17 @@ class HistogramQuantileTest {
 
   /** Any windows give a true result. It is exact if they all hold the quantile's bucket. */
   private static void assertCellsHold(
-      List<Histogram> groups, double number, double real, boolean areAlike, Random random) {
+double q, List<Histogram> groups, double number, double real, boolean areAlike, Random random) {
     boolean windowsHoldIt = random.nextBoolean();
-    Map<String, Sample> sums = new HashMap<>();
+    Map<Key, Sample> sums = new HashMap<>();
     for (Histogram group : groups) {
       double from = random.nextDouble(9);
       Range window = new Range(from, from + random.nextDouble(2));
       Range around = new Range(real / 1.5, real * 1.5);
-      HistogramCells.of(group, windowsHoldIt ? around.hull(window) : window)
+      cellsOf(group, windowsHoldIt ? around.hull(window) : window)
           .forEach((cell, remainder) -> add(sums, cell, remainder));
     }
-    Histogram sum = HistogramCells.add(groups.get(0).q(), sums, WorkMeter.unlimited());
+    Histogram sum = sumOf(q, sums);
 
     Truth isDefined = Double.isNaN(number) ? Truth.FALSE : Truth.TRUE;
     assertThat(sum.isDefined()).isIn(isDefined, windowsHoldIt ? isDefined : Truth.UNKNOWN);
@@ -310,7 +317,7 @@ class HistogramQuantileTest {
     }
   }
 
-  private static void add(Map<String, Sample> sums, String key, Range value) {
+  private static <K> void add(Map<K, Sample> sums, K key, Range value) {
     Sample sum = sums.get(key);
     sums.put(key, Sample.certain(sum == null ? value : value.plus(sum.orZero())));
   }
@@ -400,5 +407,18 @@ class HistogramQuantileTest {
 
   private static Labels labels(String label, String value) {
     return Labels.of(List.of(label), List.of(value));
+  }
+
+  private static Map<Key, Range> cellsOf(Histogram histogram, Range window) {
+    Rows rows = new Rows(new KeyTable());
+    new CellWriter().add(histogram, window, KeyTable.NONE, 1, 1, rows);
+    rows.close(0);
+    return IntStream.range(rows.start(0), rows.end(0)).boxed().collect(Collectors.toMap(rows::keyOf, rows::range));
+  }
+
+  private static Histogram sumOf(double q, Map<Key, Sample> sums) {
+    CellSum sum = new CellSum();
+    sums.forEach((cell, value) -> sum.add(0, cell, value));
+    return sum.toHistogram(q, WorkMeter.unlimited());
   }
 }

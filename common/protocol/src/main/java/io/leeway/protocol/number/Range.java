@@ -20,6 +20,11 @@ public record Range(double lo, double hi) {
     return atMost(sum, (a - (sum - part)) + (b - part));
   }
 
+  /** Returns the least double that is not below a sum. */
+  public static double sumAtLeast(double a, double b) {
+    return 0 - sumAtMost(-a, -b);
+  }
+
   /** Rounds up, unless the difference is exact. */
   public double width() {
     return lo == hi ? 0 : -sumAtMost(lo, -hi);
@@ -100,7 +105,8 @@ public record Range(double lo, double hi) {
         Math.min(productAtMost(hi, other.lo), productAtMost(hi, other.hi)));
   }
 
-  private static double productAtMost(double a, double b) {
+  /** Returns the greatest double that is not above a product, in which zero wins over infinity. */
+  public static double productAtMost(double a, double b) {
     if (a == 0 || b == 0) {
       return 0;
     }

@@ -38,7 +38,7 @@ final class HistogramRules {
   /** Returns the key of the budget that a cell shares with the rest of its histogram. */
   static Key budgetKeyOf(Key cell, LiveTerm term) {
     List<String> labels = term.term().keys();
-    return labels.size() == 1 ? Key.NONE : HistogramCells.histogramOf(cell, labels);
+    return labels.size() == 1 ? Key.NONE : HistogramCells.histogramOf(cell);
   }
 
   /** Returns the rule of all the term's subjects, but for their stretches. */
@@ -48,11 +48,10 @@ final class HistogramRules {
         .byKey()
         .forEach(
             (cell, width) ->
-                allowed.put(HistogramCells.histogramOf(cell, term.term().keys()), width));
+                allowed.put(HistogramCells.histogramOf(cell), width));
     Range needed =
         HistogramCells.reachOfQuantiles(
             latest,
-            term.term().keys(),
             q,
             key -> allowed.getOrDefault(key, HalfWidth.NONE).amount());
     // Without any slack a window would only cause probes.
@@ -72,7 +71,7 @@ final class HistogramRules {
     boolean mayLackRoom =
         held.window().equals(Range.ALL) || !held.wanted().isEmpty() || latest.unlisted() != null;
     return mayLackRoom
-        ? HistogramCells.windowsFor(latest, term.term().keys(), q, held.wanted())
+        ? HistogramCells.windowsFor(latest, q, held.wanted())
         : Set.of();
   }
 

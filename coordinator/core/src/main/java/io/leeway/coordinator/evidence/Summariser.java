@@ -116,7 +116,7 @@ final class Summariser {
   private void fitHistograms(ResolvedTerm term, HistogramSum sum, Listing listing) {
     if (combiner.weight(Listing.ALL) > KeyedSummary.MAX_WEIGHT) {
       KeyedSummary fewer =
-          HistogramCells.fit(combiner.uncut(), term.term().keys(), sum.q(), listing.wanted());
+          HistogramCells.fit(combiner.uncut(), sum.q(), listing.wanted());
       combiner.begin(keys, combination, Listing.ALL);
       combiner.add(fewer);
     }

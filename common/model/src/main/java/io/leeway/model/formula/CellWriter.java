@@ -1,0 +1,164 @@
+package io.leeway.model.formula;
+
+import io.leeway.protocol.expression.Aggregation;
+import java.util.Arrays;
+import io.leeway.protocol.expression.Call;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.model.keyed.KeyedSummary;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.leeway.protocol.number.Range;
+import io.leeway.protocol.keyed.Rows;
+
+import io.leeway.model.formula.Bucket.Interpolation;
+import io.leeway.model.formula.BucketCounts.Kind;
+
+/**
+ * Turns sums of buckets into {@link HistogramCells}. One writer serves subject after subject, and
+ * reads the label of each bucket once for as long as its table lasts.
+ */
+public final class CellWriter {
+  private static final double INFINITY = Double.POSITIVE_INFINITY;
+
+  /** What a key says, if its bucket's label is at an index: its histogram's key, and its edges. */
+  private record Label(int index, boolean isExponential, int histogram, Range span) {}
+
+  private final BucketCounts counts = new BucketCounts();
+  private final double[] edges = new double[CellKeys.EDGES];
+
+  /** Each cell of the row, after its histogram's key, so that sorting puts a histogram's together. */
+  private final LongArrayList byHistogram = new LongArrayList();
+
+  private KeyTable keys = new KeyTable();
+  private Label[] labels = {};
+
+  /**
+   * Writes the cells of some servers' histograms, as the same row of other rows in the same table.
+   *
+   * @param buckets the exact sum of the servers' buckets, as this expression gives them
+   * @param window the buckets that do not reach into this range are left out
+   */
+  public void write(Rows buckets, int row, Aggregation sum, double q, Range window, int servers, Rows into) {
+    List<String> by = sum.by().labels();
+    int index = by.indexOf(HistogramQuantile.bucketLabel(by));
+    if (buckets.rest(row) != Rows.ABSENT || index < 0) {
+      into.close(row, -INFINITY, INFINITY, servers);
+      return;
+    }
+    boolean areAbove = sum.operand() instanceof Call call && call.function() == Call.Function.ABOVE;
+    Kind kind = areAbove ? Kind.ABOVE : Kind.of(by);
+    sortByHistogram(buckets, row, index, kind);
+    if (!addAll(buckets, kind, q, window, servers, into) && kind != Kind.EXPONENTIAL) {
+      into.discard();
+      Rows doubted = new Rows(keys);
+      HistogramQuantile.doubtPartialBuckets(KeyedSummary.of(buckets, row), by).copyTo(doubted, 0);
+      sortByHistogram(doubted, 0, index, kind);
+      addAll(doubted, kind, q, window, servers, into);
+    }
+    into.close(row);
+  }
+
+  /**
+   * Adds a histogram's remainders. The buckets on each side of the window are covered by one cell,
+   * whose value is zero and means nothing, so that changes there change no cell. At least one bucket
+   * stays, to show the histogram's scale.
+   *
+   * @param key the histogram's, to which each cell adds its edges
+   */
+  void add(Histogram histogram, Range window, int key, int surely, int possibly, Rows into) {
+    int size = histogram.size();
+    int first = histogram.firstBucketAbove(window.lo());
+    int end = size;
+    while (end > first + 1 && histogram.lower(end - 1) >= window.hi()) {
+      end--;
+    }
+    // A covering cell does not hide its own lower edge, so a bucket of no width must have a cell.
+    while (end < size && histogram.lower(end) == histogram.upper(end)) {
+      end++;
+    }
+    // Only all its cells can show that a histogram has no observations.
+    if (histogram.isDefined() == Truth.FALSE || histogram.areUnknown(first, end)) {
+      first = 0;
+      end = size;
+    }
+
+    KeyTable table = into.keys();
+    if (first > 0) {
+      CellKeys.spellCovering(-INFINITY, histogram.upper(first - 1), edges);
+      into.add(table.withEdges(key, edges), 0, 0, surely, possibly);
+    }
+    Ranges remainders = histogram.remainders();
+    for (int edge = first; edge <= end; edge++) {
+      double until = edge == size ? CellKeys.AFTER_ALL : histogram.upper(edge);
+      if (edge == 0) {
+        CellKeys.spell(-INFINITY, -INFINITY, until, Interpolation.UNKNOWN, edges);
+      } else {
+        CellKeys.spell(histogram.lower(edge - 1), histogram.upper(edge - 1), until, histogram.interpolation(edge - 1), edges);
+      }
+      into.add(table.withEdges(key, edges), remainders.lo(edge), remainders.hi(edge), surely, possibly);
+    }
+    if (end < size) {
+      CellKeys.spellCovering(histogram.lower(end), INFINITY, edges);
+      into.add(table.withEdges(key, edges), 0, 0, surely, possibly);
+    }
+  }
+
+  /** Returns whether each histogram's servers are sure to have all of its buckets. */
+  private boolean addAll(Rows buckets, Kind kind, double q, Range window, int servers, Rows into) {
+    boolean areAlike = true;
+    for (int next = 0; next < byHistogram.size(); ) {
+      int histogram = histogramAt(next);
+      int holders = buckets.possibly(cellAt(next));
+      boolean exists = false;
+      counts.clear();
+      for (; next < byHistogram.size() && histogramAt(next) == histogram; next++) {
+        int cell = cellAt(next);
+        Range span = labels[buckets.key(cell)].span;
+        // A count with an open end may be a NaN, and so may be anything.
+        boolean isOpen = Double.isInfinite(buckets.lo(cell)) || Double.isInfinite(buckets.hi(cell));
+        counts.add(span, isOpen ? -INFINITY : buckets.lo(cell), isOpen ? INFINITY : buckets.hi(cell), buckets.surely(cell) > 0);
+        exists |= buckets.surely(cell) > 0;
+        areAlike &= buckets.surely(cell) == holders && buckets.possibly(cell) == holders && !Double.isNaN(span.hi());
+      }
+      add(counts.toHistogram(q, kind), window, histogram, exists ? servers : 0, servers, into);
+      areAlike &= !counts.hasAddedCounts();
+    }
+    return areAlike;
+  }
+
+  private void sortByHistogram(Rows buckets, int row, int index, Kind kind) {
+    if (keys != buckets.keys()) {
+      keys = buckets.keys();
+      labels = new Label[0];
+    }
+    byHistogram.clear();
+    for (int cell = buckets.start(row); cell < buckets.end(row); cell++) {
+      if (buckets.possibly(cell) > 0) {
+        byHistogram.add((long) labelOf(buckets.key(cell), index, kind).histogram << Integer.SIZE | cell);
+      }
+    }
+    Arrays.sort(byHistogram.elements(), 0, byHistogram.size());
+  }
+
+  private Label labelOf(int key, int index, Kind kind) {
+    if (key >= labels.length) {
+      labels = Arrays.copyOf(labels, 2 * key + 1);
+    }
+    boolean isExponential = kind == Kind.EXPONENTIAL;
+    Label known = labels[key];
+    if (known == null || known.index != index || known.isExponential != isExponential) {
+      Key bucket = keys.key(key);
+      labels[key] = new Label(index, isExponential, keys.numberOf(bucket.with(index, "")), kind.spanOf(bucket.values().get(index)));
+    }
+    return labels[key];
+  }
+
+  private int histogramAt(int place) {
+    return (int) (byHistogram.getLong(place) >> Integer.SIZE);
+  }
+
+  private int cellAt(int place) {
+    return (int) byHistogram.getLong(place);
+  }
+}
