@@ -1,6 +1,5 @@
 package io.leeway.model.formula;
 
-import io.leeway.simulation.trial.Inputs;
 import java.util.function.Supplier;
 
 import io.leeway.model.keyed.KeyedSummary;
