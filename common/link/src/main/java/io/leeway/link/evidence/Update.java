@@ -32,6 +32,12 @@ public record Update(
     PROBED
   }
 
+  public Update {
+    if (number >= Layout.MAX_SUBJECTS) {
+      throw new IllegalArgumentException("no subject has so high a number");
+    }
+  }
+
   /** Makes an update of a subject in which no source has several series in place of a gauge. */
   public Update(
       int number,
