@@ -59,7 +59,9 @@ class InstantDigestsTest {
               .mapToObj(source -> new Assignment.Enrolled("s" + source, 0, Limits.NONE))
               .toList());
   private final DigestChecker checker = new DigestChecker(assignment);
-  private final Session session = new Session(assignment, List.of(), ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US), checker);
+  private final Session session =
+      new Session(
+          assignment, List.of(), ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US), checker);
   private long instantUs;
   private InstantReports reports = new InstantReports(0, List.of(), List.of());
 
@@ -94,6 +96,18 @@ class InstantDigestsTest {
 
     assertThat(digest.reports()).isOne();
     assertThat(digest.covered().cardinality()).isEqualTo(SOURCES);
+  }
+
+  @Test
+  void aSumThatKeepsRisingGetsFiltersAheadOfIt() {
+    follow(Combination.SUM, new Slack(new HalfWidth(20, false), null), 0);
+    IntStream.range(0, 100).forEach(step -> beat(6 * step));
+
+    List<Digest> digests = IntStream.range(100, 220).mapToObj(step -> beat(6 * step)).toList();
+
+    // A filter around the value itself would be left at every fourth beat.
+    assertThat(digests.stream().mapToInt(Digest::reports).sum()).isBetween(120 / 7, 120 / 5);
+    assertThat(digests).allMatch(digest -> digest.covered().get(0));
   }
 
   @Test
