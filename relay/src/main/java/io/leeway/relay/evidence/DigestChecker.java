@@ -1,7 +1,5 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.model.formula.CellWriter;
-
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -13,6 +11,7 @@ import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Updates;
+import io.leeway.model.formula.CellWriter;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
 import java.util.ArrayList;
@@ -66,7 +65,9 @@ public final class DigestChecker {
         new Columns(layout, assignment.sources().size(), earlier == null ? null : earlier.columns);
     this.lastValues = earlier == null ? new LastValues(assignment, budget) : earlier.lastValues;
     List<Key> servers = assignment.sources().stream().map(source -> Key.of(source.id())).toList();
-    this.kept = new Folder.Kept(lastValues, servers, earlier == null ? new CellWriter() : earlier.kept.cellWriter());
+    this.kept =
+        new Folder.Kept(
+            lastValues, servers, earlier == null ? new CellWriter() : earlier.kept.cellWriter());
     outliers.watch(columns.all());
   }
 

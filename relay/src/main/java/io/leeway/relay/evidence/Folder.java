@@ -1,18 +1,16 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.model.formula.CellWriter;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.model.formula.CellWriter;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.keyed.RowCombiner;
 import io.leeway.model.roster.Positions;
-import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Unknown;
@@ -177,7 +175,8 @@ final class Folder {
     last.keepGauge(source, reports.instantUs(), lo, hi);
     if (combination == Combination.MAX || combination == Combination.MIN) {
       peak =
-          combination.further(peak, combination == Combination.MAX ? gauges.peak(gauge) : gauges.trough(gauge));
+          combination.further(
+              peak, combination == Combination.MAX ? gauges.peak(gauge) : gauges.trough(gauge));
     }
     return null;
   }
@@ -228,7 +227,9 @@ final class Folder {
   }
 
   private int keyOf(int source) {
-    return combination.keepsServersApart() ? keys.numberOf(session.servers().get(source)) : KeyTable.NONE;
+    return combination.keepsServersApart()
+        ? keys.numberOf(session.servers().get(source))
+        : KeyTable.NONE;
   }
 
   /**

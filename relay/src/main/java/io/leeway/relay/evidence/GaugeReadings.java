@@ -1,11 +1,10 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.protocol.datagram.Reading;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-
-import io.leeway.protocol.datagram.Reading;
 
 /**
  * The gauges of a zone's sources at one instant. They are copied to one array as each report
@@ -41,7 +40,9 @@ final class GaugeReadings {
       Reading reading = said.report().readings().get(gauge);
       fields.add(Double.doubleToRawLongBits(reading.lo()));
       fields.add(Double.doubleToRawLongBits(reading.hi()));
-      fields.add((long) Float.floatToRawIntBits(reading.peak()) << Integer.SIZE | Integer.toUnsignedLong(Float.floatToRawIntBits(reading.trough())));
+      fields.add(
+          (long) Float.floatToRawIntBits(reading.peak()) << Integer.SIZE
+              | Integer.toUnsignedLong(Float.floatToRawIntBits(reading.trough())));
     }
   }
 

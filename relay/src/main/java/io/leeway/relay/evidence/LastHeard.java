@@ -1,8 +1,5 @@
 package io.leeway.relay.evidence;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.metric.Metric;
@@ -10,9 +7,9 @@ import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.number.Range;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one source last told of each of its gauges. It outlasts a session, so that the next can
@@ -77,7 +74,9 @@ public final class LastHeard {
   /** Returns null if nothing has been heard of a gauge. */
   @Nullable Held of(String gauge) {
     int entry = names.indexOf(gauge) * FIELDS;
-    return entry < 0 || entries[entry + UNTIL] == NEVER ? null : new Held(new Range(end(entry + LO), end(entry + HI)), entries[entry + UNTIL]);
+    return entry < 0 || entries[entry + UNTIL] == NEVER
+        ? null
+        : new Held(new Range(end(entry + LO), end(entry + HI)), entries[entry + UNTIL]);
   }
 
   private void hold(int entry, double lo, double hi, long untilUs, boolean replaces) {

@@ -1,12 +1,14 @@
 package io.leeway.relay.evidence;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a number by a source and a column. It is a plain table, unless that would be very large. */
+/**
+ * Finds a number by a source and a column. It is a plain table, unless that would be very large.
+ */
 final class ReadingIndex {
   static final int NONE = Integer.MIN_VALUE;
 
@@ -26,7 +28,9 @@ final class ReadingIndex {
   }
 
   int get(int source, int column) {
-    return sparse == null ? table[column * sources + source] : sparse.getOrDefault((long) column * sources + source, NONE);
+    return sparse == null
+        ? table[column * sources + source]
+        : sparse.getOrDefault((long) column * sources + source, NONE);
   }
 
   void put(int source, int column, int number) {

@@ -12,7 +12,6 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.model.keyed.RowCombiner;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
-import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;

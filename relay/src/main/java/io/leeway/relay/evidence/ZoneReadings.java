@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
 import io.leeway.model.roster.KeyValidator;
-import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
@@ -12,8 +11,6 @@ import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -200,7 +197,10 @@ final class ZoneReadings {
     } else if (said == Readings.OF_OLD_AGENT) {
       return ~Unknown.AGENT_OUTDATED.ordinal();
     }
-    int screen = columns.screenOf(column) == Columns.NONE ? ReadingIndex.NONE : numbers.get(source, columns.screenOf(column));
+    int screen =
+        columns.screenOf(column) == Columns.NONE
+            ? ReadingIndex.NONE
+            : numbers.get(source, columns.screenOf(column));
     if (screen > NO_SERIES && sizes.getInt(screen) == 0) {
       return NO_SERIES;
     }

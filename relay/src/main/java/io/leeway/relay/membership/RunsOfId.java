@@ -127,9 +127,13 @@ final class RunsOfId {
     // young to have succeeded it there is taken for a restart all the same.
     boolean isRestarting =
         run.isAlive(nowUs, timetable)
-            && run.firstHeardAtUs + RunTimes.successionUs(timetable) + timetable.leaseUs() > servingSinceUs;
+            && run.firstHeardAtUs + RunTimes.successionUs(timetable) + timetable.leaseUs()
+                > servingSinceUs;
     boolean mayOverlapRecord =
-        recorded != RunId.UNKNOWN && run.replaces != recorded && !isRestarting && run.firstHeardAtUs < servingSinceUs;
+        recorded != RunId.UNKNOWN
+            && run.replaces != recorded
+            && !isRestarting
+            && run.firstHeardAtUs < servingSinceUs;
     return mayOverlapRecord || others(run).anyMatch(run::overlaps)
         ? RunState.TWIN
         : RunState.JOINING;

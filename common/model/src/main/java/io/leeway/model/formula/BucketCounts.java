@@ -1,15 +1,14 @@
 package io.leeway.model.formula;
 
-import java.util.BitSet;
-import java.util.List;
-import java.util.Map;
-import io.leeway.protocol.number.Range;
-
 import static io.leeway.protocol.number.Range.productAtMost;
 import static io.leeway.protocol.number.Range.sumAtLeast;
 import static io.leeway.protocol.number.Range.sumAtMost;
 
 import io.leeway.model.formula.Bucket.Interpolation;
+import io.leeway.protocol.number.Range;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Makes a {@link Histogram} of the counts of its buckets. One of these serves histogram after
@@ -43,7 +42,10 @@ final class BucketCounts {
         return Range.exactly(Histogram.parse(label));
       }
       String[] edges = label.split(",", -1);
-      Range span = edges.length == 2 ? new Range(Histogram.parse(edges[0]), Histogram.parse(edges[1])) : Range.ALL;
+      Range span =
+          edges.length == 2
+              ? new Range(Histogram.parse(edges[0]), Histogram.parse(edges[1]))
+              : Range.ALL;
       return span.lo() <= span.hi() ? span : Range.ALL;
     }
   }
@@ -61,7 +63,13 @@ final class BucketCounts {
   /** Takes the counts of the buckets by their labels. */
   static Histogram histogramOf(double q, Kind kind, Map<String, Sample> byLabel) {
     BucketCounts counts = new BucketCounts();
-    byLabel.forEach((label, count) -> counts.add(kind.spanOf(label), count.orZero().lo(), count.orZero().hi(), count.presence() == Truth.TRUE));
+    byLabel.forEach(
+        (label, count) ->
+            counts.add(
+                kind.spanOf(label),
+                count.orZero().lo(),
+                count.orZero().hi(),
+                count.presence() == Truth.TRUE));
     return counts.toHistogram(q, kind);
   }
 
@@ -125,7 +133,9 @@ final class BucketCounts {
     }
   }
 
-  /** Prometheus raises a count that falls to the highest before it, and each count allows for that. */
+  /**
+   * Prometheus raises a count that falls to the highest before it, and each count allows for that.
+   */
   private void fromClassic(double q) {
     double most = -INFINITY;
     for (int bucket = 0; bucket < sums.size(); bucket++) {
@@ -145,7 +155,8 @@ final class BucketCounts {
     for (int bucket = 0; bucket < last; bucket++) {
       boolean isCertain = !doubtful.get(bucket);
       least = isCertain ? Math.min(least, sums.lo(bucket)) : least;
-      remainders.set(bucket + 1, isCertain ? least : -INFINITY, isCertain ? sums.hi(bucket) : INFINITY);
+      remainders.set(
+          bucket + 1, isCertain ? least : -INFINITY, isCertain ? sums.hi(bucket) : INFINITY);
       hasTotal &= Math.max(0, sums.lo(bucket)) <= sums.hi(last);
     }
     Range total = hasTotal ? sums.get(last) : Range.ALL;
@@ -183,9 +194,9 @@ final class BucketCounts {
   }
 
   /**
-   * Adds a share of the counts on one side of each edge to its remainder. A remainder is q times the
-   * count above its edge, less 1 - q times the count up to it. That uses each count once, so its
-   * doubt is not multiplied, and empty buckets leave exactly zero.
+   * Adds a share of the counts on one side of each edge to its remainder. A remainder is q times
+   * the count above its edge, less 1 - q times the count up to it. That uses each count once, so
+   * its doubt is not multiplied, and empty buckets leave exactly zero.
    */
   private void addRunningShares(int first, int step, double shareLo, double shareHi) {
     double lo = 0;
@@ -193,10 +204,12 @@ final class BucketCounts {
     for (int bucket = first; bucket >= 0 && bucket < sums.size(); bucket += step) {
       lo = sumAtMost(lo, sums.lo(bucket));
       hi = sumAtLeast(hi, sums.hi(bucket));
-      result.remainders().plus(
-          step > 0 ? bucket + 1 : bucket,
-          productAtMost(shareLo, shareLo < 0 ? hi : lo),
-          0 - productAtMost(-shareHi, shareHi < 0 ? lo : hi));
+      result
+          .remainders()
+          .plus(
+              step > 0 ? bucket + 1 : bucket,
+              productAtMost(shareLo, shareLo < 0 ? hi : lo),
+              0 - productAtMost(-shareHi, shareHi < 0 ? lo : hi));
     }
   }
 

@@ -1,14 +1,11 @@
 package io.leeway.model.formula;
 
-import java.util.BitSet;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntComparator;
-
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.protocol.number.Range;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.IntSummaryStatistics;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -91,16 +88,24 @@ final class Buckets {
     sortAt(coarsest < finest ? coarsest : NO_SCALE);
     for (int place = 0; place < rising.size(); place++) {
       int index = rising.getInt(place);
-      Interpolation own = coarsestCertain == coarsest ? interpolations.get(index) : Interpolation.UNKNOWN;
-      merge(scaled.lo(index), scaled.hi(index), possible(own, scaled.lo(index), scaled.hi(index)), histogram);
+      Interpolation own =
+          coarsestCertain == coarsest ? interpolations.get(index) : Interpolation.UNKNOWN;
+      merge(
+          scaled.lo(index),
+          scaled.hi(index),
+          possible(own, scaled.lo(index), scaled.hi(index)),
+          histogram);
     }
   }
 
-  private static void merge(double lower, double upper, Interpolation interpolation, Histogram into) {
+  private static void merge(
+      double lower, double upper, Interpolation interpolation, Histogram into) {
     int last = into.size() - 1;
     if (last < 0 || (lower >= into.upper(last) && upper != into.upper(last))) {
       into.addBucket(lower, upper, interpolation);
-    } else if (lower != into.lower(last) || upper != into.upper(last) || interpolation != into.interpolation(last)) {
+    } else if (lower != into.lower(last)
+        || upper != into.upper(last)
+        || interpolation != into.interpolation(last)) {
       into.blurLastBucket(upper);
     }
   }
@@ -129,7 +134,9 @@ final class Buckets {
   }
 
   private static Interpolation possible(Interpolation wanted, double lower, double upper) {
-    return wanted == Interpolation.LOGARITHMIC && !isScale(upper / lower) ? Interpolation.UNKNOWN : wanted;
+    return wanted == Interpolation.LOGARITHMIC && !isScale(upper / lower)
+        ? Interpolation.UNKNOWN
+        : wanted;
   }
 
   private static boolean isScale(double ratio) {

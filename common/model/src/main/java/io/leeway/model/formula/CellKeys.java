@@ -1,9 +1,8 @@
 package io.leeway.model.formula;
 
+import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.number.Range;
-
-import io.leeway.model.formula.Bucket.Interpolation;
 
 /**
  * The keys of {@link HistogramCells}. Each is its histogram's key with four numbers: the edges of a
@@ -18,7 +17,9 @@ final class CellKeys {
   private static final Interpolation[] INTERPOLATIONS = Interpolation.values();
 
   /** It overlaps every bucket. */
-  private static final Key NONSENSE = Key.NONE.withEdges(Range.ALL.lo(), Range.ALL.hi(), AFTER_ALL, Interpolation.UNKNOWN.ordinal());
+  private static final Key NONSENSE =
+      Key.NONE.withEdges(
+          Range.ALL.lo(), Range.ALL.hi(), AFTER_ALL, Interpolation.UNKNOWN.ordinal());
 
   private CellKeys() {}
 
@@ -34,7 +35,9 @@ final class CellKeys {
     spell(lower, upper, upper, Interpolation.UNKNOWN, edges);
   }
 
-  /** Returns a key that the other methods can read. A relay made this one, so it may be anything. */
+  /**
+   * Returns a key that the other methods can read. A relay made this one, so it may be anything.
+   */
   static Key checked(Key cell) {
     boolean makesSense =
         cell.edges() == EDGES

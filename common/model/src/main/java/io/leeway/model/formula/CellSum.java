@@ -1,19 +1,18 @@
 package io.leeway.model.formula;
 
+import io.leeway.model.formula.Bucket.Interpolation;
+import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.number.Range;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collection;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntFunction;
-import it.unimi.dsi.fastutil.ints.IntList;
-import io.leeway.protocol.keyed.Key;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import io.leeway.protocol.number.Range;
-import io.leeway.model.work.WorkMeter;
-
-import io.leeway.model.formula.Bucket.Interpolation;
 
 /** The {@linkplain HistogramCells cells} of one histogram, summed over some groups of servers. */
 final class CellSum {
@@ -28,7 +27,8 @@ final class CellSum {
    *
    * @param sums gives null for a cell that is certainly not there
    */
-  static Collection<CellSum> byHistogram(int cells, IntFunction<Key> keys, IntFunction<@Nullable Sample> sums) {
+  static Collection<CellSum> byHistogram(
+      int cells, IntFunction<Key> keys, IntFunction<@Nullable Sample> sums) {
     Map<List<String>, CellSum> histograms = new LinkedHashMap<>();
     for (int place = 0; place < cells; place++) {
       Sample sum = sums.apply(place);
@@ -48,7 +48,11 @@ final class CellSum {
     cells.add(cell);
     sums.add(value.lo(), value.hi());
     if (!CellKeys.isBeforeAll(cell)) {
-      buckets.add(CellKeys.lower(cell), CellKeys.upper(cell), CellKeys.interpolation(cell), sum.presence() == Truth.TRUE);
+      buckets.add(
+          CellKeys.lower(cell),
+          CellKeys.upper(cell),
+          CellKeys.interpolation(cell),
+          sum.presence() == Truth.TRUE);
       isClassic |= CellKeys.interpolation(cell) == Interpolation.LINEAR;
     }
   }

@@ -1,18 +1,17 @@
 package io.leeway.model.formula;
 
+import io.leeway.model.formula.Bucket.Interpolation;
+import io.leeway.model.formula.BucketCounts.Kind;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.expression.Aggregation;
-import java.util.Arrays;
 import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.model.keyed.KeyedSummary;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import io.leeway.protocol.number.Range;
 import io.leeway.protocol.keyed.Rows;
-
-import io.leeway.model.formula.Bucket.Interpolation;
-import io.leeway.model.formula.BucketCounts.Kind;
+import io.leeway.protocol.number.Range;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Turns sums of buckets into {@link HistogramCells}. One writer serves subject after subject, and
@@ -27,7 +26,9 @@ public final class CellWriter {
   private final BucketCounts counts = new BucketCounts();
   private final double[] edges = new double[CellKeys.EDGES];
 
-  /** Each cell of the row, after its histogram's key, so that sorting puts a histogram's together. */
+  /**
+   * Each cell of the row, after its histogram's key, so that sorting puts a histogram's together.
+   */
   private final LongArrayList byHistogram = new LongArrayList();
 
   private KeyTable keys = new KeyTable();
@@ -39,7 +40,8 @@ public final class CellWriter {
    * @param buckets the exact sum of the servers' buckets, as this expression gives them
    * @param window the buckets that do not reach into this range are left out
    */
-  public void write(Rows buckets, int row, Aggregation sum, double q, Range window, int servers, Rows into) {
+  public void write(
+      Rows buckets, int row, Aggregation sum, double q, Range window, int servers, Rows into) {
     List<String> by = sum.by().labels();
     int index = by.indexOf(HistogramQuantile.bucketLabel(by));
     if (buckets.rest(row) != Rows.ABSENT || index < 0) {
@@ -61,8 +63,8 @@ public final class CellWriter {
 
   /**
    * Adds a histogram's remainders. The buckets on each side of the window are covered by one cell,
-   * whose value is zero and means nothing, so that changes there change no cell. At least one bucket
-   * stays, to show the histogram's scale.
+   * whose value is zero and means nothing, so that changes there change no cell. At least one
+   * bucket stays, to show the histogram's scale.
    *
    * @param key the histogram's, to which each cell adds its edges
    */
@@ -94,9 +96,15 @@ public final class CellWriter {
       if (edge == 0) {
         CellKeys.spell(-INFINITY, -INFINITY, until, Interpolation.UNKNOWN, edges);
       } else {
-        CellKeys.spell(histogram.lower(edge - 1), histogram.upper(edge - 1), until, histogram.interpolation(edge - 1), edges);
+        CellKeys.spell(
+            histogram.lower(edge - 1),
+            histogram.upper(edge - 1),
+            until,
+            histogram.interpolation(edge - 1),
+            edges);
       }
-      into.add(table.withEdges(key, edges), remainders.lo(edge), remainders.hi(edge), surely, possibly);
+      into.add(
+          table.withEdges(key, edges), remainders.lo(edge), remainders.hi(edge), surely, possibly);
     }
     if (end < size) {
       CellKeys.spellCovering(histogram.lower(end), INFINITY, edges);
@@ -117,9 +125,16 @@ public final class CellWriter {
         Range span = labels[buckets.key(cell)].span;
         // A count with an open end may be a NaN, and so may be anything.
         boolean isOpen = Double.isInfinite(buckets.lo(cell)) || Double.isInfinite(buckets.hi(cell));
-        counts.add(span, isOpen ? -INFINITY : buckets.lo(cell), isOpen ? INFINITY : buckets.hi(cell), buckets.surely(cell) > 0);
+        counts.add(
+            span,
+            isOpen ? -INFINITY : buckets.lo(cell),
+            isOpen ? INFINITY : buckets.hi(cell),
+            buckets.surely(cell) > 0);
         exists |= buckets.surely(cell) > 0;
-        areAlike &= buckets.surely(cell) == holders && buckets.possibly(cell) == holders && !Double.isNaN(span.hi());
+        areAlike &=
+            buckets.surely(cell) == holders
+                && buckets.possibly(cell) == holders
+                && !Double.isNaN(span.hi());
       }
       add(counts.toHistogram(q, kind), window, histogram, exists ? servers : 0, servers, into);
       areAlike &= !counts.hasAddedCounts();
@@ -135,7 +150,8 @@ public final class CellWriter {
     byHistogram.clear();
     for (int cell = buckets.start(row); cell < buckets.end(row); cell++) {
       if (buckets.possibly(cell) > 0) {
-        byHistogram.add((long) labelOf(buckets.key(cell), index, kind).histogram << Integer.SIZE | cell);
+        byHistogram.add(
+            (long) labelOf(buckets.key(cell), index, kind).histogram << Integer.SIZE | cell);
       }
     }
     Arrays.sort(byHistogram.elements(), 0, byHistogram.size());
@@ -149,7 +165,12 @@ public final class CellWriter {
     Label known = labels[key];
     if (known == null || known.index != index || known.isExponential != isExponential) {
       Key bucket = keys.key(key);
-      labels[key] = new Label(index, isExponential, keys.numberOf(bucket.with(index, "")), kind.spanOf(bucket.values().get(index)));
+      labels[key] =
+          new Label(
+              index,
+              isExponential,
+              keys.numberOf(bucket.with(index, "")),
+              kind.spanOf(bucket.values().get(index)));
     }
     return labels[key];
   }

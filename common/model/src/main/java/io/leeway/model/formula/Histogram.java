@@ -2,16 +2,8 @@ package io.leeway.model.formula;
 
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.protocol.number.Range;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * A histogram, as one quantile sees it. The <i>remainder</i> at an edge is the quantile's rank less
@@ -221,7 +213,9 @@ final class Histogram {
       double trial = Math.sqrt(passing) * Math.sqrt(failing);
       blurred.blur(this, 2 * trial);
       boolean isLocal = blurred.highestBucket() - blurred.lowestBucket() < MOST_BUCKETS_REACHED;
-      if (isLocal && !blurred.valueOrAll().isOpen() && blurred.blur(this, trial).value().width() <= width) {
+      if (isLocal
+          && !blurred.valueOrAll().isOpen()
+          && blurred.blur(this, trial).value().width() <= width) {
         passing = trial;
         tolerance = trial;
       } else {

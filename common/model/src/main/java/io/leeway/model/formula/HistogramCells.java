@@ -1,12 +1,5 @@
 package io.leeway.model.formula;
 
-import java.util.Collection;
-import it.unimi.dsi.fastutil.ints.IntList;
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.protocol.keyed.Rows;
-import java.util.function.UnaryOperator;
-
-import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.Aggregation;
@@ -16,20 +9,21 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +69,8 @@ public final class HistogramCells {
   }
 
   /** Returns the cells that {@link CellWriter#write} gives. */
-  public static KeyedSummary of(KeyedSummary buckets, Aggregation sum, double q, Range window, int servers) {
+  public static KeyedSummary of(
+      KeyedSummary buckets, Aggregation sum, double q, Range window, int servers) {
     Rows counts = new Rows(new KeyTable());
     Rows cells = new Rows(counts.keys());
     buckets.copyTo(counts, 0);
@@ -91,15 +86,15 @@ public final class HistogramCells {
    * @param windows from {@link #windowsFor}. A histogram that has one keeps the buckets around it
    *     instead
    */
-  public static KeyedSummary fit(
-      KeyedSummary cells, double q, Set<Key> windows) {
+  public static KeyedSummary fit(KeyedSummary cells, double q, Set<Key> windows) {
     if (cells.hasRest() || KeyedSummary.canList(cells.listed())) {
       return cells;
     }
     Map<CellSum, Histogram> histograms = new LinkedHashMap<>();
     WorkMeter meter = new WorkMeter(MAX_PLANNING_STEPS);
     try {
-      byHistogram(cells, UnaryOperator.identity()).forEach(sum -> histograms.put(sum, sum.toHistogram(q, meter)));
+      byHistogram(cells, UnaryOperator.identity())
+          .forEach(sum -> histograms.put(sum, sum.toHistogram(q, meter)));
     } catch (WorkMeter.Overrun e) {
       return cells;
     }
@@ -115,12 +110,21 @@ public final class HistogramCells {
         Key key = histogramOf(cells.key(places.getInt(0)));
         // Unknown buckets would not show whether it is classic.
         if (histogram.isDefined() != Truth.TRUE || histogram.areUnknown(0, histogram.size())) {
-          places.forEach((int at) -> fewer.add(fewer.keys().numberOf(cells.key(at)), cells.lo(at), cells.hi(at), cells.surely(at), cells.possibly(at)));
+          places.forEach(
+              (int at) ->
+                  fewer.add(
+                      fewer.keys().numberOf(cells.key(at)),
+                      cells.lo(at),
+                      cells.hi(at),
+                      cells.surely(at),
+                      cells.possibly(at)));
         } else {
           Range window = planned.get(key.values());
           writer.add(
               histogram,
-              window == null ? histogram.bucketsAround(margin) : histogram.bucketsAround(window, margin),
+              window == null
+                  ? histogram.bucketsAround(margin)
+                  : histogram.bucketsAround(window, margin),
               fewer.keys().numberOf(key),
               places.intStream().map(cells::surely).max().orElse(0),
               places.intStream().map(cells::possibly).max().orElse(0),
@@ -166,8 +170,7 @@ public final class HistogramCells {
    * @param cells the sum over all zones
    * @param held the result of the last call
    */
-  public static Set<Key> windowsFor(
-      KeyedSummary cells, double q, Set<Key> held) {
+  public static Set<Key> windowsFor(KeyedSummary cells, double q, Set<Key> held) {
     Map<List<String>, Range> before = windowsByHistogram(held);
     double[] edges = new double[CellKeys.EDGES];
     Set<Key> windows = new TreeSet<>();
@@ -175,7 +178,10 @@ public final class HistogramCells {
     try {
       for (CellSum sum : byHistogram(cells, Sample::atMiddle)) {
         Key key = keyOf(sum, cells);
-        Range next = cells.hasRest() ? middleBucket(sum) : nextWindow(q, sum, before.containsKey(key.values()), meter);
+        Range next =
+            cells.hasRest()
+                ? middleBucket(sum)
+                : nextWindow(q, sum, before.containsKey(key.values()), meter);
         if (next != null) {
           CellKeys.spellCovering(next.lo(), next.hi(), edges);
           windows.add(key.withEdges(edges));
@@ -208,7 +214,8 @@ public final class HistogramCells {
   /** Returns the middle one of the buckets that some zone has kept, or null if there are none. */
   private static @Nullable Range middleBucket(CellSum sum) {
     List<Range> spans =
-        sum.cells().stream().map(CellKeys::span)
+        sum.cells().stream()
+            .map(CellKeys::span)
             .filter(span -> !span.isOpen())
             .sorted(Comparator.comparingDouble(Range::hi).thenComparingDouble(Range::lo))
             .toList();
@@ -218,7 +225,9 @@ public final class HistogramCells {
   /** Terms that share a subject may each have a window for one histogram. */
   private static Map<List<String>, Range> windowsByHistogram(Set<Key> windows) {
     Map<List<String>, Range> ranges = new HashMap<>();
-    windows.forEach(window -> ranges.merge(window.values(), CellKeys.span(CellKeys.checked(window)), Range::hull));
+    windows.forEach(
+        window ->
+            ranges.merge(window.values(), CellKeys.span(CellKeys.checked(window)), Range::hull));
     return ranges;
   }
 
@@ -235,6 +244,12 @@ public final class HistogramCells {
     return CellSum.byHistogram(
         cells.size(),
         cells::key,
-        at -> cells.possibly(at) == 0 ? null : change.apply(cells.surely(at) > 0 ? Sample.certain(cells.range(at)) : Sample.possible(cells.range(at))));
+        at ->
+            cells.possibly(at) == 0
+                ? null
+                : change.apply(
+                    cells.surely(at) > 0
+                        ? Sample.certain(cells.range(at))
+                        : Sample.possible(cells.range(at))));
   }
 }

@@ -1,7 +1,5 @@
 package io.leeway.model.formula;
 
-import java.util.function.Supplier;
-
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.NumericLabels;
@@ -13,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -77,18 +76,30 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
       BucketCounts.Kind kind = BucketCounts.Kind.of(operand.labels());
       return buckets.reduceBy(
           labels(),
-          part -> quantileOf(new Sample(null, part.existence(), part.presence()), part, () -> BucketCounts.histogramOf(q, kind, byBucket(part)), inputs));
+          part ->
+              quantileOf(
+                  new Sample(null, part.existence(), part.presence()),
+                  part,
+                  () -> BucketCounts.histogramOf(q, kind, byBucket(part)),
+                  inputs));
     }
     Map<Labels, Sample> quantiles = new HashMap<>();
     List<String> labels = labels();
     for (CellSum sum : CellSum.byHistogram(buckets.size(), buckets::key, buckets::sample)) {
-      boolean exists = sum.places().intStream().anyMatch(at -> buckets.sample(at).exists() == Truth.TRUE);
+      boolean exists =
+          sum.places().intStream().anyMatch(at -> buckets.sample(at).exists() == Truth.TRUE);
       quantiles.put(
           buckets.labels(sum.places().getInt(0)).only(labels),
-          quantileOf(exists ? Sample.certain(null) : Sample.possible(null), buckets, () -> sum.toHistogram(q, inputs.meter()), inputs));
+          quantileOf(
+              exists ? Sample.certain(null) : Sample.possible(null),
+              buckets,
+              () -> sum.toHistogram(q, inputs.meter()),
+              inputs));
     }
     Sample others = buckets.unlisted() == null ? null : Sample.possible(Range.ALL);
-    return labels.isEmpty() ? Vector.of(quantiles.getOrDefault(Labels.NONE, others)) : new Vector(quantiles, others);
+    return labels.isEmpty()
+        ? Vector.of(quantiles.getOrDefault(Labels.NONE, others))
+        : new Vector(quantiles, others);
   }
 
   @Override
@@ -111,7 +122,11 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
     for (CellSum sum : CellSum.byHistogram(cells.size(), cells::key, cells::sample)) {
       // The cells of one histogram differ only in their edges, so they have the same labels.
       Labels group = cells.labels(sum.places().getInt(0));
-      widths.put(group, 2 * sum.toHistogram(q, meter).toleranceFor(allowed.getOrDefault(group.only(labels), 0.0)));
+      widths.put(
+          group,
+          2
+              * sum.toHistogram(q, meter)
+                  .toleranceFor(allowed.getOrDefault(group.only(labels), 0.0)));
     }
     return widths;
   }
@@ -124,7 +139,8 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
     return counts;
   }
 
-  private static Sample quantileOf(Sample quantile, Vector buckets, Supplier<Histogram> whole, Inputs inputs) {
+  private static Sample quantileOf(
+      Sample quantile, Vector buckets, Supplier<Histogram> whole, Inputs inputs) {
     if (buckets.unlisted() != null) {
       // There may be any other buckets, with any edges.
       return quantile.withRange(Range.ALL);

@@ -1,7 +1,7 @@
 package io.leeway.model.formula;
 
-import java.util.Arrays;
 import io.leeway.protocol.number.Range;
+import java.util.Arrays;
 
 /** A list of ranges, which are held in one array. */
 final class Ranges {

@@ -1,11 +1,10 @@
 package io.leeway.model.keyed;
 
-import io.leeway.protocol.number.Range;
-
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 
 /**

@@ -33,16 +33,15 @@ class HistogramPlanningTest {
             Range.ALL,
             1);
     List<KeyedValue> overlapping =
-        honest.listed().stream()
-            .map(cell -> cell.withKey(toTheEnd(cell.key())))
-            .toList();
+        honest.listed().stream().map(cell -> cell.withKey(toTheEnd(cell.key()))).toList();
 
     assertThat(reachOf(honest).isOpen()).isFalse();
     assertThat(reachOf(new KeyedSummary(overlapping, null))).isEqualTo(Range.ALL);
   }
 
   private static Key toTheEnd(Key cell) {
-    return cell.withoutEdges().withEdges(cell.edge(0), cell.edge(1), CellKeys.AFTER_ALL, cell.edge(3));
+    return cell.withoutEdges()
+        .withEdges(cell.edge(0), cell.edge(1), CellKeys.AFTER_ALL, cell.edge(3));
   }
 
   private static Range reachOf(KeyedSummary cells) {

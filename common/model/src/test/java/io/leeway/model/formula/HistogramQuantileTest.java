@@ -1,17 +1,14 @@
 package io.leeway.model.formula;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.protocol.keyed.Rows;
-
-import io.leeway.model.formula.BucketCounts.Kind;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.leeway.model.formula.BucketCounts.Kind;
 import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,12 +97,13 @@ class HistogramQuantileTest {
 
     assertThat(sum.isDefined()).isNotEqualTo(Truth.FALSE);
     if (sum.isDefined() == Truth.TRUE) {
-      assertHolds(Sample.certain(sum.value()), BucketCounts.histogramOf(q, Kind.of(labels), all).value().middle());
+      assertHolds(
+          Sample.certain(sum.value()),
+          BucketCounts.histogramOf(q, Kind.of(labels), all).value().middle());
     }
   }
 
-  private static void addNearQuantile(
-      Map<Key, Sample> sums, Histogram histogram, Random random) {
+  private static void addNearQuantile(Map<Key, Sample> sums, Histogram histogram, Random random) {
     cellsOf(histogram, histogram.bucketsAround(random.nextInt(4)))
         .forEach((cell, remainder) -> add(sums, cell, remainder));
   }
@@ -192,7 +192,8 @@ class HistogramQuantileTest {
     }
     Arrays.sort(observed);
 
-    assertCellsHold(q, groups, interpolate(index, observed, coarsest), observed[index], true, random);
+    assertCellsHold(
+        q, groups, interpolate(index, observed, coarsest), observed[index], true, random);
   }
 
   @Property(tries = 5_000, seed = "18")
@@ -210,14 +211,17 @@ class HistogramQuantileTest {
       }
       double from = random.nextInt(-5, 5);
       cellsOf(
-              BucketCounts.histogramOf(q, Kind.EXPONENTIAL, counts), new Range(from, from + random.nextInt(4)))
+              BucketCounts.histogramOf(q, Kind.EXPONENTIAL, counts),
+              new Range(from, from + random.nextInt(4)))
           .forEach((cell, remainder) -> add(sums, cell, remainder));
     }
 
     Histogram sum = sumOf(q, sums);
 
     if (sum.isDefined() == Truth.TRUE) {
-      assertHolds(Sample.certain(sum.value()), BucketCounts.histogramOf(q, Kind.EXPONENTIAL, all).value().middle());
+      assertHolds(
+          Sample.certain(sum.value()),
+          BucketCounts.histogramOf(q, Kind.EXPONENTIAL, all).value().middle());
     }
   }
 
@@ -242,7 +246,8 @@ class HistogramQuantileTest {
       }
       double from = random.nextInt(-5, 9);
       cellsOf(
-              BucketCounts.histogramOf(1, Kind.EXPONENTIAL, counts), isSure ? Range.ALL : new Range(from, from + 4))
+              BucketCounts.histogramOf(1, Kind.EXPONENTIAL, counts),
+              isSure ? Range.ALL : new Range(from, from + 4))
           .forEach((cell, remainder) -> add(sums, cell, remainder));
     }
 
@@ -294,7 +299,12 @@ class HistogramQuantileTest {
 
   /** Any windows give a true result. It is exact if they all hold the quantile's bucket. */
   private static void assertCellsHold(
-double q, List<Histogram> groups, double number, double real, boolean areAlike, Random random) {
+      double q,
+      List<Histogram> groups,
+      double number,
+      double real,
+      boolean areAlike,
+      Random random) {
     boolean windowsHoldIt = random.nextBoolean();
     Map<Key, Sample> sums = new HashMap<>();
     for (Histogram group : groups) {
@@ -413,7 +423,9 @@ double q, List<Histogram> groups, double number, double real, boolean areAlike, 
     Rows rows = new Rows(new KeyTable());
     new CellWriter().add(histogram, window, KeyTable.NONE, 1, 1, rows);
     rows.close(0);
-    return IntStream.range(rows.start(0), rows.end(0)).boxed().collect(Collectors.toMap(rows::keyOf, rows::range));
+    return IntStream.range(rows.start(0), rows.end(0))
+        .boxed()
+        .collect(Collectors.toMap(rows::keyOf, rows::range));
   }
 
   private static Histogram sumOf(double q, Map<Key, Sample> sums) {

@@ -27,8 +27,8 @@ public final class ReadingsDecoder {
     boolean begin(long expression);
 
     /**
-     * Returns an object that stands for the test of the expression's keys, or null if they need none.
-     * A key is not put to the same test twice in a row.
+     * Returns an object that stands for the test of the expression's keys, or null if they need
+     * none. A key is not put to the same test twice in a row.
      */
     @Nullable Object testOfKeys();
 
@@ -82,7 +82,9 @@ public final class ReadingsDecoder {
     private Bytes body;
     private Edition edition;
 
-    /** Where each reading ends, once all have been read, so that later digests can pass over some. */
+    /**
+     * Where each reading ends, once all have been read, so that later digests can pass over some.
+     */
     private char[] ends = NO_ENDS;
 
     private Readings(Bytes body, Edition edition) {

@@ -267,7 +267,9 @@ public final class WireReader {
     return length;
   }
 
-  /** Reads a number of up to eight bytes without a branch on its length, which is hard to predict. */
+  /**
+   * Reads a number of up to eight bytes without a branch on its length, which is hard to predict.
+   */
   private long raw() {
     int start = bytes.position();
     long word = bytes.remaining() < Long.BYTES ? -1 : Long.reverseBytes(bytes.getLong(start));

@@ -46,14 +46,10 @@ final class HistogramRules {
     Map<Key, HalfWidth> allowed = new HashMap<>();
     term.allowance()
         .byKey()
-        .forEach(
-            (cell, width) ->
-                allowed.put(HistogramCells.histogramOf(cell), width));
+        .forEach((cell, width) -> allowed.put(HistogramCells.histogramOf(cell), width));
     Range needed =
         HistogramCells.reachOfQuantiles(
-            latest,
-            q,
-            key -> allowed.getOrDefault(key, HalfWidth.NONE).amount());
+            latest, q, key -> allowed.getOrDefault(key, HalfWidth.NONE).amount());
     // Without any slack a window would only cause probes.
     boolean hasSlack = allowed.values().stream().anyMatch(width -> width.amount() > 0);
     Listing held = requireNonNullElse(term.statistics().listing(), Listing.ALL);
@@ -70,9 +66,7 @@ final class HistogramRules {
   private Set<Key> windowsOfEach(KeyedSummary latest, Listing held) {
     boolean mayLackRoom =
         held.window().equals(Range.ALL) || !held.wanted().isEmpty() || latest.unlisted() != null;
-    return mayLackRoom
-        ? HistogramCells.windowsFor(latest, q, held.wanted())
-        : Set.of();
+    return mayLackRoom ? HistogramCells.windowsFor(latest, q, held.wanted()) : Set.of();
   }
 
   private static Range windowAround(Range needed, Range held) {

@@ -115,8 +115,7 @@ final class Summariser {
   /** The keys that a listing wants of histograms are their windows. */
   private void fitHistograms(ResolvedTerm term, HistogramSum sum, Listing listing) {
     if (combiner.weight(Listing.ALL) > KeyedSummary.MAX_WEIGHT) {
-      KeyedSummary fewer =
-          HistogramCells.fit(combiner.uncut(), sum.q(), listing.wanted());
+      KeyedSummary fewer = HistogramCells.fit(combiner.uncut(), sum.q(), listing.wanted());
       combiner.begin(keys, combination, Listing.ALL);
       combiner.add(fewer);
     }
