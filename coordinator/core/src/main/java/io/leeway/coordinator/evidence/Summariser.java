@@ -84,7 +84,7 @@ final class Summariser {
     Rows values = into.values();
     int row = into.size();
     if (term.reduction() instanceof HistogramSum sum) {
-      fitHistograms(term, sum, listing);
+      fitHistograms(sum, listing);
       combiner.write(Listing.ALL, KeyedSummary.MAX_WEIGHT, values, row);
     } else {
       combiner.write(listing, KeyedSummary.MAX_WEIGHT, values, row);
@@ -113,7 +113,7 @@ final class Summariser {
   }
 
   /** The keys that a listing wants of histograms are their windows. */
-  private void fitHistograms(ResolvedTerm term, HistogramSum sum, Listing listing) {
+  private void fitHistograms(HistogramSum sum, Listing listing) {
     if (combiner.weight(Listing.ALL) > KeyedSummary.MAX_WEIGHT) {
       KeyedSummary fewer = HistogramCells.fit(combiner.uncut(), sum.q(), listing.wanted());
       combiner.begin(keys, combination, Listing.ALL);
