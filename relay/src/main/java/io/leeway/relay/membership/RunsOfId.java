@@ -139,6 +139,12 @@ final class RunsOfId {
   void dropEnded(long nowUs, Timetable timetable) {
     List<Run> ended =
         runs.stream().filter(run -> !isRecorded(run) && isOver(run, nowUs, timetable)).toList();
+    for (Run run : ended) {
+      // A digest may still be made of an instant from before the successor was heard.
+      others(run)
+          .filter(next -> !run.hasEnded() && succeeds(next, run, nowUs, timetable))
+          .forEach(next -> next.knownSinceUs = Math.min(next.knownSinceUs, run.knownSinceUs));
+    }
     runs.removeAll(ended);
   }
 

@@ -56,6 +56,18 @@ class HeardRunsTest {
   }
 
   @Test
+  void aSuccessorIsListedAtTheInstantsOfTheUnrecordedRunThatItEnds() {
+    greet(1, inPool("p", 7), false, 0);
+    pass(6);
+    long instantAtUs = nowUs++;
+
+    greet(2, inPool("p", 7), false, 0);
+    pass(1);
+
+    assertThat(runs.listAt(instantAtUs, List.of(), nowUs).named()).hasSize(1);
+  }
+
+  @Test
   void aRefusedTokenStaysSoWhateverTheStandbyMadeOfItUntilItsAgentStops() {
     runs.onKeyRequest(inPool("p", 0), RunState.TOKEN_REFUSED, nowUs);
     runs.onOverheard(
