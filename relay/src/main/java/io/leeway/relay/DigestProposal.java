@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses what one digest passes on: each subject that has left its filters or was probed. A group
  * costs one report however much is said of it, so its other subjects are then given new centres
- * too.
+ * too. A subject that lacks a {@linkplain Dropouts dropout} is passed on for its instant alone.
  */
 final class DigestProposal implements DigestChecker.Proposal {
   /** Rounding may take one part in two to this power of a cell's slack. */
@@ -43,7 +43,12 @@ final class DigestProposal implements DigestChecker.Proposal {
   /**
    * A cell that is in a budget is sent sooner, since the width that it frees is given out again.
    */
-  private static final double USED_IF_BUDGETED = 0.1;
+  private static final double USED_IF_BUDGETED = 0.2;
+
+  /** A new centre is at most this share of its slack away from the value that is sent. */
+  private static final double FURTHEST_LEAN = 0.7;
+
+  private static final int FEW = 16;
 
   private final TrueTallies truth;
   private final Tallies tallies;
@@ -53,16 +58,27 @@ final class DigestProposal implements DigestChecker.Proposal {
   private final BitSet numbers;
   private final IntFunction<@Nullable Listing> probes;
   private final boolean mayScale;
+  private final @Nullable Forecasts forecasts;
+
+  /** The numbers of the subjects that lack no dropout. */
+  private final BitSet steady;
 
   /** Marks the filters of one subject whose keys have values. */
   private final BitSet matched = new BitSet();
 
   /**
-   * Takes the listing with which each subject was probed, if it was, and whether the digest may
-   * have scale factors.
+   * Takes the listing with which each subject was probed, if it was, whether the digest may have
+   * scale factors, the sources that have dropped out, and the forecasts if the instant is the
+   * latest beat.
    */
   DigestProposal(
-      TrueTallies truth, Layout layout, IntFunction<@Nullable Listing> probes, boolean mayScale) {
+      TrueTallies truth,
+      Layout layout,
+      IntFunction<@Nullable Listing> probes,
+      boolean mayScale,
+      BitSet dropouts,
+      @Nullable Forecasts forecasts) {
+    this.forecasts = forecasts;
     this.truth = truth;
     this.tallies = truth.all();
     this.values = tallies.values();
@@ -71,11 +87,22 @@ final class DigestProposal implements DigestChecker.Proposal {
     this.numbers = truth.numbers();
     this.probes = probes;
     this.mayScale = mayScale;
+    this.steady = truth.numbers();
+    if (!dropouts.isEmpty()) {
+      numbers.stream()
+          .filter(number -> subject(number).sources().anyIn(dropouts))
+          .forEach(steady::clear);
+    }
   }
 
   @Override
   public List<ScaleFactor> scaleFactors() {
-    return mayScale ? ScaleFactors.find(tallies, numbers, layout) : List.of();
+    List<ScaleFactor> factors = mayScale ? ScaleFactors.find(tallies, steady, layout) : List.of();
+    if (forecasts != null) {
+      forecasts.onScaled(factors, layout);
+      forecasts.observe(values, steady, layout);
+    }
+    return factors;
   }
 
   @Override
@@ -91,7 +118,9 @@ final class DigestProposal implements DigestChecker.Proposal {
     }
     for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
       if (needed.get(number)
-          || (!layout.rule(number).isExact() && reported.contains(subject(number).sources()))) {
+          || (steady.get(number)
+              && !layout.rule(number).isExact()
+              && reported.contains(subject(number).sources()))) {
         propose(number, needed.get(number), filters.values(), updates);
       }
     }
@@ -123,7 +152,26 @@ final class DigestProposal implements DigestChecker.Proposal {
           tallies.extraSeries(number),
           hasNewPeak(number) ? tallies.peak(number) : Double.NaN,
           kind == Kind.PROBED ? RowCodec.MOST_BITS : bitsFor(rows, number));
+      if (!steady.get(number)) {
+        updates.keepCentresOfLast();
+      } else if (forecasts != null) {
+        updates.leanLast(leanOf(rows, number, forecasts.driftOf(number)));
+      }
     }
+  }
+
+  /** Returns as much of a drift as leaves each of an update's values well inside its new filter. */
+  private double leanOf(Rows rows, int number, double drift) {
+    Rule rule = layout.rule(number);
+    double most = Math.abs(drift);
+    for (int cell = rows.start(number); cell < rows.end(number) && most > 0; cell++) {
+      double value = Math.abs(rows.middle(cell));
+      double reach = rule.reachOf(rows.keyOf(cell), value, Combination.SUM);
+      // A filter that reaches a whole number either way holds most counts if its centre is whole.
+      boolean isCount = reach == Math.rint(reach) && reach < FEW;
+      most = value > 0 ? Math.min(most, isCount ? 0 : FURTHEST_LEAN * reach / value) : most;
+    }
+    return Math.copySign(most, drift);
   }
 
   /** A cell that is roaming, or is just as it was, gains nothing from a new centre. */

@@ -32,6 +32,12 @@ public final class Updates {
   private static final int HAS_UNKNOWN = 4;
   private static final int HAS_PEAK = 8;
   private static final int HAS_EXTRA_SERIES = 16;
+  private static final int KEEPS_CENTRES = 32;
+  private static final int LEANS = 64;
+
+  /** A lean is sent as a whole number of these shares. */
+  private static final double LEAN_STEP = 0x1p-11;
+
   private static final Kind[] KINDS = Kind.values();
 
   /** An element can take one byte on the wire and fifty in memory. */
@@ -44,6 +50,8 @@ public final class Updates {
   private final IntList extraSeries = new IntArrayList();
   private final DoubleArrayList peaks = new DoubleArrayList();
   private final IntList bits = new IntArrayList();
+  private final IntList leans = new IntArrayList();
+  private final BitSet keepingCentres = new BitSet();
 
   /* These number the keys of the digest that is being written or read, in order of their first use. */
   private final IntList keysByName = new IntArrayList();
@@ -62,6 +70,8 @@ public final class Updates {
     extraSeries.clear();
     peaks.clear();
     bits.clear();
+    leans.clear();
+    keepingCentres.clear();
   }
 
   /** Returns the values, in which each update has the row of its subject's number. */
@@ -78,6 +88,28 @@ public final class Updates {
     extraSeries.add(extra);
     peaks.add(peak);
     bits.add(mostBits);
+    leans.add(0);
+  }
+
+  /**
+   * Has the last update hold for its instant alone, even in a digest whose others become centres.
+   */
+  public void keepCentresOfLast() {
+    keepingCentres.set(size() - 1);
+  }
+
+  /** Has the last update's values become centres once they have grown by about this share. */
+  public void leanLast(double share) {
+    leans.set(size() - 1, (int) (Math.max(-0.5, Math.min(0.5, share)) / LEAN_STEP));
+  }
+
+  /** Returns what an update's values are multiplied by as they become centres. */
+  public double factorOfCentres(int index) {
+    return 1 + LEAN_STEP * leans.getInt(index);
+  }
+
+  public boolean keepsCentres(int index) {
+    return keepingCentres.get(index);
   }
 
   public int size() {
@@ -177,6 +209,8 @@ public final class Updates {
   private void write(int index, IntUnaryOperator nameOf, WireWriter out) {
     out.octet(
         kind(index).ordinal()
+            | (keepsCentres(index) ? KEEPS_CENTRES : 0)
+            | (leans.getInt(index) == 0 ? 0 : LEANS)
             | (unknown(index).isEmpty() ? 0 : HAS_UNKNOWN)
             | (extraSeries(index) == 0 ? 0 : HAS_EXTRA_SERIES)
             | (Double.isNaN(peak(index)) ? 0 : HAS_PEAK));
@@ -190,6 +224,9 @@ public final class Updates {
     }
     if (!Double.isNaN(peak(index))) {
       out.float64(peak(index));
+    }
+    if (leans.getInt(index) != 0) {
+      out.signed(leans.getInt(index));
     }
   }
 
@@ -223,5 +260,7 @@ public final class Updates {
         (flags & HAS_EXTRA_SERIES) == 0 ? 0 : in.index(),
         (flags & HAS_PEAK) == 0 ? Double.NaN : in.float64(),
         RowCodec.MOST_BITS);
+    keepingCentres.set(size() - 1, (flags & KEEPS_CENTRES) != 0);
+    leanLast((flags & LEANS) == 0 ? 0 : LEAN_STEP * in.signed());
   }
 }
