@@ -188,7 +188,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
         new PeerFrameRouter(
             wallClock,
             replica,
-            peers, health,
+            peers,
+            health,
             rounds,
             sharing,
             estimator,

@@ -1,13 +1,13 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.cluster.Health;
-import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.frame.AnswerCounts;
+import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.ListOfRuns;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.round;
 
-import io.leeway.coordinator.frame.Confirmation;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.RosterHistory;
@@ -15,6 +14,7 @@ import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.ZoneEvidence;
+import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.ListOfRuns;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.AsOwner;
@@ -21,6 +20,7 @@ import io.leeway.protocol.time.TokenBucket;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,8 +52,8 @@ public final class RosterUpdater {
   private static final int BYTES_PER_SECOND = 64 << 10;
 
   /**
-   * Further claims wait until the log has taken these, since a whole fleet claims at once and
-   * other writes must not queue behind it.
+   * Further claims wait until the log has taken these, since a whole fleet claims at once and other
+   * writes must not queue behind it.
    */
   private static final int MAX_SUBMITTED_RUNS = 1_000;
 
@@ -138,7 +138,9 @@ public final class RosterUpdater {
       if (allowance.tryTake(command, nowUs)) {
         List<RunId> ids = command.claims().stream().map(RunClaim::run).toList();
         proposed.addAll(ids);
-        waiting.computeIfAbsent(zone.name(), first -> new ArrayList<>()).add(new Proposal(asOwnerOf(zone, command), ids));
+        waiting
+            .computeIfAbsent(zone.name(), first -> new ArrayList<>())
+            .add(new Proposal(asOwnerOf(zone, command), ids));
       }
     }
     submitWaiting();

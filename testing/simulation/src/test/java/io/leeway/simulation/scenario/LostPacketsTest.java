@@ -12,7 +12,6 @@ import io.leeway.simulation.world.Network;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every site is 300 ms from the coordinators. */
 class LostPacketsTest {

@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.coordinator.answer.Status;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +9,7 @@ import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
