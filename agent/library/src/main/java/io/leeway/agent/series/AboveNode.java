@@ -52,8 +52,8 @@ final class AboveNode extends Node {
         values.copy(i, counts, i, 1);
       } else if (totals[i] < 0 || !counts.isPresent(totals[i])) {
         values.set(i, Arithmetic.UNKNOWN);
-      } else {
-        Operators.apply(Operator.SUBTRACT, counts, totals[i], counts, i, values, i);
+      } else if (!values.setDifferenceOfRates(i, counts, totals[i], i)) {
+Operators.apply(Operator.SUBTRACT, counts, totals[i], counts, i, values, i);
       }
     }
   }

@@ -24,7 +24,8 @@ final class AggregationNode extends Node {
   private final LabelChoice by;
   private final boolean keepsEachApart;
   private final Node operand;
-  private int[] groupOf = {};
+  private Labels[] grouped = NO_SERIES;
+private int[] groupOf = {};
   private int[] counts = {};
 
   /** For each group, the histogram of which it is a bucket. It is empty if none is a bucket. */
@@ -41,7 +42,13 @@ final class AggregationNode extends Node {
   @Override
   void bind() {
     Groups groups = new Groups(by);
-    groupOf = groups.assign(operand.series);
+    int[] origins = Origins.of(Arrays.asList(operand.series), Arrays.asList(grouped));
+int[] next = new int[origins.length];
+for (int i = 0; i < next.length; i++) {
+next[i] = groups.numberOf(origins[i] < 0 ? groups.groupOf(operand.series[i]) : series[groupOf[origins[i]]]);
+}
+grouped = operand.series;
+groupOf = next;
     counts = new int[groups.count()];
     Labels[] labels = groups.labels();
     if (!Arrays.equals(labels, series)) {

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.stream.Stream;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings;
@@ -27,7 +28,24 @@ final class Evaluator {
   private static final long RETRY_US = 10_000_000;
 
   /** The expressions to evaluate from the next scrape on, and the metrics that they name. */
-  private record Request(Map<ServerExpression, ResultLog> logs, Set<String> metrics) {}
+  private static final class Request {
+final List<Demand> demands;
+private volatile @Nullable Set<String> metrics;
+
+Request(List<Demand> demands) {
+this.demands = demands;
+}
+
+Set<String> metrics() {
+Set<String> found = metrics;
+if (found == null) {
+found = demands.stream().flatMap(demand -> demand.metrics().stream()).distinct()
+.flatMap(metric -> Stream.of(metric, SampleNotes.creationMetricOf(metric))).collect(Collectors.toUnmodifiableSet());
+metrics = found;
+}
+return found;
+}
+}
 
   private final Clock clock;
   private Labels server;
@@ -35,7 +53,7 @@ final class Evaluator {
   private final Graph graph;
   private final Lock lock = new ReentrantLock();
   private final List<Root> roots = new ArrayList<>();
-  private volatile Request requested = new Request(Map.of(), Set.of());
+  private volatile Request requested = new Request(List.of());
   private @Nullable Request adopted = requested;
 
   /** It stays set if a change throws, after which no node can be trusted. */
@@ -52,11 +70,10 @@ final class Evaluator {
   }
 
   /** Sets the expressions, and takes no lock to do so. */
-  void request(Map<ServerExpression, ResultLog> logs) {
-    Set<String> metrics = new HashSet<>();
-    logs.keySet().forEach(expression -> metrics.addAll(expression.metrics()));
-    metrics.addAll(metrics.stream().map(SampleNotes::creationMetricOf).toList());
-    requested = new Request(logs, Set.copyOf(metrics));
+  void request(List<Demand> demands) {
+if (!demands.equals(requested.demands)) {
+requested = new Request(demands);
+}
   }
 
   /** Says whether an expression needs the metric, and takes no lock to do so. */
@@ -252,16 +269,13 @@ final class Evaluator {
     }
     adopted = request;
     Set<ResultLog> running = roots.stream().map(Root::log).collect(Collectors.toSet());
-    request
-        .logs()
-        .forEach(
-            (expression, log) -> {
-              if (!running.contains(log)) {
-                roots.add(new Root(expression, graph.nodesOf(expression), server, log));
-              }
-            });
-    Set<ResultLog> wanted = new HashSet<>(request.logs().values());
-    roots.removeIf(root -> !wanted.contains(root.log()));
+Set<ResultLog> wanted = new HashSet<>();
+for (Demand demand : request.demands) {
+if (wanted.add(demand.log()) && !running.contains(demand.log())) {
+roots.add(new Root(demand.expression(), graph.nodesOf(demand.expression()), server, demand.log()));
+}
+}
+roots.removeIf(root -> !wanted.contains(root.log()));
     graph.keepOnly(roots);
   }
 }

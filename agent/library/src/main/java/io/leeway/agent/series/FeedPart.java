@@ -40,8 +40,10 @@ final class FeedPart {
 
   /** Takes the parts of the leaf that it may borrow from, from the next scrape on. */
   void borrowFrom(List<FeedPart> whole) {
-    offer =
-        whole.stream().filter(it -> it.feed == feed).map(it -> it.window).findAny().orElse(null);
+    offer = null;
+for (FeedPart part : whole) {
+offer = part.feed == feed ? part.window : offer;
+}
   }
 
   /**

@@ -42,7 +42,9 @@ final class Graph {
   /** The closed feeds whose samples a new window could reach back to, and until when it could. */
   private final Map<Feed, Long> closed = new LinkedHashMap<>();
 
-  Graph(Clock clock, Labels server, WorkBudget budget) {
+  private boolean hasOtherLeaves;
+
+Graph(Clock clock, Labels server, WorkBudget budget) {
     this.clock = clock;
     this.server = server;
     this.budget = budget;
@@ -122,6 +124,7 @@ final class Graph {
   /** Takes new labels of the server. Only leaves have history, so no other node is kept. */
   void relabel(Labels next) {
     server = next;
+hasOtherLeaves = true;
     leaves().forEach(SelectorNode::stopBorrowing);
     nodes
         .values()
@@ -132,11 +135,14 @@ final class Graph {
   void keepOnly(Collection<Root> roots) {
     Set<Node> used = new HashSet<>();
     roots.forEach(root -> Collections.addAll(used, root.nodes()));
-    nodes.values().retainAll(used);
-    offerLoans();
+    hasOtherLeaves |= nodes.values().retainAll(used);
+if (hasOtherLeaves) {
+offerLoans();
+}
   }
 
   private void offerLoans() {
+hasOtherLeaves = false;
     leaves().forEach(leaf -> leaf.borrowFrom((SelectorNode) nodes.get(leaf.withoutMatchers())));
   }
 
@@ -210,7 +216,8 @@ final class Graph {
         feeds.stream().anyMatch(feed -> feed.isOfGauges() && feed.mayHave(selector.metric()));
     SelectorNode leaf =
         new SelectorNode(new Selection(expression, selector, isGauge, server, budget));
-    feeds.forEach(leaf::follow);
+    hasOtherLeaves = true;
+feeds.forEach(leaf::follow);
     closed.keySet().forEach(leaf::follow);
     return leaf;
   }

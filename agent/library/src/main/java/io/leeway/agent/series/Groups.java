@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.Arrays;
 import io.leeway.protocol.expression.LabelChoice;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,12 +16,17 @@ final class Groups {
 
   /** The number of each series' group. */
   int[] assign(Labels[] series) {
-    int[] groups = new int[series.length];
-    for (int i = 0; i < series.length; i++) {
-      groups[i] = numbers.computeIfAbsent(series[i].keeping(choice::keeps), it -> numbers.size());
-    }
-    return groups;
-  }
+return Arrays.stream(series).mapToInt(labels -> numberOf(groupOf(labels))).toArray();
+}
+
+Labels groupOf(Labels series) {
+return series.keeping(choice::keeps);
+}
+
+int numberOf(Labels group) {
+Integer known = numbers.putIfAbsent(group, numbers.size());
+return known == null ? numbers.size() - 1 : known;
+}
 
   int count() {
     return numbers.size();

@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.datagram.Reading;
+import java.util.IdentityHashMap;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -49,7 +51,10 @@ public final class SeriesStore {
   private volatile Labels server;
   private final Evaluator evaluator;
   private final WorkBudget readingBudget;
-  private Map<ServerExpression, ResultLog> logs = Map.of();
+  
+/** The keys are the very objects that were last set. */
+private IdentityHashMap<ServerExpression, Demand> demands = new IdentityHashMap<>(0);
+
   private volatile boolean hasInputs;
   private volatile boolean recordsGauges;
   private volatile Runnable inputListener = () -> {};
@@ -156,7 +161,7 @@ public final class SeriesStore {
   }
 
   public boolean hasExpressions() {
-    return !logs.isEmpty();
+    return !demands.isEmpty();
   }
 
   /**
@@ -164,16 +169,18 @@ public final class SeriesStore {
    * new one has in common with an old one.
    */
   public void setExpressions(Collection<ServerExpression> expressions) {
-    Map<ServerExpression, ResultLog> next = new LinkedHashMap<>();
-    for (ServerExpression expression : expressions) {
-      ResultLog kept = logs.get(expression);
-      next.putIfAbsent(expression, kept == null ? new ResultLog(expression, clock) : kept);
-    }
-    if (!next.equals(logs)) {
-      Map<ServerExpression, ResultLog> requested = Collections.unmodifiableMap(next);
-      evaluator.request(requested);
-      logs = requested;
-    }
+    IdentityHashMap<ServerExpression, Demand> next = new IdentityHashMap<>(expressions.size());
+List<Demand> inOrder = new ArrayList<>(expressions.size());
+for (ServerExpression expression : expressions) {
+Demand demand = demands.get(expression);
+if (demand == null) {
+demand = new Demand(expression, clock).orEqualAmong(demands.values()).orEqualAmong(inOrder);
+}
+next.put(expression, demand);
+inOrder.add(demand);
+}
+evaluator.request(inOrder);
+demands = next;
   }
 
   /** All that the expression can have been at an instant between two monotonic times. */
@@ -199,10 +206,13 @@ public final class SeriesStore {
   }
 
   private Reader readerOfLog(ServerExpression expression, Operands.@Nullable Reading reading) {
-    ResultLog log = logs.get(expression);
-    return log == null
-        ? Reader.NOT_EVALUATED
-        : (fromUs, untilUs, into) -> log.read(fromUs, untilUs, reading, into);
+    Demand demand = demands.get(expression);
+if (demand == null) {
+Demand unasked = new Demand(expression, clock);
+demand = unasked.orEqualAmong(demands.values());
+}
+ResultLog log = demand.log();
+return (fromUs, untilUs, into) -> log.read(fromUs, untilUs, reading, into);
   }
 
   private Feed add(Feed feed) {

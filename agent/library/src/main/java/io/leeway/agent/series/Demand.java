@@ -1,0 +1,45 @@
+package io.leeway.agent.series;
+
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.expression.ServerExpression;
+import java.util.Collection;
+import java.util.List;
+/**
+ * An expression that is asked for, and the log of its results. It keeps what takes a walk of the
+ * whole expression to find, since every order lists all the expressions again.
+ */
+final class Demand {
+  private final ServerExpression expression;
+  private final int hash;
+  private final List<String> metrics;
+  private final ResultLog log;
+
+  Demand(ServerExpression expression, Clock clock) {
+    this.expression = expression;
+    this.hash = expression.hashCode();
+    this.metrics = List.copyOf(expression.metrics());
+    this.log = new ResultLog(expression, clock);
+  }
+
+  ServerExpression expression() {
+    return expression;
+  }
+
+  List<String> metrics() {
+    return metrics;
+  }
+
+  ResultLog log() {
+    return log;
+  }
+
+  /** Returns one of some others that has an equal expression, or else itself. */
+  Demand orEqualAmong(Collection<Demand> others) {
+    for (Demand other : others) {
+      if (hash == other.hash && expression.equals(other.expression)) {
+        return other;
+      }
+    }
+    return this;
+  }
+}
