@@ -12,7 +12,6 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.model.keyed.RowCombiner;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
-import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -53,8 +52,7 @@ public final class TrueTallies {
   TrueTallies(
       ZoneReadings.Inputs inputs,
       Layout layout,
-      LastValues lastValues,
-      Key[] servers,
+      Folder.Kept session,
       @Nullable Listing[] listings) {
     this.layout = layout;
     this.budget = inputs.budget();
@@ -68,9 +66,12 @@ public final class TrueTallies {
 
     space.truth.clear(inputs.keys());
     space.readings.begin(inputs);
-    Folder folder = new Folder(space, inputs, lastValues, servers);
+    Folder folder = new Folder(space, inputs, session);
     for (int number : oldestFirst) {
       numbers.set(number);
+      folder.want(number);
+    }
+    for (int number : oldestFirst) {
       folder.demand(number, subject(number));
     }
     space.readings.shareOut(present.cardinality());
@@ -135,6 +136,7 @@ public final class TrueTallies {
    * Once the keys fill their budget, each further subject may add an equal share of half as much.
    */
   private void foldAll(Folder folder) {
+    int mostCells = budget.cells();
     for (int age = 0; age < oldestFirst.length; age++) {
       int number = oldestFirst[age];
       Subject subject = subject(number);
@@ -150,8 +152,9 @@ public final class TrueTallies {
       } else {
         refuse(age);
       }
-      if (space.truth.values().cells() > budget.cells() + oldestFirst.length) {
+      if (space.truth.values().cells() > mostCells) {
         makeRoom();
+        mostCells = Math.max(mostCells, space.truth.values().cells() + budget.cells() / 8);
       }
     }
   }
