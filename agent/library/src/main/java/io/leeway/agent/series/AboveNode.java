@@ -53,7 +53,7 @@ final class AboveNode extends Node {
       } else if (totals[i] < 0 || !counts.isPresent(totals[i])) {
         values.set(i, Arithmetic.UNKNOWN);
       } else if (!values.setDifferenceOfRates(i, counts, totals[i], i)) {
-Operators.apply(Operator.SUBTRACT, counts, totals[i], counts, i, values, i);
+        Operators.apply(Operator.SUBTRACT, counts, totals[i], counts, i, values, i);
       }
     }
   }

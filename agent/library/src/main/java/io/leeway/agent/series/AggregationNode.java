@@ -25,7 +25,7 @@ final class AggregationNode extends Node {
   private final boolean keepsEachApart;
   private final Node operand;
   private Labels[] grouped = NO_SERIES;
-private int[] groupOf = {};
+  private int[] groupOf = {};
   private int[] counts = {};
 
   /** For each group, the histogram of which it is a bucket. It is empty if none is a bucket. */
@@ -43,12 +43,14 @@ private int[] groupOf = {};
   void bind() {
     Groups groups = new Groups(by);
     int[] origins = Origins.of(Arrays.asList(operand.series), Arrays.asList(grouped));
-int[] next = new int[origins.length];
-for (int i = 0; i < next.length; i++) {
-next[i] = groups.numberOf(origins[i] < 0 ? groups.groupOf(operand.series[i]) : series[groupOf[origins[i]]]);
-}
-grouped = operand.series;
-groupOf = next;
+    int[] next = new int[origins.length];
+    for (int i = 0; i < next.length; i++) {
+      next[i] =
+          groups.numberOf(
+              origins[i] < 0 ? groups.groupOf(operand.series[i]) : series[groupOf[origins[i]]]);
+    }
+    grouped = operand.series;
+    groupOf = next;
     counts = new int[groups.count()];
     Labels[] labels = groups.labels();
     if (!Arrays.equals(labels, series)) {

@@ -1,9 +1,10 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.time.Clock;
 import java.util.Collection;
 import java.util.List;
+
 /**
  * An expression that is asked for, and the log of its results. It keeps what takes a walk of the
  * whole expression to find, since every order lists all the expressions again.

@@ -1,7 +1,5 @@
 package io.leeway.agent.series;
 
-import java.util.stream.Stream;
-import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.time.Clock;
@@ -10,12 +8,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,23 +27,27 @@ final class Evaluator {
 
   /** The expressions to evaluate from the next scrape on, and the metrics that they name. */
   private static final class Request {
-final List<Demand> demands;
-private volatile @Nullable Set<String> metrics;
+    final List<Demand> demands;
+    private volatile @Nullable Set<String> metrics;
 
-Request(List<Demand> demands) {
-this.demands = demands;
-}
+    Request(List<Demand> demands) {
+      this.demands = demands;
+    }
 
-Set<String> metrics() {
-Set<String> found = metrics;
-if (found == null) {
-found = demands.stream().flatMap(demand -> demand.metrics().stream()).distinct()
-.flatMap(metric -> Stream.of(metric, SampleNotes.creationMetricOf(metric))).collect(Collectors.toUnmodifiableSet());
-metrics = found;
-}
-return found;
-}
-}
+    Set<String> metrics() {
+      Set<String> found = metrics;
+      if (found == null) {
+        found =
+            demands.stream()
+                .flatMap(demand -> demand.metrics().stream())
+                .distinct()
+                .flatMap(metric -> Stream.of(metric, SampleNotes.creationMetricOf(metric)))
+                .collect(Collectors.toUnmodifiableSet());
+        metrics = found;
+      }
+      return found;
+    }
+  }
 
   private final Clock clock;
   private Labels server;
@@ -71,9 +73,9 @@ return found;
 
   /** Sets the expressions, and takes no lock to do so. */
   void request(List<Demand> demands) {
-if (!demands.equals(requested.demands)) {
-requested = new Request(demands);
-}
+    if (!demands.equals(requested.demands)) {
+      requested = new Request(demands);
+    }
   }
 
   /** Says whether an expression needs the metric, and takes no lock to do so. */
@@ -269,13 +271,15 @@ requested = new Request(demands);
     }
     adopted = request;
     Set<ResultLog> running = roots.stream().map(Root::log).collect(Collectors.toSet());
-Set<ResultLog> wanted = new HashSet<>();
-for (Demand demand : request.demands) {
-if (wanted.add(demand.log()) && !running.contains(demand.log())) {
-roots.add(new Root(demand.expression(), graph.nodesOf(demand.expression()), server, demand.log()));
-}
-}
-roots.removeIf(root -> !wanted.contains(root.log()));
+    Set<ResultLog> wanted = new HashSet<>();
+    for (Demand demand : request.demands) {
+      if (wanted.add(demand.log()) && !running.contains(demand.log())) {
+        roots.add(
+            new Root(
+                demand.expression(), graph.nodesOf(demand.expression()), server, demand.log()));
+      }
+    }
+    roots.removeIf(root -> !wanted.contains(root.log()));
     graph.keepOnly(roots);
   }
 }

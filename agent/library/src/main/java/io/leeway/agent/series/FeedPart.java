@@ -41,9 +41,9 @@ final class FeedPart {
   /** Takes the parts of the leaf that it may borrow from, from the next scrape on. */
   void borrowFrom(List<FeedPart> whole) {
     offer = null;
-for (FeedPart part : whole) {
-offer = part.feed == feed ? part.window : offer;
-}
+    for (FeedPart part : whole) {
+      offer = part.feed == feed ? part.window : offer;
+    }
   }
 
   /**

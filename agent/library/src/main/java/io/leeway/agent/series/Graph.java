@@ -44,7 +44,7 @@ final class Graph {
 
   private boolean hasOtherLeaves;
 
-Graph(Clock clock, Labels server, WorkBudget budget) {
+  Graph(Clock clock, Labels server, WorkBudget budget) {
     this.clock = clock;
     this.server = server;
     this.budget = budget;
@@ -124,7 +124,7 @@ Graph(Clock clock, Labels server, WorkBudget budget) {
   /** Takes new labels of the server. Only leaves have history, so no other node is kept. */
   void relabel(Labels next) {
     server = next;
-hasOtherLeaves = true;
+    hasOtherLeaves = true;
     leaves().forEach(SelectorNode::stopBorrowing);
     nodes
         .values()
@@ -136,13 +136,13 @@ hasOtherLeaves = true;
     Set<Node> used = new HashSet<>();
     roots.forEach(root -> Collections.addAll(used, root.nodes()));
     hasOtherLeaves |= nodes.values().retainAll(used);
-if (hasOtherLeaves) {
-offerLoans();
-}
+    if (hasOtherLeaves) {
+      offerLoans();
+    }
   }
 
   private void offerLoans() {
-hasOtherLeaves = false;
+    hasOtherLeaves = false;
     leaves().forEach(leaf -> leaf.borrowFrom((SelectorNode) nodes.get(leaf.withoutMatchers())));
   }
 
@@ -217,7 +217,7 @@ hasOtherLeaves = false;
     SelectorNode leaf =
         new SelectorNode(new Selection(expression, selector, isGauge, server, budget));
     hasOtherLeaves = true;
-feeds.forEach(leaf::follow);
+    feeds.forEach(leaf::follow);
     closed.keySet().forEach(leaf::follow);
     return leaf;
   }

@@ -1,7 +1,7 @@
 package io.leeway.agent.series;
 
-import java.util.Arrays;
 import io.leeway.protocol.expression.LabelChoice;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -16,17 +16,17 @@ final class Groups {
 
   /** The number of each series' group. */
   int[] assign(Labels[] series) {
-return Arrays.stream(series).mapToInt(labels -> numberOf(groupOf(labels))).toArray();
-}
+    return Arrays.stream(series).mapToInt(labels -> numberOf(groupOf(labels))).toArray();
+  }
 
-Labels groupOf(Labels series) {
-return series.keeping(choice::keeps);
-}
+  Labels groupOf(Labels series) {
+    return series.keeping(choice::keeps);
+  }
 
-int numberOf(Labels group) {
-Integer known = numbers.putIfAbsent(group, numbers.size());
-return known == null ? numbers.size() - 1 : known;
-}
+  int numberOf(Labels group) {
+    Integer known = numbers.putIfAbsent(group, numbers.size());
+    return known == null ? numbers.size() - 1 : known;
+  }
 
   int count() {
     return numbers.size();

@@ -1,7 +1,5 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.datagram.Reading;
-import java.util.IdentityHashMap;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -11,9 +9,8 @@ import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,9 +48,9 @@ public final class SeriesStore {
   private volatile Labels server;
   private final Evaluator evaluator;
   private final WorkBudget readingBudget;
-  
-/** The keys are the very objects that were last set. */
-private IdentityHashMap<ServerExpression, Demand> demands = new IdentityHashMap<>(0);
+
+  /** The keys are the very objects that were last set. */
+  private IdentityHashMap<ServerExpression, Demand> demands = new IdentityHashMap<>(0);
 
   private volatile boolean hasInputs;
   private volatile boolean recordsGauges;
@@ -170,17 +167,17 @@ private IdentityHashMap<ServerExpression, Demand> demands = new IdentityHashMap<
    */
   public void setExpressions(Collection<ServerExpression> expressions) {
     IdentityHashMap<ServerExpression, Demand> next = new IdentityHashMap<>(expressions.size());
-List<Demand> inOrder = new ArrayList<>(expressions.size());
-for (ServerExpression expression : expressions) {
-Demand demand = demands.get(expression);
-if (demand == null) {
-demand = new Demand(expression, clock).orEqualAmong(demands.values()).orEqualAmong(inOrder);
-}
-next.put(expression, demand);
-inOrder.add(demand);
-}
-evaluator.request(inOrder);
-demands = next;
+    List<Demand> inOrder = new ArrayList<>(expressions.size());
+    for (ServerExpression expression : expressions) {
+      Demand demand = demands.get(expression);
+      if (demand == null) {
+        demand = new Demand(expression, clock).orEqualAmong(demands.values()).orEqualAmong(inOrder);
+      }
+      next.put(expression, demand);
+      inOrder.add(demand);
+    }
+    evaluator.request(inOrder);
+    demands = next;
   }
 
   /** All that the expression can have been at an instant between two monotonic times. */
@@ -207,12 +204,12 @@ demands = next;
 
   private Reader readerOfLog(ServerExpression expression, Operands.@Nullable Reading reading) {
     Demand demand = demands.get(expression);
-if (demand == null) {
-Demand unasked = new Demand(expression, clock);
-demand = unasked.orEqualAmong(demands.values());
-}
-ResultLog log = demand.log();
-return (fromUs, untilUs, into) -> log.read(fromUs, untilUs, reading, into);
+    if (demand == null) {
+      Demand unasked = new Demand(expression, clock);
+      demand = unasked.orEqualAmong(demands.values());
+    }
+    ResultLog log = demand.log();
+    return (fromUs, untilUs, into) -> log.read(fromUs, untilUs, reading, into);
   }
 
   private Feed add(Feed feed) {

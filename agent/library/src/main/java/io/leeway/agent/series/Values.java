@@ -170,26 +170,31 @@ final class Values {
   }
 
   /** Subtracts one of another array's values from another, if both are finite and of one span. */
-boolean setDifferenceOfRates(int index, Values rates, int left, int right) {
-Span span = rates.spanOf(left);
-if (span == null || !Objects.equals(span, rates.spanOf(right)) || !setDifference(index, rates, left, right)) {
-return false;
-}
-double lo = lo(index);
-double hi = hi(index);
-if (setDifference(index, rates.amounts(), left, right)) {
-keepSpans();
-divide(index, span);
-narrow(index, lo, hi);
-}
-return true;
-}
+  boolean setDifferenceOfRates(int index, Values rates, int left, int right) {
+    Span span = rates.spanOf(left);
+    if (span == null
+        || !Objects.equals(span, rates.spanOf(right))
+        || !setDifference(index, rates, left, right)) {
+      return false;
+    }
+    double lo = lo(index);
+    double hi = hi(index);
+    if (setDifference(index, rates.amounts(), left, right)) {
+      keepSpans();
+      divide(index, span);
+      narrow(index, lo, hi);
+    }
+    return true;
+  }
 
-private boolean setDifference(int index, Values both, int left, int right) {
-return setIfFinite(index, Range.sumAtMost(both.lo(left), -both.hi(right)), 0 - Range.sumAtMost(-both.hi(left), both.lo(right)));
-}
+  private boolean setDifference(int index, Values both, int left, int right) {
+    return setIfFinite(
+        index,
+        Range.sumAtMost(both.lo(left), -both.hi(right)),
+        0 - Range.sumAtMost(-both.hi(left), both.lo(right)));
+  }
 
-/** Cuts a quotient down to what it shares with another range that holds it. */
+  /** Cuts a quotient down to what it shares with another range that holds it. */
   void narrow(int index, double lo, double hi) {
     Span span = spanOf(index);
     if (span != null) {
