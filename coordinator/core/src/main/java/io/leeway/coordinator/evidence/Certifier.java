@@ -89,7 +89,10 @@ public final class Certifier {
       GroupQuery groupQuery)
       implements Group {}
 
-  /** For merging the partials of one term of one group. */
+  /** A lender's terms, and those of them whose reporting members count in the borrower. */
+private record Loan(List<? extends ResolvedTerm> terms, List<? extends ResolvedTerm> lending) {}
+
+/** For merging the partials of one term of one group. */
   private static final long STEPS_PER_TERM = 15;
 
   /** A query with {@code by} is unavailable while more servers are joining it, or more groups. */
@@ -204,7 +207,7 @@ public final class Certifier {
     private final TermResults results;
     private final Map<Group, Evaluation> evaluations = new IdentityHashMap<>();
     private final Map<Group, List<Group>> lenders = new IdentityHashMap<>();
-    private final Map<Group, Integer> membersOfLenders = new IdentityHashMap<>();
+    private final Map<Loan, Integer> membersOfLoans = new HashMap<>();
     private final Map<Group, Evaluation> withLoans = new IdentityHashMap<>();
 
     private final Map<Expression, BitSet> moversByExpression = new IdentityHashMap<>();
@@ -305,9 +308,8 @@ public final class Certifier {
         AnswerAssembler.Part own = partOf(group, ownEvaluationOf(standing.query(), group, meter));
         MissingMembers guests = guards.guestsOf(group);
         withoutGuests.add(own);
-        if (merged != null) {
-          Evaluation borrowing =
-              withMovers.evaluateWithLoans(standing.query(), group, merged, meter);
+        if (overlaps != null && merged != null) { Evaluation borrowing =
+              withMovers.evaluateWithLoans(standing.query(), group, merged, overlaps, meter);
           withMovers.withLoans.put(group, borrowing);
           parts.add(withMovers.partOf(group, borrowing));
         } else if (guests.count() > 0) {
@@ -518,18 +520,13 @@ public final class Certifier {
     }
 
     private Evaluation evaluateWithLoans(
-        Query query, Group group, List<TermResult> terms, WorkMeter meter) {
-      int ofLenders = 0;
-      boolean agree = termsAgree(query, group);
-      for (Group lender : lendersTo(group)) {
-        ofLenders +=
-            membersOfLenders.computeIfAbsent(lender, first -> countMembers(lender.terms(), -1));
-        agree &= termsAgree(query, lender);
-      }
-      int lent =
-          terms.stream().mapToInt(TermResult::members).sum()
-              - group.terms().stream().mapToInt(term -> resultOf(term).members()).sum();
-      int members = countMembers(group.terms(), -1) + Math.min(ofLenders, lent);
+        Query query, Group group, List<TermResult> terms, Overlaps overlaps, WorkMeter meter) {
+int members = countMembers(group.terms(), -1);
+boolean agree = termsAgree(query, group);
+for (Group lender : lendersTo(group)) {
+Loan loan = new Loan(lender.terms(), lender.terms().stream().filter(term -> overlaps.countsIn(group, term)).toList());
+members += membersOfLoans.computeIfAbsent(loan, this::countLent);
+agree &= termsAgree(query, lender); }
       // Members that only lend must not dilute the share of a group's own.
       boolean isTolerated =
           group.terms().stream()
@@ -581,7 +578,11 @@ public final class Certifier {
                   group.isSharing() ? expression.picks() : Map.of()));
     }
 
-    /** Takes the index of a term that is known to have the members of all, or else -1. */
+    private int countLent(Loan loan) {
+return (loan.lending().isEmpty() ? 0 : countMembers(loan.lending(), -1))
++ Reporters.countMissingBeyond(loan.terms().stream().map(this::resultOf).toList(), loan.lending().stream().map(this::resultOf).toList(), loan.lending().stream().map(term -> term.resolveMembers(answeredBy)).toList()); }
+
+/** Takes the index of a term that is known to have the members of all, or else -1. */
     private int countMembers(List<? extends ResolvedTerm> terms, int widest) {
       if (terms.size() == 1) {
         return resultOf(terms.get(0)).members();

@@ -1,4 +1,6 @@
 package io.leeway.coordinator.evidence;
+import java.util.Collections;
+import java.util.Set;
 
 import static java.util.Objects.requireNonNull;
 
@@ -47,7 +49,10 @@ final class Overlaps {
   /** The listed values of each summary, by the group that answers for them. */
   private final Map<KeyedSummary, Map<Group, List<Labelled>>> shares = new IdentityHashMap<>();
 
-  private record Labelled(Map<String, String> labels, KeyedValue value) {}
+  /** By group, the lenders' results whose reporting members count among its own. */
+private final Map<Group, Set<TermResult>> counted = new IdentityHashMap<>();
+
+private record Labelled(Map<String, String> labels, KeyedValue value) {}
 
   /** What one group's term has of the values that another answers for, under that one's keys. */
   private record Share(TermResult of, KeyedSummary overAll, KeyedSummary overReported) {}
@@ -95,7 +100,7 @@ final class Overlaps {
                   counts.overReported().plus(countIn(count.overReported)));
         }
       }
-      merged.add(merge(term.question().combination(), own, loans, counts));
+      merged.add(merge(group, term.question().combination(), own, loans, counts));
     }
     for (Group lender : lenders) {
       if (lender.terms().size() != lent) {
@@ -105,7 +110,11 @@ final class Overlaps {
     return merged;
   }
 
-  private TermResult merge(
+  /** Returns whether the members that reported to a lender's term count in a group's {@link #resultsOf}. */
+boolean countsIn(Group group, ResolvedTerm ofLender) {
+return requireNonNull(counted.get(group)).contains(results.apply(ofLender)); }
+
+private TermResult merge(Group group,
       Combination combination, Share own, List<Share> loans, TermResult.Counts counts) {
     List<Share> all = Stream.concat(Stream.of(own), loans.stream()).toList();
     KeyedSummary overReported = combine(combination, all.stream().map(Share::overReported));
@@ -113,11 +122,10 @@ final class Overlaps {
         MissingMembers.ofDisjoint(all.stream().map(share -> share.of.missingMembers()).toList());
     // Lenders that have nothing to lend must not hide that none of a group's own members reported.
     boolean isUnheard = own.of.summary().reporting() == 0 && overReported.size() == 0;
-    int reporting =
-        all.stream()
-            .filter(share -> !isUnheard && (share == own || countsAsMembers(share)))
-            .mapToInt(share -> share.of.summary().reporting())
-            .sum();
+    Set<TermResult> lending = counted.computeIfAbsent(group, first -> Collections.newSetFromMap(new IdentityHashMap<>()));
+int reporting = own.of.summary().reporting();
+for (Share loan : loans) {
+if (!isUnheard && countsAsMembers(loan)) { lending.add(loan.of); reporting += loan.of.summary().reporting(); } }
     boolean isSharp = all.stream().allMatch(share -> share.of.summary().isSharp());
     return new TermResult(
         own.of.instantUs(),

@@ -168,10 +168,11 @@ class SharingTest {
     List<Host> both = answerers(scene.run(BEAT_US), "high");
     assertThat(both).hasSize(2);
 
-    both.get(0).kill();
+    long killedUs = scene.nowUs();
+both.get(0).kill();
 
     assertThat(
-            answersTo("high", scene.run(4 * BEAT_US)).stream().map(Answer::timestampUs).distinct())
+            answersTo("high", scene.run(4 * BEAT_US)).stream().map(Answer::timestampUs).filter(atUs -> atUs > killedUs).distinct())
         .hasSize(4);
     assertThat(answerers(scene.run(BEAT_US), "high")).hasSize(2);
   }
