@@ -1,5 +1,6 @@
 package io.leeway.model.formula;
 
+import java.util.Set;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.number.Range;
@@ -33,6 +34,8 @@ public final class Sensitivity {
 
   /** A group that is behind a ranking's leaders may be as wide as this share of its gap to them. */
   private static final double SHARE_OF_GAP = 0.6;
+
+  private static final Set<Operator> SMOOTH = Set.of(Operator.ADD, Operator.SUBTRACT, Operator.MULTIPLY, Operator.DIVIDE);
 
   private final Formula formula;
   private final Formula.Inputs inputs;
@@ -80,6 +83,17 @@ public final class Sensitivity {
     return formula
         .parts()
         .noneMatch(part -> part instanceof Formula.Relabel relabel && !relabel.pattern().isEmpty());
+  }
+
+  /** Returns whether a formula only adds, subtracts, multiplies and divides terms and numbers. */
+  public static boolean isSmooth(Formula formula) {
+    return formula
+        .parts()
+        .allMatch(
+            part ->
+                part instanceof Formula.Leaf
+                    || part instanceof Formula.Fixed
+                    || (part instanceof Arithmetic arithmetic && SMOOTH.contains(arithmetic.operator())));
   }
 
   /** Returns the values of the formula's groups, where they have any. */

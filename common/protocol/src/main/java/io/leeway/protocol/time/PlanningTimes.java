@@ -24,7 +24,15 @@ public final class PlanningTimes {
   /** In a cell's noise, the weight of a move falls by a factor of e in this time. */
   public static final long NOISE_MEMORY_US = 90_000_000;
 
+  /** Sums are most of the work, and their noise changes slowly. */
+  public static final int BEATS_PER_FULL_PLAN = 6;
+
   private PlanningTimes() {}
+
+  /** Returns whether every coordinator plans all its sums after a beat. */
+  public static boolean isFullyPlanned(long beatUs, Timetable timetable) {
+    return Math.floorDiv(beatUs, timetable.beatUs()) % BEATS_PER_FULL_PLAN == 0;
+  }
 
   static void check(long beatUs) {
     require(

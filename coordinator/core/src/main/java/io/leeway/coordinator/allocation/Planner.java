@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.failure.FailureListener;
@@ -20,12 +21,6 @@ import java.util.Map;
  * changed.
  */
 public final class Planner {
-  /**
-   * Sums are most of the work, and their noise changes slowly. So all are planned only once in so
-   * many beats.
-   */
-  private static final int BEATS_PER_FULL_PLAN = 6;
-
   /** After a zone has come without rules, so many plans in a row are full ones. */
   private static final int FULL_PLANS_AT_FIRST = 3;
 
@@ -83,7 +78,7 @@ public final class Planner {
     plansSinceGain = plans.zonesGained() == zonesGained ? plansSinceGain + 1 : 0;
     zonesGained = plans.zonesGained();
     boolean isFull =
-        plansSinceGain < FULL_PLANS_AT_FIRST || plansSinceGain % BEATS_PER_FULL_PLAN == 0;
+        plansSinceGain < FULL_PLANS_AT_FIRST || PlanningTimes.isFullyPlanned(plannedBeatUs, settings.timetable());
     if (isFull || registry.version() != sweptVersion) {
       sweptVersion = registry.version();
       tasks.forEach(plans.all(), ZONES_PER_TASK, this::dropUnused);

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.protocol.time.Timetable;
+import io.leeway.model.keyed.Combination;
+import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.PartialMerger;
@@ -22,7 +25,8 @@ import java.util.TreeSet;
 
 /**
  * Sends one instant's feedback on the terms of which this coordinator is the home. It goes to the
- * peers that have members of a term, unless they answer every query and so know it all.
+ * peers that have members of a term, unless they answer every query and so know it all. A sum's
+ * goes only when they are about to plan it.
  */
 final class FeedbackSender {
   private static final long NEVER = Long.MAX_VALUE;
@@ -50,18 +54,23 @@ final class FeedbackSender {
     if (!isSenderFor(term)) {
       return;
     }
+    Set<String> peers = planners(term);
+    if (peers.isEmpty() || (tooWide.isEmpty() && canWait(term, peers))) {
+      return;
+    }
+    term.statistics().onTold(instantUs, peers);
     TermStatistics.Width width = term.statistics().latestWidth();
     TermSummary summary = term.trim(result.summary());
     List<String> ids = tooWide.stream().map(query -> query.standing().id()).toList();
     long dueAtUs = ids.isEmpty() ? nowUs + SharingTimes.FEEDBACK_BATCH_US : nowUs;
-    for (String peer : planners(term)) {
+    for (String peer : peers) {
       Merged merged =
           new Merged(
               term.key(),
               summary,
               (float) merger.demandOfOthers(peer, term),
               width.fitted(),
-              (float) width.shareOfAllowed(),
+              (float) width.shareOfAllowed(), term.statistics().untold(),
               ids);
       batchFor(peer, dueAtUs).terms.put(term, merged);
     }
@@ -96,6 +105,16 @@ final class FeedbackSender {
   /** For when the instant turns out to have another roster. */
   void discardAll() {
     byPeer.clear();
+  }
+
+  /** Feedback goes a beat ahead of a full plan, which a peer may begin before any more comes. */
+  private boolean canWait(LiveTerm term, Set<String> peers) {
+    Timetable timetable = context.catalog().settings().timetable();
+    return term.question().combination() == Combination.SUM
+        && !PlanningTimes.isFullyPlanned(instantUs + timetable.beatUs(), timetable)
+        && !term.statistics().needsPlan()
+        && term.statistics().hasToldBefore(instantUs, peers)
+        && !term.hasUnwatchedLeader();
   }
 
   private boolean isSenderFor(LiveTerm term) {

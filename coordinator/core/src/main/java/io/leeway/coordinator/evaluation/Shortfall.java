@@ -112,24 +112,18 @@ record Shortfall(Kind kind, double share, boolean isFutile) {
     return isWanted ? new Shortfall(kind, shareOf(reported, bound.allowedWidth(reported))) : null;
   }
 
-  /** Only a sum or a mean of all its members is known to narrow in proportion to its term. */
+  /** Only arithmetic of sums over all their members is known to narrow as its terms do. */
   private static boolean isFutile(
       Result value, Range range, LiveGroup group, Certifier.Batch batch) {
     Query query = group.query().standing().query();
-    boolean isProportional =
-        (query.aggregate() == Aggregate.SUM || query.aggregate() == Aggregate.AVG)
-            && group.terms().size() == 1
-            && batch.lendersTo(group).isEmpty();
-    if (!isProportional || value.missing() > 0) {
+    if (value.missing() > 0 || !group.isArithmeticOfSums() || !batch.lendersTo(group).isEmpty()) {
       return false;
     }
-    TermResult result = batch.resultOf(group.terms().get(0));
-    Range sum = result.wholeValue();
     double mostAllowed =
         Math.max(
             query.bound().allowedWidth(Range.exactly(range.lo())),
             query.bound().allowedWidth(Range.exactly(range.hi())));
-    return sum != null && range.width() * result.summary().leastWidth() / sum.width() > mostAllowed;
+    return range.width() * group.sharpShareOf(group.terms().stream().map(batch::resultOf).toList()) > mostAllowed;
   }
 
   private static double shareOf(Range range, double width) {

@@ -141,6 +141,7 @@ final class TermTuner {
     }
     term.remember(result);
     term.statistics().onOthersDemand(merged.othersDemand());
+    term.statistics().onUntold(queries.instantUs(), merged.untold());
     term.statistics().onWidth(queries.instantUs(), merged.fitted(), merged.shareOfAllowed());
 
     maybeRetry(

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.frame;
 
+import io.leeway.coordinator.terms.TermStatistics.Untold;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.link.Frame;
@@ -32,9 +33,11 @@ public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, L
       float othersDemand,
       boolean fitted,
       float shareOfAllowed,
+      Untold untold,
       List<String> tooWide) {
     void write(WireWriter out) {
-      out.float32(othersDemand).flag(fitted).float32(shareOfAllowed).texts(tooWide);
+      out.float32(othersDemand).flag(fitted).float32(shareOfAllowed);
+      out.octet(untold.beats()).float32(untold.widest()).texts(tooWide);
     }
 
     static Merged read(Summaries summaries, int row, WireReader in) {
@@ -44,6 +47,7 @@ public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, L
           in.float32(),
           in.flag(),
           in.float32(),
+          new Untold(in.octet(), in.float32()),
           in.texts());
     }
   }

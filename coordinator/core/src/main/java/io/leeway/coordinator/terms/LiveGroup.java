@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.model.reduction.Reduction;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertDeciders;
@@ -41,6 +42,9 @@ public final class LiveGroup implements Certifier.Group {
 
   /** A term that is quiet keeps about this share of a query's width, in case it wakes. */
   private static final double LEAST_CLAIM = 0.03;
+
+  /** Slopes give a width only roughly, so this share of it is relied on. */
+  private static final double FIRST_ORDER = 0.8;
 
   private final LiveQuery query;
   private final SortedMap<String, String> labels;
@@ -111,6 +115,35 @@ public final class LiveGroup implements Certifier.Group {
       alertDeciders = new AlertDeciders();
     }
     return alertDeciders;
+  }
+
+  /** Returns whether it only adds, subtracts, multiplies and divides numbers and sums without keys. */
+  public boolean isArithmeticOfSums() {
+    return terms.stream().allMatch(term -> term.reduction() == Reduction.SUM && !term.term().hasKeys())
+        && Sensitivity.isSmooth(expression.formula());
+  }
+
+  /**
+   * Returns the share of its value's width that no probe could remove, given its terms' results. It
+   * must be arithmetic of sums.
+   */
+  public double sharpShareOf(List<TermResult> results) {
+    List<Vector> values = new ArrayList<>();
+    for (TermResult result : results) {
+      values.add(Operand.of(result, expression, values.size()).overReported().atMiddles());
+    }
+    Sensitivity sensitivity =
+        new Sensitivity(expression.formula(), new Formula.Inputs(values, 0), value -> Float.MIN_NORMAL);
+    double sharp = 0;
+    double whole = 0;
+    for (int index = 0; index < results.size(); index++) {
+      TermResult result = results.get(index);
+      Range sum = result.wholeValue();
+      double slope = 1 / widthOf(index, Key.NONE, result, sensitivity);
+      sharp += slope * result.summary().leastWidth();
+      whole += slope * (sum == null ? Double.NaN : sum.width());
+    }
+    return Double.isFinite(sharp / whole) ? sharp / whole * (results.size() == 1 ? 1 : FIRST_ORDER) : 0;
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.protocol.time.PlanningTimes;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.TermResult;
@@ -17,6 +19,15 @@ import org.jspecify.annotations.Nullable;
 public final class TermStatistics {
   /** How sharp a beat's evidence was, as given to {@link #onWidth}. */
   public record Width(boolean fitted, double shareOfAllowed) {}
+
+  /**
+   * The beats before the latest of which a term's home has told its peers nothing. All fitted.
+   *
+   * @param widest the greatest share of what is allowed that any of them used
+   */
+  public record Untold(int beats, float widest) {
+    public static final Untold NONE = new Untold(0, 0);
+  }
 
   /**
    * How far all the relays together may overstate a key that a ranking does not watch.
@@ -53,6 +64,10 @@ public final class TermStatistics {
   private long ownPartUs = Long.MIN_VALUE;
   private long measuredUs = Long.MIN_VALUE;
   private Width latestWidth = new Width(true, Double.NaN);
+  private Untold untold = Untold.NONE;
+  private long toldUs = Long.MIN_VALUE;
+  private int toldPeers;
+  private boolean wasTooWide;
   private double trust = MOST_TRUST;
   private final Overbooking overbooking = new Overbooking();
   private double booked = MOST_TRUST;
@@ -156,6 +171,7 @@ public final class TermStatistics {
 
   void onPlanned(long beatUs) {
     plannedUs = beatUs;
+    wasTooWide = false;
     plans = Math.min(plans + 1, FIRST_PLANS);
   }
 
@@ -164,7 +180,7 @@ public final class TermStatistics {
    * wide.
    */
   public boolean needsPlan() {
-    return plans < FIRST_PLANS || !latestWidth.fitted();
+    return plans < FIRST_PLANS || wasTooWide;
   }
 
   /** One of its queries has come, gone or changed its bound. */
@@ -211,15 +227,45 @@ public final class TermStatistics {
    */
   public void onWidth(long beatUs, boolean fitted, double shareOfAllowed) {
     if (beatUs > measuredUs) {
+      untold =
+          toldUs == measuredUs
+              ? Untold.NONE
+              : new Untold(
+                  Math.min(untold.beats() + 1, PlanningTimes.BEATS_PER_FULL_PLAN),
+                  (float) Math.max(untold.widest(), latestWidth.shareOfAllowed()));
       measuredUs = beatUs;
       latestWidth = new Width(fitted, shareOfAllowed);
-      if (!Double.isNaN(shareOfAllowed)) {
-        overbooking.observe(shareOfAllowed / booked);
-      }
-      trust =
-          Math.max(
-              LEAST_TRUST, Math.min(MOST_TRUST, trust * (fitted ? TRUST_REGAINED : TRUST_LOST)));
+      wasTooWide |= !fitted;
+      learn(fitted, shareOfAllowed);
     }
+  }
+
+  /** Takes in what the term's home has saved up to tell with its feedback on a beat. */
+  public void onUntold(long beatUs, Untold earlier) {
+    for (int beat = 0; beat < earlier.beats() && beatUs > measuredUs; beat++) {
+      learn(true, earlier.widest());
+    }
+  }
+
+  public Untold untold() {
+    return untold;
+  }
+
+  /** Returns whether feedback has gone to just these peers, and was of an earlier beat than this. */
+  public boolean hasToldBefore(long beatUs, Set<String> peers) {
+    return toldUs < beatUs && toldPeers == peers.hashCode();
+  }
+
+  public void onTold(long beatUs, Set<String> peers) {
+    toldUs = beatUs;
+    toldPeers = peers.hashCode();
+  }
+
+  private void learn(boolean fitted, double shareOfAllowed) {
+    if (!Double.isNaN(shareOfAllowed)) {
+      overbooking.observe(shareOfAllowed / booked);
+    }
+    trust = Math.max(LEAST_TRUST, Math.min(MOST_TRUST, trust * (fitted ? TRUST_REGAINED : TRUST_LOST)));
   }
 
   public Width latestWidth() {

@@ -25,7 +25,6 @@ class FutileProbesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 606: a formula that cannot be narrowed is still probed")
   void aRatioThatOneReadingKeepsTooWideIsNotProbed() {
     cluster.put("ratio", "sum(load) / sum(load{site=\"b\"}) within 5%");
     cluster.run(8 * BEAT_US);
