@@ -1,6 +1,5 @@
 package io.leeway.model.formula;
 
-import java.util.Set;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.number.Range;
@@ -10,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 
@@ -35,7 +35,8 @@ public final class Sensitivity {
   /** A group that is behind a ranking's leaders may be as wide as this share of its gap to them. */
   private static final double SHARE_OF_GAP = 0.6;
 
-  private static final Set<Operator> SMOOTH = Set.of(Operator.ADD, Operator.SUBTRACT, Operator.MULTIPLY, Operator.DIVIDE);
+  private static final Set<Operator> SMOOTH =
+      Set.of(Operator.ADD, Operator.SUBTRACT, Operator.MULTIPLY, Operator.DIVIDE);
 
   private final Formula formula;
   private final Formula.Inputs inputs;
@@ -93,7 +94,8 @@ public final class Sensitivity {
             part ->
                 part instanceof Formula.Leaf
                     || part instanceof Formula.Fixed
-                    || (part instanceof Arithmetic arithmetic && SMOOTH.contains(arithmetic.operator())));
+                    || (part instanceof Arithmetic arithmetic
+                        && SMOOTH.contains(arithmetic.operator())));
   }
 
   /** Returns the values of the formula's groups, where they have any. */

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.failure.FailureListener;
@@ -10,6 +9,7 @@ import io.leeway.link.evidence.Rule;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,7 +78,8 @@ public final class Planner {
     plansSinceGain = plans.zonesGained() == zonesGained ? plansSinceGain + 1 : 0;
     zonesGained = plans.zonesGained();
     boolean isFull =
-        plansSinceGain < FULL_PLANS_AT_FIRST || PlanningTimes.isFullyPlanned(plannedBeatUs, settings.timetable());
+        plansSinceGain < FULL_PLANS_AT_FIRST
+            || PlanningTimes.isFullyPlanned(plannedBeatUs, settings.timetable());
     if (isFull || registry.version() != sweptVersion) {
       sweptVersion = registry.version();
       tasks.forEach(plans.all(), ZONES_PER_TASK, this::dropUnused);

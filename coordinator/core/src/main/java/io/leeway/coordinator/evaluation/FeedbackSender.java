@@ -1,8 +1,5 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.protocol.time.Timetable;
-import io.leeway.model.keyed.Combination;
-import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.PartialMerger;
@@ -13,8 +10,11 @@ import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermStatistics;
+import io.leeway.model.keyed.Combination;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.SharingTimes;
+import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,7 +70,8 @@ final class FeedbackSender {
               summary,
               (float) merger.demandOfOthers(peer, term),
               width.fitted(),
-              (float) width.shareOfAllowed(), term.statistics().untold(),
+              (float) width.shareOfAllowed(),
+              term.statistics().untold(),
               ids);
       batchFor(peer, dueAtUs).terms.put(term, merged);
     }

@@ -10,7 +10,6 @@ import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.QuantileWindows;
-import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Bound;
 import io.leeway.model.query.Query;
 import io.leeway.model.reduction.Quantile;
@@ -123,7 +122,8 @@ record Shortfall(Kind kind, double share, boolean isFutile) {
         Math.max(
             query.bound().allowedWidth(Range.exactly(range.lo())),
             query.bound().allowedWidth(Range.exactly(range.hi())));
-    return range.width() * group.sharpShareOf(group.terms().stream().map(batch::resultOf).toList()) > mostAllowed;
+    return range.width() * group.sharpShareOf(group.terms().stream().map(batch::resultOf).toList())
+        > mostAllowed;
   }
 
   private static double shareOf(Range range, double width) {

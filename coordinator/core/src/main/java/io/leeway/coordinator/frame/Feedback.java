@@ -1,8 +1,8 @@
 package io.leeway.coordinator.frame;
 
-import io.leeway.coordinator.terms.TermStatistics.Untold;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Summaries;
+import io.leeway.coordinator.terms.TermStatistics.Untold;
 import io.leeway.link.Frame;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.wire.WireReader;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.model.reduction.Reduction;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertDeciders;
@@ -18,6 +17,7 @@ import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
+import io.leeway.model.reduction.Reduction;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
@@ -117,9 +117,12 @@ public final class LiveGroup implements Certifier.Group {
     return alertDeciders;
   }
 
-  /** Returns whether it only adds, subtracts, multiplies and divides numbers and sums without keys. */
+  /**
+   * Returns whether it only adds, subtracts, multiplies and divides numbers and sums without keys.
+   */
   public boolean isArithmeticOfSums() {
-    return terms.stream().allMatch(term -> term.reduction() == Reduction.SUM && !term.term().hasKeys())
+    return terms.stream()
+            .allMatch(term -> term.reduction() == Reduction.SUM && !term.term().hasKeys())
         && Sensitivity.isSmooth(expression.formula());
   }
 
@@ -133,7 +136,8 @@ public final class LiveGroup implements Certifier.Group {
       values.add(Operand.of(result, expression, values.size()).overReported().atMiddles());
     }
     Sensitivity sensitivity =
-        new Sensitivity(expression.formula(), new Formula.Inputs(values, 0), value -> Float.MIN_NORMAL);
+        new Sensitivity(
+            expression.formula(), new Formula.Inputs(values, 0), value -> Float.MIN_NORMAL);
     double sharp = 0;
     double whole = 0;
     for (int index = 0; index < results.size(); index++) {
@@ -143,7 +147,9 @@ public final class LiveGroup implements Certifier.Group {
       sharp += slope * result.summary().leastWidth();
       whole += slope * (sum == null ? Double.NaN : sum.width());
     }
-    return Double.isFinite(sharp / whole) ? sharp / whole * (results.size() == 1 ? 1 : FIRST_ORDER) : 0;
+    return Double.isFinite(sharp / whole)
+        ? sharp / whole * (results.size() == 1 ? 1 : FIRST_ORDER)
+        : 0;
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.protocol.time.PlanningTimes;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.TermResult;
@@ -10,7 +8,9 @@ import io.leeway.link.evidence.Target;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.PlanningTimes;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -251,7 +251,9 @@ public final class TermStatistics {
     return untold;
   }
 
-  /** Returns whether feedback has gone to just these peers, and was of an earlier beat than this. */
+  /**
+   * Returns whether feedback has gone to just these peers, and was of an earlier beat than this.
+   */
   public boolean hasToldBefore(long beatUs, Set<String> peers) {
     return toldUs < beatUs && toldPeers == peers.hashCode();
   }
@@ -265,7 +267,8 @@ public final class TermStatistics {
     if (!Double.isNaN(shareOfAllowed)) {
       overbooking.observe(shareOfAllowed / booked);
     }
-    trust = Math.max(LEAST_TRUST, Math.min(MOST_TRUST, trust * (fitted ? TRUST_REGAINED : TRUST_LOST)));
+    trust =
+        Math.max(LEAST_TRUST, Math.min(MOST_TRUST, trust * (fitted ? TRUST_REGAINED : TRUST_LOST)));
   }
 
   public Width latestWidth() {

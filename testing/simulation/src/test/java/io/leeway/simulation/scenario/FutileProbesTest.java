@@ -12,7 +12,6 @@ import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A value that jumps at the very beat is reported as both values, and no probe can narrow that. */
 class FutileProbesTest {
