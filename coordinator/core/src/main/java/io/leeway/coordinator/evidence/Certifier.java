@@ -90,9 +90,9 @@ public final class Certifier {
       implements Group {}
 
   /** A lender's terms, and those of them whose reporting members count in the borrower. */
-private record Loan(List<? extends ResolvedTerm> terms, List<? extends ResolvedTerm> lending) {}
+  private record Loan(List<? extends ResolvedTerm> terms, List<? extends ResolvedTerm> lending) {}
 
-/** For merging the partials of one term of one group. */
+  /** For merging the partials of one term of one group. */
   private static final long STEPS_PER_TERM = 15;
 
   /** A query with {@code by} is unavailable while more servers are joining it, or more groups. */
@@ -308,7 +308,8 @@ private record Loan(List<? extends ResolvedTerm> terms, List<? extends ResolvedT
         AnswerAssembler.Part own = partOf(group, ownEvaluationOf(standing.query(), group, meter));
         MissingMembers guests = guards.guestsOf(group);
         withoutGuests.add(own);
-        if (overlaps != null && merged != null) { Evaluation borrowing =
+        if (overlaps != null && merged != null) {
+          Evaluation borrowing =
               withMovers.evaluateWithLoans(standing.query(), group, merged, overlaps, meter);
           withMovers.withLoans.put(group, borrowing);
           parts.add(withMovers.partOf(group, borrowing));
@@ -521,12 +522,16 @@ private record Loan(List<? extends ResolvedTerm> terms, List<? extends ResolvedT
 
     private Evaluation evaluateWithLoans(
         Query query, Group group, List<TermResult> terms, Overlaps overlaps, WorkMeter meter) {
-int members = countMembers(group.terms(), -1);
-boolean agree = termsAgree(query, group);
-for (Group lender : lendersTo(group)) {
-Loan loan = new Loan(lender.terms(), lender.terms().stream().filter(term -> overlaps.countsIn(group, term)).toList());
-members += membersOfLoans.computeIfAbsent(loan, this::countLent);
-agree &= termsAgree(query, lender); }
+      int members = countMembers(group.terms(), -1);
+      boolean agree = termsAgree(query, group);
+      for (Group lender : lendersTo(group)) {
+        Loan loan =
+            new Loan(
+                lender.terms(),
+                lender.terms().stream().filter(term -> overlaps.countsIn(group, term)).toList());
+        members += membersOfLoans.computeIfAbsent(loan, this::countLent);
+        agree &= termsAgree(query, lender);
+      }
       // Members that only lend must not dilute the share of a group's own.
       boolean isTolerated =
           group.terms().stream()
@@ -579,10 +584,14 @@ agree &= termsAgree(query, lender); }
     }
 
     private int countLent(Loan loan) {
-return (loan.lending().isEmpty() ? 0 : countMembers(loan.lending(), -1))
-+ Reporters.countMissingBeyond(loan.terms().stream().map(this::resultOf).toList(), loan.lending().stream().map(this::resultOf).toList(), loan.lending().stream().map(term -> term.resolveMembers(answeredBy)).toList()); }
+      return (loan.lending().isEmpty() ? 0 : countMembers(loan.lending(), -1))
+          + Reporters.countMissingBeyond(
+              loan.terms().stream().map(this::resultOf).toList(),
+              loan.lending().stream().map(this::resultOf).toList(),
+              loan.lending().stream().map(term -> term.resolveMembers(answeredBy)).toList());
+    }
 
-/** Takes the index of a term that is known to have the members of all, or else -1. */
+    /** Takes the index of a term that is known to have the members of all, or else -1. */
     private int countMembers(List<? extends ResolvedTerm> terms, int widest) {
       if (terms.size() == 1) {
         return resultOf(terms.get(0)).members();

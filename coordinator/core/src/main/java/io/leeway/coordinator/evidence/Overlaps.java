@@ -1,6 +1,4 @@
 package io.leeway.coordinator.evidence;
-import java.util.Collections;
-import java.util.Set;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,10 +18,12 @@ import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -50,9 +50,9 @@ final class Overlaps {
   private final Map<KeyedSummary, Map<Group, List<Labelled>>> shares = new IdentityHashMap<>();
 
   /** By group, the lenders' results whose reporting members count among its own. */
-private final Map<Group, Set<TermResult>> counted = new IdentityHashMap<>();
+  private final Map<Group, Set<TermResult>> counted = new IdentityHashMap<>();
 
-private record Labelled(Map<String, String> labels, KeyedValue value) {}
+  private record Labelled(Map<String, String> labels, KeyedValue value) {}
 
   /** What one group's term has of the values that another answers for, under that one's keys. */
   private record Share(TermResult of, KeyedSummary overAll, KeyedSummary overReported) {}
@@ -110,22 +110,35 @@ private record Labelled(Map<String, String> labels, KeyedValue value) {}
     return merged;
   }
 
-  /** Returns whether the members that reported to a lender's term count in a group's {@link #resultsOf}. */
-boolean countsIn(Group group, ResolvedTerm ofLender) {
-return requireNonNull(counted.get(group)).contains(results.apply(ofLender)); }
+  /**
+   * Returns whether the members that reported to a lender's term count in a group's {@link
+   * #resultsOf}.
+   */
+  boolean countsIn(Group group, ResolvedTerm ofLender) {
+    return requireNonNull(counted.get(group)).contains(results.apply(ofLender));
+  }
 
-private TermResult merge(Group group,
-      Combination combination, Share own, List<Share> loans, TermResult.Counts counts) {
+  private TermResult merge(
+      Group group,
+      Combination combination,
+      Share own,
+      List<Share> loans,
+      TermResult.Counts counts) {
     List<Share> all = Stream.concat(Stream.of(own), loans.stream()).toList();
     KeyedSummary overReported = combine(combination, all.stream().map(Share::overReported));
     MissingMembers missing =
         MissingMembers.ofDisjoint(all.stream().map(share -> share.of.missingMembers()).toList());
     // Lenders that have nothing to lend must not hide that none of a group's own members reported.
     boolean isUnheard = own.of.summary().reporting() == 0 && overReported.size() == 0;
-    Set<TermResult> lending = counted.computeIfAbsent(group, first -> Collections.newSetFromMap(new IdentityHashMap<>()));
-int reporting = own.of.summary().reporting();
-for (Share loan : loans) {
-if (!isUnheard && countsAsMembers(loan)) { lending.add(loan.of); reporting += loan.of.summary().reporting(); } }
+    Set<TermResult> lending =
+        counted.computeIfAbsent(group, first -> Collections.newSetFromMap(new IdentityHashMap<>()));
+    int reporting = own.of.summary().reporting();
+    for (Share loan : loans) {
+      if (!isUnheard && countsAsMembers(loan)) {
+        lending.add(loan.of);
+        reporting += loan.of.summary().reporting();
+      }
+    }
     boolean isSharp = all.stream().allMatch(share -> share.of.summary().isSharp());
     return new TermResult(
         own.of.instantUs(),

@@ -66,30 +66,41 @@ final class Reporters {
   }
 
   /**
- * Returns how many sources some terms miss that are no members of these others.
- *
- * @param members those of each of the others
- */
-static int countMissingBeyond(List<TermResult> terms, List<TermResult> others, List<MemberSet> members) {
-Map<Integer, BitSet> beyond = new HashMap<>();
-for (TermResult term : terms) {
-missingByZone(term).forEach((zone, sources) -> beyond.computeIfAbsent(zone, first -> new BitSet()).or(sources)); }
-for (int other = 0; other < others.size() && !beyond.isEmpty(); other++) {
-Map<Integer, BitSet> missing = missingByZone(others.get(other));
-Map<Integer, BitSet> withNone = new HashMap<>();
-addThoseWithNone(others.get(other), withNone);
-for (Map.Entry<Integer, BitSet> zone : beyond.entrySet()) {
-zone.getValue().andNot(missing.getOrDefault(zone.getKey(), new BitSet()));
-removeMembers(zone, members.get(other), withNone); } }
-return beyond.values().stream().mapToInt(BitSet::cardinality).sum(); }
+   * Returns how many sources some terms miss that are no members of these others.
+   *
+   * @param members those of each of the others
+   */
+  static int countMissingBeyond(
+      List<TermResult> terms, List<TermResult> others, List<MemberSet> members) {
+    Map<Integer, BitSet> beyond = new HashMap<>();
+    for (TermResult term : terms) {
+      missingByZone(term)
+          .forEach(
+              (zone, sources) -> beyond.computeIfAbsent(zone, first -> new BitSet()).or(sources));
+    }
+    for (int other = 0; other < others.size() && !beyond.isEmpty(); other++) {
+      Map<Integer, BitSet> missing = missingByZone(others.get(other));
+      Map<Integer, BitSet> withNone = new HashMap<>();
+      addThoseWithNone(others.get(other), withNone);
+      for (Map.Entry<Integer, BitSet> zone : beyond.entrySet()) {
+        zone.getValue().andNot(missing.getOrDefault(zone.getKey(), new BitSet()));
+        removeMembers(zone, members.get(other), withNone);
+      }
+    }
+    return beyond.values().stream().mapToInt(BitSet::cardinality).sum();
+  }
 
-/** Removes a term's members from some sources of one zone, but for those that have none of it. */
-private static void removeMembers(Map.Entry<Integer, BitSet> zone, MemberSet members, Map<Integer, BitSet> withNone) {
-Slice slice = members.slice(zone.getKey());
-BitSet none = withNone.getOrDefault(zone.getKey(), new BitSet());
-if (slice != null) { slice.positions().stream().filter(at -> !none.get(at)).forEach(zone.getValue()::clear); } }
+  /** Removes a term's members from some sources of one zone, but for those that have none of it. */
+  private static void removeMembers(
+      Map.Entry<Integer, BitSet> zone, MemberSet members, Map<Integer, BitSet> withNone) {
+    Slice slice = members.slice(zone.getKey());
+    BitSet none = withNone.getOrDefault(zone.getKey(), new BitSet());
+    if (slice != null) {
+      slice.positions().stream().filter(at -> !none.get(at)).forEach(zone.getValue()::clear);
+    }
+  }
 
-private static void addThoseWithNone(TermResult term, Map<Integer, BitSet> byZone) {
+  private static void addThoseWithNone(TermResult term, Map<Integer, BitSet> byZone) {
     for (Absence absence : term.summary().absences()) {
       if (absence.haveNone()) {
         absence.sources().addTo(byZone.computeIfAbsent(absence.zone(), first -> new BitSet()));

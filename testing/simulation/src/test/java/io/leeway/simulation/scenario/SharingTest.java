@@ -169,10 +169,13 @@ class SharingTest {
     assertThat(both).hasSize(2);
 
     long killedUs = scene.nowUs();
-both.get(0).kill();
+    both.get(0).kill();
 
     assertThat(
-            answersTo("high", scene.run(4 * BEAT_US)).stream().map(Answer::timestampUs).filter(atUs -> atUs > killedUs).distinct())
+            answersTo("high", scene.run(4 * BEAT_US)).stream()
+                .map(Answer::timestampUs)
+                .filter(atUs -> atUs > killedUs)
+                .distinct())
         .hasSize(4);
     assertThat(answerers(scene.run(BEAT_US), "high")).hasSize(2);
   }
