@@ -1,5 +1,11 @@
 package io.leeway.relay.evidence;
 
+import java.util.HashSet;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.expression.ServerExpression;
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -54,6 +60,16 @@ public final class Columns {
   /** By source, how many those are. Every report asks, so they are kept in one array. */
   private final int[] orderedCounts;
 
+  /** By column, the keys that are wanted by the subjects which list no others. */
+  private final Map<Integer, Set<Key>> pickedKeys = new HashMap<>();
+
+  /** By the id of such a column's expression, the sources that have too many keys for it. */
+  private final Map<Long, BitSet> overflowing = new TreeMap<>();
+
+  /** By column, its shards, once any source has needed them. */
+  private final Map<Integer, List<Shard>> shards = new HashMap<>();
+
+  private boolean hasNewOverflow;
   private long memberBytes;
 
   /**
@@ -71,10 +87,12 @@ public final class Columns {
           .filter(Objects::nonNull)
           .forEach(known -> validators.put(known, known));
     }
+    Map<Integer, Listing> picked = new HashMap<>();
     Map<Integer, BitSet> deferredBySource = new TreeMap<>();
     for (int number : layout.numbers()) {
       Subject subject = requireNonNull(layout.subject(number));
       choicesBySubject[number] = choicesOf(subject, layout.token(number), earlier);
+      notePicks(number, layout.rule(number).listing(), picked);
       boolean isOfGauge = !columns.get(columnOf(number)).isEvaluatedByAgents();
       memberBytes +=
           (long) subject.sources().size()
@@ -92,6 +110,45 @@ public final class Columns {
       int index = indexOf(warmup.expression(), 0, earlier);
       warmup.sources().stream().forEach(source -> order(source, index));
     }
+    if (earlier != null) {
+      earlier.overflowing.forEach((id, some) -> some.get(0, sources).stream().forEach(source -> noteOverflow(source, id, true)));
+      orderShards(earlier);
+    }
+  }
+
+  /** Returns whether a listing is that of a shared term, which has only the keys that are picked. */
+  static boolean isPicked(Listing listing) {
+    return listing.leaders() == 0 && !listing.wanted().isEmpty();
+  }
+
+  /** Notes whether a source has too many keys for an expression, so that it needs its shards. */
+  void noteOverflow(int source, long expression, boolean overflows) {
+    BitSet known = overflows || !overflowing.isEmpty() ? overflowing.computeIfAbsent(expression, first -> new BitSet()) : null;
+    if (known != null && known.get(source) != overflows && isOrderedOf(source, expression)) {
+      known.set(source, overflows);
+      hasNewOverflow |= overflows;
+    }
+  }
+
+  /** Asks the sources that overflow for shards, and returns whether there may be new columns. */
+  boolean orderShards(@Nullable Columns earlier) {
+    if (!hasNewOverflow) {
+      return false;
+    }
+    hasNewOverflow = false;
+    overflowing.values().removeIf(BitSet::isEmpty);
+    overflowing.forEach(
+        (id, sources) -> {
+          for (Shard shard : shards.computeIfAbsent(indexOf(id), this::divide)) {
+            int index = indexOf(shard.expression(), tokenOf(id), earlier);
+            sources.stream().forEach(source -> order(source, index));
+          }
+        });
+    return true;
+  }
+
+  List<Shard> shardsOf(int column) {
+    return shards.isEmpty() ? List.of() : shards.getOrDefault(column, List.of());
   }
 
   /** Returns the expressions that a source's agent is to evaluate, the oldest first. */
@@ -155,6 +212,20 @@ public final class Columns {
   int screenOf(Column column) {
     EncodedExpression screen = column.screen();
     return screen == null ? NONE : indexOf(screen.id());
+  }
+
+  /** Most subjects of a column have the listing of the last, whose keys are not gone through again. */
+  private void notePicks(int number, Listing listing, Map<Integer, Listing> last) {
+    for (Choice choice : choicesBySubject[number]) {
+      if (isPicked(listing) && !listing.equals(last.put(choice.column, listing))) {
+        pickedKeys.computeIfAbsent(choice.column, first -> new HashSet<>()).addAll(listing.wanted());
+      }
+    }
+  }
+
+  private List<Shard> divide(int column) {
+    ServerExpression whole = columns.get(column).expression();
+    return whole == null ? List.of() : Shard.allOf(whole, pickedKeys.getOrDefault(column, Set.of()));
   }
 
   private Choice[] choicesOf(Subject subject, int token, @Nullable Columns earlier) {

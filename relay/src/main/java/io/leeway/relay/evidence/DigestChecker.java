@@ -97,7 +97,7 @@ public final class DigestChecker {
 
   public void follow(Plan plan) {
     layout.apply(plan);
-    if (plan.changesSubjects()) {
+    if (changesColumns(plan)) {
       lastValues.follow(layout);
       columns = new Columns(layout, assignment.sources().size(), columns);
       outliers.watch(columns.all());
@@ -110,7 +110,11 @@ public final class DigestChecker {
     layout.renewKeys(left.keyBytes() / 2);
     ZoneReadings.Inputs inputs =
         new ZoneReadings.Inputs(reports, columns, outliers, layout.keys(), left);
-    return new TrueTallies(inputs, layout, kept, listings);
+    TrueTallies truth = new TrueTallies(inputs, layout, kept, listings);
+    if (columns.orderShards(null)) {
+      outliers.watch(columns.all());
+    }
+    return truth;
   }
 
   /** Returns the values with which some sources were last counted in a tally of this session. */
@@ -158,6 +162,10 @@ public final class DigestChecker {
         checkRanges(reports),
         changes,
         covered);
+  }
+
+  private static boolean changesColumns(Plan plan) {
+    return plan.changesSubjects() || plan.rules().stream().anyMatch(changed -> Columns.isPicked(changed.rule().listing()));
   }
 
   private List<RangeCheck> checkRanges(InstantReports reports) {

@@ -51,6 +51,7 @@ final class Folder {
   private final Map<Unknown, BitSet> unknown = new EnumMap<>(Unknown.class);
   private Combination combination = Combination.SUM;
   private Listing listing = Listing.ALL;
+  private boolean isPicked;
   private int extraSeries;
   private double peak;
 
@@ -98,6 +99,7 @@ final class Folder {
   boolean fold(int number, Subject subject, Listing served, long mostKeyBytes) {
     combination = subject.combination();
     listing = served;
+    isPicked = Columns.isPicked(served) && !combination.keepsServersApart() && combination != Combination.DISTRIBUTION;
     extraSeries = 0;
     peak = Double.NaN;
     combiner.begin(keys, combination, served);
@@ -184,7 +186,14 @@ final class Folder {
   private @Nullable Unknown addSeries(
       int source, Columns.Choice choice, LastValues.OfQuestion last) {
     int reading = readings.find(source, choice.column());
-    if (reading < 0) {
+    boolean isSharded = isPicked && !choice.standsForGauge() && ZoneReadings.overflows(reading);
+    if (isPicked) {
+      columns.noteOverflow(source, columns.get(choice.column()).encoded().id(), isSharded);
+    }
+    if (isSharded && addShards(source, columns.shardsOf(choice.column()))) {
+      last.keepUnknown(source, reports.instantUs());
+      return null;
+    } else if (reading < 0) {
       return ZoneReadings.reasonOf(reading);
     } else if (!readings.spend(reading)) {
       return Unknown.TOO_MUCH_WORK;
@@ -210,6 +219,31 @@ final class Folder {
     }
     last.keepSeries(source, reports, readings.offsetOf(reading), inPlaceOfGauge);
     return null;
+  }
+
+  /**
+   * Adds the keys of the shards that a source has evaluated, unless there are none. It may have any
+   * other key, with any value.
+   */
+  private boolean addShards(int source, List<Shard> shards) {
+    Rows all = space.scratch;
+    all.clear(keys);
+    for (Shard shard : shards) {
+      int reading = readings.find(source, columns.indexOf(shard.expression().id()));
+      if (reading >= 0 && readings.spend(reading)) {
+        Rows rows = readings.rowsOf(source, reading);
+        space.index.index(rows, readings.rowOf(reading));
+        for (Key key : shard.keys()) {
+          int cell = Math.max(Rows.ABSENT, space.index.find(rows.keys().find(key)));
+          all.add(keys.numberOf(key), rows.lo(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
+        }
+      }
+    }
+    all.close(0, Range.ALL.lo(), Range.ALL.hi(), 1);
+    if (all.size(0) > 0) {
+      combiner.add(all, 0);
+    }
+    return all.size(0) > 0;
   }
 
   /** Where memory is short, a ranking takes only those of a server's series that it could list. */

@@ -117,6 +117,14 @@ final class LastValues {
       }
     }
 
+    /** Notes that a source has given values which are not kept. */
+    void keepUnknown(int position, long instantUs) {
+      if (get(position, INSTANT) < instantUs) {
+        forget(position);
+        set(position, instantUs, DECODED, 0);
+      }
+    }
+
     private long get(int position, int field) {
       int index = position / SOURCES_PER_PAGE;
       long[] page = index < pages.length ? pages[index] : null;

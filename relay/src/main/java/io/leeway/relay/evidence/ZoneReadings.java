@@ -66,6 +66,11 @@ final class ZoneReadings {
     return reading < 0 ? REASONS[~reading] : null;
   }
 
+  /** Returns whether a reading is unknown only for its keys, of which fewer might fit. */
+  static boolean overflows(int reading) {
+    return reasonOf(reading) == Unknown.TOO_MANY_KEYS || reasonOf(reading) == Unknown.KEY_TOO_LARGE;
+  }
+
   void begin(Inputs next) {
     inputs = next;
     kept.clear(next.keys());
@@ -81,6 +86,7 @@ final class ZoneReadings {
   void want(int column) {
     if (!wantedColumns.get(column)) {
       wantedColumns.set(column);
+      inputs().columns.shardsOf(column).forEach(shard -> wantedColumns.set(inputs().columns.indexOf(shard.expression().id())));
       int screen = inputs().columns.screenOf(inputs().columns.get(column));
       if (screen != Columns.NONE) {
         wantedColumns.set(screen);
@@ -107,6 +113,8 @@ final class ZoneReadings {
       if (before == 0 && inputs().outliers.watches(asked)) {
         inputs().outliers.inspect(source, asked, rowsOf(source, reading), rowOf(reading));
       }
+    } else if (overflows(reading)) {
+      inputs().columns.shardsOf(column).forEach(shard -> demand(source, inputs().columns.indexOf(shard.expression().id())));
     }
   }
 

@@ -64,7 +64,7 @@ public final class ExpressionOrderer {
         && !agent.expressions().isOldAgent()
         && (hasNews || agent.expressions().mayBeOrdered(nowUs))) {
       List<Long> ids = held.apply(agent.expressions());
-      if (settled[source] == ids) {
+      if (settled[source] == ids && ids.size() == columns.countOrderedOf(source)) {
         return;
       }
       List<ExpressionOrder> orders = ExpressionOrders.of(agent, ids, columns);

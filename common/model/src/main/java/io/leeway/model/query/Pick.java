@@ -1,5 +1,8 @@
 package io.leeway.model.query;
 
+import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.Regex;
+
 import io.leeway.model.reduction.Reduction;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
@@ -55,6 +58,28 @@ public final class Pick {
       }
     }
     return picks;
+  }
+
+  /** Returns whether each key of an expression follows from the series that have it as a label. */
+  public static boolean canNarrow(ServerExpression expression) {
+    return expression instanceof Aggregation root
+        && root.by().mode() == LabelChoice.Mode.ONLY
+        && root.by().labels().size() == 1
+        && !NumericLabels.NAMES.contains(root.by().labels().get(0))
+        && root.operand().parts().stream().allMatch(Pick::keepsSeriesApart);
+  }
+
+  /**
+   * Returns an expression that has the same values for some keys as one that {@linkplain #canNarrow
+   * can be narrowed}, and no other keys.
+   *
+   * @throws IllegalArgumentException if the keys are too many for one pattern
+   */
+  public static ServerExpression narrow(ServerExpression expression, List<Key> keys) {
+    String label = ((Aggregation) expression).by().labels().get(0);
+    String pattern = Regex.anyOf(keys.stream().map(one -> one.values().get(0)).toList());
+    LabelMatcher test = new LabelMatcher(label, LabelMatcher.Kind.MATCHES, pattern);
+    return Specialiser.withMatchers(matchers -> matchers.add(test), expression);
   }
 
   public Term shared() {

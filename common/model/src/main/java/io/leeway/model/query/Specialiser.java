@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import java.util.function.Consumer;
+
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
@@ -70,11 +72,16 @@ public final class Specialiser {
   }
 
   static ServerExpression without(List<Matcher> tests, ServerExpression part) {
+    return withMatchers(left -> tests.forEach(test -> left.removeIf(test::isSameAs)), part);
+  }
+
+  /** Returns the same expression with one change to the matchers of each of its selectors. */
+  static ServerExpression withMatchers(Consumer<List<LabelMatcher>> change, ServerExpression part) {
     List<ServerExpression> operands =
-        part.operands().stream().map(operand -> without(tests, operand)).toList();
+        part.operands().stream().map(operand -> withMatchers(change, operand)).toList();
     if (part instanceof SeriesSelector series) {
       List<LabelMatcher> left = new ArrayList<>(series.matchers());
-      tests.forEach(test -> left.removeIf(test::isSameAs));
+      change.accept(left);
       return new SeriesSelector(series.metric(), left, series.offset());
     } else if (part instanceof WindowCall call) {
       return new WindowCall(

@@ -1,5 +1,7 @@
 package io.leeway.protocol.expression;
 
+import java.util.Set;
+
 import static io.leeway.protocol.expression.Texts.require;
 
 import java.util.function.IntConsumer;
@@ -51,9 +53,13 @@ public record LabelMatcher(String label, Kind kind, String value) {
   }
 
   private Predicate<String> matching(IntConsumer meter) {
-    Regex pattern = Regex.compile(value);
-    Predicate<String> fits = text -> pattern.groups(text, meter) != null;
+    Set<String> listed = Regex.textsOf(value);
+    Predicate<String> fits = listed == null ? running(Regex.compile(value), meter) : listed::contains;
     return isNumeric() ? text -> NumericLabels.spellingsOf(text).stream().anyMatch(fits) : fits;
+  }
+
+  private static Predicate<String> running(Regex pattern, IntConsumer meter) {
+    return text -> pattern.groups(text, meter) != null;
   }
 
   private Predicate<String> equalling() {

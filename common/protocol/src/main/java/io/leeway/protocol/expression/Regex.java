@@ -1,5 +1,9 @@
 package io.leeway.protocol.expression;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.StringJoiner;
+
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,6 +42,8 @@ public final class Regex {
   /** A meter is told as the steps are taken, so that it can end a long match by throwing. */
   private static final int STEPS_PER_READING = 600;
 
+  private static final String SPECIAL = "\\.+*?()|[]{}^$";
+
   private final List<Instruction> program;
   private final int groups;
 
@@ -49,6 +55,40 @@ public final class Regex {
   /** Throws {@link IllegalArgumentException} if the pattern is wrong, or costs too much. */
   public static Regex compile(String pattern) {
     return new RegexCompiler(pattern).compile();
+  }
+
+  /** Returns a pattern that matches just these texts. */
+  public static String anyOf(List<String> texts) {
+    StringJoiner pattern = new StringJoiner("|");
+    for (String text : texts) {
+      StringBuilder escaped = new StringBuilder();
+      text.chars().forEach(next -> escaped.append(SPECIAL.indexOf(next) < 0 ? "" : "\\").append((char) next));
+      pattern.add(escaped);
+    }
+    return pattern.toString();
+  }
+
+  /** Returns the texts of a pattern that only lists some, as {@link #anyOf} does, or else null. */
+  static @Nullable Set<String> textsOf(String pattern) {
+    Set<String> texts = new HashSet<>();
+    StringBuilder text = new StringBuilder();
+    boolean isEscaped = false;
+    for (int at = 0; at < pattern.length(); at++) {
+      char next = pattern.charAt(at);
+      if (isEscaped == (SPECIAL.indexOf(next) >= 0)) {
+        text.append(next);
+        isEscaped = false;
+      } else if (next == '|') {
+        texts.add(text.toString());
+        text.setLength(0);
+      } else if (next == '\\') {
+        isEscaped = true;
+      } else {
+        return null;
+      }
+    }
+    texts.add(text.toString());
+    return texts;
   }
 
   /** The length of its program, which the work of compiling it grows with. */

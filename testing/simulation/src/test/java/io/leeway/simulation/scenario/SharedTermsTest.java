@@ -44,6 +44,37 @@ class SharedTermsTest {
     assertThat(fleet.latest("q700").reason()).isEqualTo(Reason.NO_SERIES);
   }
 
+  @Test
+  void aServerWithMoreKeysThanAReportHoldsIsAskedForThoseThatAreWanted() {
+    fleet.show(first, "bytes", "customer", customers(0, 2_000));
+    fleet.show(second, "bytes", "customer", customers(2_000, 2_100));
+    fleet.runBeats(4);
+    for (int customer = 1_050; customer < 2_050; customer++) {
+      put("q" + customer, "sum(bytes{customer='c%d'}) within 1%%".formatted(customer));
+    }
+    fleet.world.coordinators().get(0).request(api -> api.keepAnswering(Set.of()));
+    fleet.runBeats(6);
+    IntStream.range(1_050, 2_050).forEach(customer -> assertBounded("q" + customer, customer + 1));
+
+    put("late", "sum(bytes{customer='c6'}) or vector(0) within 1%");
+    fleet.world.coordinators().get(0).request(api -> api.keepAnswering(Set.of()));
+    assertThat(fleet.answers("late", 4))
+        .allMatch(answer -> answer.range() == null || answer.range().contains(Range.exactly(7)));
+    assertBounded("late", 7);
+  }
+
+  @Test
+  void aKeyThatLooksLikeAPatternIsAskedForAsItIs() {
+    crowd();
+    Map<String, Double> values = customers(0, 600);
+    values.putAll(Map.of("a.b|c", 10.0, "a-b", 5.0, "c", 3.0));
+    fleet.show(first, "bytes", "customer", values);
+    put("q", "sum(bytes{customer='a.b|c'}) within 1%");
+    fleet.runBeats(6);
+
+    assertBounded("q", 10);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',

@@ -163,7 +163,7 @@ class PlantedBugsTest {
         "Containment|Membership",
         new Patch(
             "relay.evidence.DigestChecker",
-            "layout.apply(plan); if (plan.changesSubjects()) {",
+            "layout.apply(plan); if (changesColumns(plan)) {",
             "int size = layout.size(); layout.apply(plan); if (layout.size() > size) {")),
     /** The latest plan's slacks are used, though the relay has checked against wider ones. */
     A_SHRINK_COUNTS_BEFORE_IT_IS_CONFIRMED(
