@@ -1,19 +1,20 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.model.keyed.Narrowing;
+
 import java.util.ArrayList;
 import java.util.stream.Collectors;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.Key;
 import java.util.List;
 import java.util.Optional;
-import io.leeway.model.query.Pick;
 import io.leeway.protocol.expression.ServerExpression;
 import java.util.Set;
 
 import it.unimi.dsi.fastutil.HashCommon;
 /**
  * An expression that has been narrowed to some of its keys. A server that has too many keys for a
- * {@linkplain io.leeway.model.query.Pick shared term} is asked for shards of the wanted ones.
+ * shared term is asked for shards of the wanted ones.
  */
 record Shard(EncodedExpression expression, List<Key> keys) {
   /** More would seldom fit in one pattern, which is costly to find out by compiling it. */
@@ -25,7 +26,7 @@ record Shard(EncodedExpression expression, List<Key> keys) {
    */
   static List<Shard> allOf(ServerExpression whole, Set<Key> wanted) {
     List<Shard> shards = new ArrayList<>();
-    if (Pick.canNarrow(whole)) {
+    if (Narrowing.canNarrow(whole)) {
       divide(whole, wanted.stream().filter(key -> key.values().size() == 1).sorted().toList(), 0, shards);
     }
     return shards;
@@ -47,7 +48,7 @@ record Shard(EncodedExpression expression, List<Key> keys) {
       return Optional.empty();
     }
     try {
-      return Optional.of(new Shard(EncodedExpression.of(Pick.narrow(whole, keys)), keys));
+      return Optional.of(new Shard(EncodedExpression.of(Narrowing.narrow(whole, keys)), keys));
     } catch (IllegalArgumentException tooLarge) {
       return Optional.empty();
     }

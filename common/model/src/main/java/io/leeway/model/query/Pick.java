@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import io.leeway.model.keyed.Narrowing;
+
 import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.Regex;
 
@@ -27,9 +29,6 @@ public final class Pick {
   private static final Set<Reduction> KEY_BY_KEY =
       Set.of(Reduction.SUM, Reduction.MIN, Reduction.MAX);
 
-  /** The result of each of these depends on other series than one, or on there being none. */
-  private static final Set<Call.Function> ACROSS_SERIES =
-      Set.of(Call.Function.SCALAR, Call.Function.VECTOR, Call.Function.ABSENT, Call.Function.ABOVE);
 
   private final Term shared;
   private final Matcher test;
@@ -47,7 +46,7 @@ public final class Pick {
         || !KEY_BY_KEY.contains(term.reduction())
         || !(term.expression() instanceof Aggregation root)
         || !root.by().equals(LabelChoice.NONE)
-        || !root.operand().parts().stream().allMatch(Pick::keepsSeriesApart)) {
+        || !root.operand().parts().stream().allMatch(Narrowing::keepsSeriesApart)) {
       return List.of();
     }
     List<Pick> picks = new ArrayList<>(1);
@@ -60,27 +59,6 @@ public final class Pick {
     return picks;
   }
 
-  /** Returns whether each key of an expression follows from the series that have it as a label. */
-  public static boolean canNarrow(ServerExpression expression) {
-    return expression instanceof Aggregation root
-        && root.by().mode() == LabelChoice.Mode.ONLY
-        && root.by().labels().size() == 1
-        && !NumericLabels.NAMES.contains(root.by().labels().get(0))
-        && root.operand().parts().stream().allMatch(Pick::keepsSeriesApart);
-  }
-
-  /**
-   * Returns an expression that has the same values for some keys as one that {@linkplain #canNarrow
-   * can be narrowed}, and no other keys.
-   *
-   * @throws IllegalArgumentException if the keys are too many for one pattern
-   */
-  public static ServerExpression narrow(ServerExpression expression, List<Key> keys) {
-    String label = ((Aggregation) expression).by().labels().get(0);
-    String pattern = Regex.anyOf(keys.stream().map(one -> one.values().get(0)).toList());
-    LabelMatcher test = new LabelMatcher(label, LabelMatcher.Kind.MATCHES, pattern);
-    return Specialiser.withMatchers(matchers -> matchers.add(test), expression);
-  }
 
   public Term shared() {
     return shared;
@@ -103,14 +81,6 @@ public final class Pick {
     return new Selector(List.of(test.asWritten()));
   }
 
-  private static boolean keepsSeriesApart(ServerExpression part) {
-    if (part instanceof Binary binary) {
-      return binary.left().isScalar() || binary.right().isScalar();
-    } else if (part instanceof Call call) {
-      return !ACROSS_SERIES.contains(call.function());
-    }
-    return !(part instanceof Aggregation || part instanceof LabelReplace);
-  }
 
   /** A numeric label has several spellings of one value, and so several keys. */
   private static boolean canBecomeKey(Matcher test, Term term) {

@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import io.leeway.model.keyed.Narrowing;
+
 import java.util.function.Consumer;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -72,34 +74,7 @@ public final class Specialiser {
   }
 
   static ServerExpression without(List<Matcher> tests, ServerExpression part) {
-    return withMatchers(left -> tests.forEach(test -> left.removeIf(test::isSameAs)), part);
+    return Narrowing.withMatchers(left -> tests.forEach(test -> left.removeIf(test::isSameAs)), part);
   }
 
-  /** Returns the same expression with one change to the matchers of each of its selectors. */
-  static ServerExpression withMatchers(Consumer<List<LabelMatcher>> change, ServerExpression part) {
-    List<ServerExpression> operands =
-        part.operands().stream().map(operand -> withMatchers(change, operand)).toList();
-    if (part instanceof SeriesSelector series) {
-      List<LabelMatcher> left = new ArrayList<>(series.matchers());
-      change.accept(left);
-      return new SeriesSelector(series.metric(), left, series.offset());
-    } else if (part instanceof WindowCall call) {
-      return new WindowCall(
-          call.function(), (SeriesSelector) operands.get(0), call.window(), call.horizonS());
-    } else if (part instanceof Call call) {
-      return new Call(call.function(), operands);
-    } else if (part instanceof Binary binary) {
-      return new Binary(binary.operator(), operands.get(0), operands.get(1), binary.matching());
-    } else if (part instanceof Aggregation aggregation) {
-      return new Aggregation(aggregation.function(), aggregation.by(), operands.get(0));
-    } else if (part instanceof LabelReplace replace) {
-      return new LabelReplace(
-          operands.get(0),
-          replace.target(),
-          replace.replacement(),
-          replace.source(),
-          replace.pattern());
-    }
-    return part;
-  }
 }
