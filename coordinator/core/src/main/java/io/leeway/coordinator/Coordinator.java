@@ -189,6 +189,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             wallClock,
             replica,
             peers,
+            health,
             rounds,
             sharing,
             estimator,

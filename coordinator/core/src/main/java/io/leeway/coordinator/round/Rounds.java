@@ -7,6 +7,7 @@ import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.ListOfRuns;
@@ -94,6 +95,13 @@ public final class Rounds {
     Round round = open(list.instantUs(), now);
     if (round != null) {
       round.onListOfRuns(list);
+    }
+  }
+
+  public void onConfirmation(Confirmation confirmation, TimeFix now) {
+    Round round = open(confirmation.beatUs(), now);
+    if (round != null) {
+      round.onConfirmedByPeer(confirmation.revision());
     }
   }
 
