@@ -1,21 +1,18 @@
 package io.leeway.relay.evidence;
 
-import java.util.HashSet;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.model.keyed.Listing;
-import io.leeway.protocol.expression.ServerExpression;
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Variant;
+import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.Positions;
+import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
+import io.leeway.protocol.keyed.Key;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -23,9 +20,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -111,19 +110,26 @@ public final class Columns {
       warmup.sources().stream().forEach(source -> order(source, index));
     }
     if (earlier != null) {
-      earlier.overflowing.forEach((id, some) -> some.get(0, sources).stream().forEach(source -> noteOverflow(source, id, true)));
+      earlier.overflowing.forEach(
+          (id, some) ->
+              some.get(0, sources).stream().forEach(source -> noteOverflow(source, id, true)));
       orderShards(earlier);
     }
   }
 
-  /** Returns whether a listing is that of a shared term, which has only the keys that are picked. */
+  /**
+   * Returns whether a listing is that of a shared term, which has only the keys that are picked.
+   */
   static boolean isPicked(Listing listing) {
     return listing.leaders() == 0 && !listing.wanted().isEmpty();
   }
 
   /** Notes whether a source has too many keys for an expression, so that it needs its shards. */
   void noteOverflow(int source, long expression, boolean overflows) {
-    BitSet known = overflows || !overflowing.isEmpty() ? overflowing.computeIfAbsent(expression, first -> new BitSet()) : null;
+    BitSet known =
+        overflows || !overflowing.isEmpty()
+            ? overflowing.computeIfAbsent(expression, first -> new BitSet())
+            : null;
     if (known != null && known.get(source) != overflows && isOrderedOf(source, expression)) {
       known.set(source, overflows);
       hasNewOverflow |= overflows;
@@ -214,18 +220,24 @@ public final class Columns {
     return screen == null ? NONE : indexOf(screen.id());
   }
 
-  /** Most subjects of a column have the listing of the last, whose keys are not gone through again. */
+  /**
+   * Most subjects of a column have the listing of the last, whose keys are not gone through again.
+   */
   private void notePicks(int number, Listing listing, Map<Integer, Listing> last) {
     for (Choice choice : choicesBySubject[number]) {
       if (isPicked(listing) && !listing.equals(last.put(choice.column, listing))) {
-        pickedKeys.computeIfAbsent(choice.column, first -> new HashSet<>()).addAll(listing.wanted());
+        pickedKeys
+            .computeIfAbsent(choice.column, first -> new HashSet<>())
+            .addAll(listing.wanted());
       }
     }
   }
 
   private List<Shard> divide(int column) {
     ServerExpression whole = columns.get(column).expression();
-    return whole == null ? List.of() : Shard.allOf(whole, pickedKeys.getOrDefault(column, Set.of()));
+    return whole == null
+        ? List.of()
+        : Shard.allOf(whole, pickedKeys.getOrDefault(column, Set.of()));
   }
 
   private Choice[] choicesOf(Subject subject, int token, @Nullable Columns earlier) {

@@ -165,7 +165,10 @@ public final class DigestChecker {
   }
 
   private static boolean changesColumns(Plan plan) {
-    return plan.changesSubjects() || plan.rules().stream().anyMatch(changed -> changed.rule() != null && Columns.isPicked(changed.rule().listing()));
+    return plan.changesSubjects()
+        || plan.rules().stream()
+            .anyMatch(
+                changed -> changed.rule() != null && Columns.isPicked(changed.rule().listing()));
   }
 
   private List<RangeCheck> checkRanges(InstantReports reports) {

@@ -99,7 +99,10 @@ final class Folder {
   boolean fold(int number, Subject subject, Listing served, long mostKeyBytes) {
     combination = subject.combination();
     listing = served;
-    isPicked = Columns.isPicked(served) && !combination.keepsServersApart() && combination != Combination.DISTRIBUTION;
+    isPicked =
+        Columns.isPicked(served)
+            && !combination.keepsServersApart()
+            && combination != Combination.DISTRIBUTION;
     extraSeries = 0;
     peak = Double.NaN;
     combiner.begin(keys, combination, served);
@@ -235,7 +238,12 @@ final class Folder {
         space.index.index(rows, readings.rowOf(reading));
         for (Key key : shard.keys()) {
           int cell = Math.max(Rows.ABSENT, space.index.find(rows.keys().find(key)));
-          all.add(keys.numberOf(key), rows.lo(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
+          all.add(
+              keys.numberOf(key),
+              rows.lo(cell),
+              rows.hi(cell),
+              rows.surely(cell),
+              rows.possibly(cell));
         }
       }
     }

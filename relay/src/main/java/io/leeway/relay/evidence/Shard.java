@@ -1,17 +1,16 @@
 package io.leeway.relay.evidence;
 
 import io.leeway.model.keyed.Narrowing;
-
-import java.util.ArrayList;
-import java.util.stream.Collectors;
+import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.Key;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import io.leeway.protocol.expression.ServerExpression;
 import java.util.Set;
+import java.util.stream.Collectors;
 
-import it.unimi.dsi.fastutil.HashCommon;
 /**
  * An expression that has been narrowed to some of its keys. A server that has too many keys for a
  * shared term is asked for shards of the wanted ones.
@@ -27,7 +26,11 @@ record Shard(EncodedExpression expression, List<Key> keys) {
   static List<Shard> allOf(ServerExpression whole, Set<Key> wanted) {
     List<Shard> shards = new ArrayList<>();
     if (Narrowing.canNarrow(whole)) {
-      divide(whole, wanted.stream().filter(key -> key.values().size() == 1).sorted().toList(), 0, shards);
+      divide(
+          whole,
+          wanted.stream().filter(key -> key.values().size() == 1).sorted().toList(),
+          0,
+          shards);
     }
     return shards;
   }
@@ -37,7 +40,8 @@ record Shard(EncodedExpression expression, List<Key> keys) {
     shard.ifPresent(shards::add);
     if (shard.isEmpty() && keys.size() > 1 && bit < Integer.SIZE) {
       keys.stream()
-          .collect(Collectors.partitioningBy(key -> (HashCommon.mix(key.hashCode()) >>> bit & 1) == 0))
+          .collect(
+              Collectors.partitioningBy(key -> (HashCommon.mix(key.hashCode()) >>> bit & 1) == 0))
           .values()
           .forEach(half -> divide(whole, half, bit + 1, shards));
     }

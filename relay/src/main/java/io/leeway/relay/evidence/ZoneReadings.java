@@ -86,7 +86,10 @@ final class ZoneReadings {
   void want(int column) {
     if (!wantedColumns.get(column)) {
       wantedColumns.set(column);
-      inputs().columns.shardsOf(column).forEach(shard -> wantedColumns.set(inputs().columns.indexOf(shard.expression().id())));
+      inputs()
+          .columns
+          .shardsOf(column)
+          .forEach(shard -> wantedColumns.set(inputs().columns.indexOf(shard.expression().id())));
       int screen = inputs().columns.screenOf(inputs().columns.get(column));
       if (screen != Columns.NONE) {
         wantedColumns.set(screen);
@@ -114,7 +117,10 @@ final class ZoneReadings {
         inputs().outliers.inspect(source, asked, rowsOf(source, reading), rowOf(reading));
       }
     } else if (overflows(reading)) {
-      inputs().columns.shardsOf(column).forEach(shard -> demand(source, inputs().columns.indexOf(shard.expression().id())));
+      inputs()
+          .columns
+          .shardsOf(column)
+          .forEach(shard -> demand(source, inputs().columns.indexOf(shard.expression().id())));
     }
   }
 

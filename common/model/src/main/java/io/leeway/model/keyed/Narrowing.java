@@ -1,21 +1,21 @@
 package io.leeway.model.keyed;
 
 import io.leeway.protocol.expression.Aggregation;
-import java.util.ArrayList;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
-import java.util.function.Consumer;
-import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.LabelReplace;
-import java.util.List;
 import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.expression.Regex;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
-import java.util.Set;
 import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.keyed.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** Changes which series a server expression selects. */
 public final class Narrowing {
@@ -58,7 +58,8 @@ public final class Narrowing {
   }
 
   /** Returns the same expression with one change to the matchers of each of its selectors. */
-  public static ServerExpression withMatchers(Consumer<List<LabelMatcher>> change, ServerExpression part) {
+  public static ServerExpression withMatchers(
+      Consumer<List<LabelMatcher>> change, ServerExpression part) {
     List<ServerExpression> operands =
         part.operands().stream().map(operand -> withMatchers(change, operand)).toList();
     if (part instanceof SeriesSelector series) {

@@ -1,16 +1,9 @@
 package io.leeway.model.query;
 
 import io.leeway.model.keyed.Narrowing;
-
-import io.leeway.protocol.expression.LabelMatcher;
-import io.leeway.protocol.expression.Regex;
-
 import io.leeway.model.reduction.Reduction;
 import io.leeway.protocol.expression.Aggregation;
-import io.leeway.protocol.expression.Binary;
-import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.LabelChoice;
-import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.Key;
@@ -28,7 +21,6 @@ import java.util.Set;
 public final class Pick {
   private static final Set<Reduction> KEY_BY_KEY =
       Set.of(Reduction.SUM, Reduction.MIN, Reduction.MAX);
-
 
   private final Term shared;
   private final Matcher test;
@@ -59,7 +51,6 @@ public final class Pick {
     return picks;
   }
 
-
   public Term shared() {
     return shared;
   }
@@ -80,7 +71,6 @@ public final class Pick {
   public Selector labelledServers() {
     return new Selector(List.of(test.asWritten()));
   }
-
 
   /** A numeric label has several spellings of one value, and so several keys. */
   private static boolean canBecomeKey(Matcher test, Term term) {

@@ -1,21 +1,13 @@
 package io.leeway.model.query;
 
 import io.leeway.model.keyed.Narrowing;
-
-import java.util.function.Consumer;
-
 import io.leeway.protocol.expression.Aggregation;
-import io.leeway.protocol.expression.Binary;
-import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.LabelMatcher;
-import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.ServerExpressionCodec;
-import io.leeway.protocol.expression.WindowCall;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +66,7 @@ public final class Specialiser {
   }
 
   static ServerExpression without(List<Matcher> tests, ServerExpression part) {
-    return Narrowing.withMatchers(left -> tests.forEach(test -> left.removeIf(test::isSameAs)), part);
+    return Narrowing.withMatchers(
+        left -> tests.forEach(test -> left.removeIf(test::isSameAs)), part);
   }
-
 }

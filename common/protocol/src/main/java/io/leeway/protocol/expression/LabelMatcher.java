@@ -1,9 +1,8 @@
 package io.leeway.protocol.expression;
 
-import java.util.Set;
-
 import static io.leeway.protocol.expression.Texts.require;
 
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
@@ -54,7 +53,8 @@ public record LabelMatcher(String label, Kind kind, String value) {
 
   private Predicate<String> matching(IntConsumer meter) {
     Set<String> listed = Regex.textsOf(value);
-    Predicate<String> fits = listed == null ? running(Regex.compile(value), meter) : listed::contains;
+    Predicate<String> fits =
+        listed == null ? running(Regex.compile(value), meter) : listed::contains;
     return isNumeric() ? text -> NumericLabels.spellingsOf(text).stream().anyMatch(fits) : fits;
   }
 

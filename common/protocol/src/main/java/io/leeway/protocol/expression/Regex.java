@@ -1,14 +1,13 @@
 package io.leeway.protocol.expression;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.StringJoiner;
-
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +61,9 @@ public final class Regex {
     StringJoiner pattern = new StringJoiner("|");
     for (String text : texts) {
       StringBuilder escaped = new StringBuilder();
-      text.chars().forEach(next -> escaped.append(SPECIAL.indexOf(next) < 0 ? "" : "\\").append((char) next));
+      text.chars()
+          .forEach(
+              next -> escaped.append(SPECIAL.indexOf(next) < 0 ? "" : "\\").append((char) next));
       pattern.add(escaped);
     }
     return pattern.toString();
