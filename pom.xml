@@ -85,6 +85,13 @@
       </dependency>
       <dependency>
         <groupId>io.leeway</groupId>
+        <artifactId>leeway-link</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.leeway</groupId>
         <artifactId>leeway-agent</artifactId>
         <version>${project.version}</version>
       </dependency>

@@ -28,5 +28,10 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-link</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 </project>

@@ -46,5 +46,10 @@
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-link</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 </project>

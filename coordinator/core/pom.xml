@@ -44,5 +44,10 @@
       <artifactId>leeway-protocol</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-link</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 </project>

@@ -37,6 +37,11 @@
       <artifactId>leeway-protocol</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-link</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>

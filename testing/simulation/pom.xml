@@ -38,5 +38,10 @@
       <groupId>io.leeway</groupId>
       <artifactId>leeway-workload</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-link</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 </project>

@@ -8,7 +8,7 @@ import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
-import io.leeway.link.evidence.Update.Kind;
+import io.leeway.link.evidence.Updates.Kind;
 import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;

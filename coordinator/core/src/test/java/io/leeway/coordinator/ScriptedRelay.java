@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.link.evidence.Updates;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.ResolvedTerm;
@@ -17,7 +18,7 @@ import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.RowCodec;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -41,11 +42,11 @@ public final class ScriptedRelay {
   public static Update update(int number, List<KeyedValue> values) {
     return new Update(
         number,
-        Update.Kind.WHOLE,
+        Updates.Kind.WHOLE,
         new KeyedSummary(values, null),
         List.of(),
         Double.NaN,
-        KeyedValueCodec.MOST_BITS);
+        RowCodec.MOST_BITS);
   }
 
   /** Has both ends follow a term over the whole zone, and returns the subject's number. */

@@ -3,12 +3,12 @@ package io.leeway.relay.evidence;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Subject;
-import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.link.evidence.UnknownSources;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
-import io.leeway.model.keyed.RowCombiner;
+import io.leeway.model.keyed.Combiner;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.expression.Aggregation;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Folder {
   private final Workspace space;
   private final ZoneReadings readings;
-  private final RowCombiner combiner;
+  private final Combiner combiner;
   private final InstantReports reports;
   private final Columns columns;
   private final KeyTable keys;
@@ -197,7 +197,7 @@ final class Folder {
 
   /** Where memory is short, a ranking takes only those of a server's series that it could list. */
   private void addForemost(int source, Rows rows, int row) {
-    RowCombiner alone = space.ofOneServer;
+    Combiner alone = space.ofOneServer;
     alone.begin(rows.keys(), combination, listing);
     alone.addServer(rows.keys().numberOf(servers[source]), rows, row);
     space.scratch.clear(rows.keys());

@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
-import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.link.evidence.UnknownSources;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
-import io.leeway.model.keyed.RowCombiner;
+import io.leeway.model.keyed.Combiner;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
@@ -189,7 +189,7 @@ public final class TrueTallies {
     weights[age] = 0;
   }
 
-  private RowCombiner combinerOf(int number) {
+  private Combiner combinerOf(int number) {
     Rows values = all().values();
     space.combiner.begin(values.keys(), subject(number).combination(), Listing.ALL);
     space.combiner.add(values, number);

@@ -2,7 +2,7 @@ package io.leeway.relay.evidence;
 
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Updates;
-import io.leeway.model.keyed.RowCombiner;
+import io.leeway.model.keyed.Combiner;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
@@ -15,8 +15,8 @@ final class Workspace {
   private static final ThreadLocal<Workspace> OF_THREAD = ThreadLocal.withInitial(Workspace::new);
 
   final ZoneReadings readings = new ZoneReadings();
-  final RowCombiner combiner = new RowCombiner();
-  final RowCombiner ofOneServer = new RowCombiner();
+  final Combiner combiner = new Combiner();
+  final Combiner ofOneServer = new Combiner();
   final RowIndex index = new RowIndex();
   final Rows scratch = new Rows(new KeyTable());
   final Tallies truth = new Tallies(scratch.keys());

@@ -1,5 +1,6 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.link.evidence.UnknownSources;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +8,6 @@ import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
-import io.leeway.link.evidence.Tally;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
@@ -105,10 +105,10 @@ class TrueTalliesTest {
 
     assertThat(tallyOf(truth, 0).summary().listed()).containsExactly(KeyedValue.of(Key.NONE, 7, 7));
     assertThat(tallyOf(truth, 0).unknown())
-        .containsExactly(new Tally.UnknownSources(Unknown.INPUT_FAILED, Positions.only(1)));
+        .containsExactly(new UnknownSources(Unknown.INPUT_FAILED, Positions.only(1)));
     assertThat(tallyOf(truth, 1).summary().listed()).containsExactly(value);
     assertThat(tallyOf(truth, 1).unknown())
-        .containsExactly(new Tally.UnknownSources(Unknown.NOT_EVALUATED, Positions.only(1)));
+        .containsExactly(new UnknownSources(Unknown.NOT_EVALUATED, Positions.only(1)));
   }
 
   @Test
@@ -125,7 +125,7 @@ class TrueTalliesTest {
 
     assertThat(tally.summary().listed()).containsExactly(value);
     assertThat(tally.unknown())
-        .containsExactly(new Tally.UnknownSources(Unknown.INVALID_KEY, Positions.only(1)));
+        .containsExactly(new UnknownSources(Unknown.INVALID_KEY, Positions.only(1)));
   }
 
   @Test
@@ -175,7 +175,7 @@ class TrueTalliesTest {
     assertThat(tallyOf(truth, 7).summary()).isEqualTo(KeyedSummary.EMPTY);
     assertThat(tallyOf(truth, 7).unknown())
         .containsExactly(
-            new Tally.UnknownSources(Unknown.TOO_MUCH_WORK, tallyOf(truth, 7).subject().sources()));
+            new UnknownSources(Unknown.TOO_MUCH_WORK, tallyOf(truth, 7).subject().sources()));
     assertThat(tallyOf(truth, 8).unknown()).isEmpty();
     assertThat(tallyOf(truth, 8).summary().listed().get(0).range())
         .isEqualTo(Range.exactly(TERMS + 1));
@@ -262,8 +262,13 @@ class TrueTalliesTest {
         "s" + source, new TreeMap<>(), Limits.of(Map.of(LOAD.name(), limit)), MemberMetrics.ANY);
   }
 
+  private record Tally(Subject subject, KeyedSummary summary, List<UnknownSources> unknown) {}
+
   private static Tally tallyOf(TrueTallies truth, int number) {
-    return requireNonNull(truth.all().get(number));
+    return new Tally(
+        requireNonNull(truth.all().subject(number)),
+        KeyedSummary.of(truth.all().values(), number),
+        truth.all().unknown(number));
   }
 
   private static KeyedSummary listedOf(TrueTallies truth) {

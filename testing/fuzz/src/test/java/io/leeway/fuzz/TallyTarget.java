@@ -1,6 +1,9 @@
 package io.leeway.fuzz;
 
-import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.link.evidence.Updates;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.link.evidence.UnknownSources;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
@@ -11,7 +14,7 @@ import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -57,9 +60,17 @@ final class TallyTarget implements Target {
   }
 
   private static byte[] seed(Combination combination) {
-    Combiner combiner = new Combiner(combination);
-    combiner.add("a", List.of(KeyedValue.of(Key.of("x"), 1, 1), KeyedValue.of(Key.NONE, -3, 0.1)));
-    combiner.add("b", List.of(KeyedValue.perhaps(Key.of("y"), 2.5, Double.POSITIVE_INFINITY)));
+    KeyTable keys = new KeyTable();
+    Rows servers = new Rows(keys);
+    servers.add(keys.numberOf(Key.of("x")), 1, 1, 1, 1);
+    servers.add(KeyTable.NONE, -3, 0.1, 1, 1);
+    servers.close(0);
+    servers.add(keys.numberOf(Key.of("y")), 2.5, Double.POSITIVE_INFINITY, 0, 1);
+    servers.close(1);
+    Combiner combiner = new Combiner();
+    combiner.begin(keys, combination, Listing.ALL);
+    combiner.addServer(keys.numberOf(Key.of("a")), servers, 0);
+    combiner.addServer(keys.numberOf(Key.of("b")), servers, 1);
     UnknownSources unknown = new UnknownSources(Unknown.NOT_EVALUATED, Positions.only(0));
     KeyedSummary summary = combiner.summary(Listing.of(2));
     return encode(summary, List.of(unknown), 7).toArray();
@@ -69,6 +80,6 @@ final class TallyTarget implements Target {
     return Update.encode(
         List.of(
             new Update(
-                0, Update.Kind.WHOLE, values, unknown, peak, KeyedValueCodec.COARSEST_BITS)));
+                0, Updates.Kind.WHOLE, values, unknown, peak, RowCodec.COARSEST_BITS)));
   }
 }

@@ -53,7 +53,7 @@ public final class Layout {
     final long sinceUs;
     final int token;
     Rule rule = Rule.exact(Listing.ALL);
-    List<Tally.UnknownSources> unknown = List.of();
+    List<UnknownSources> unknown = List.of();
     int extraSeries;
 
     /** The memory that its centres take, in cells. */
@@ -340,7 +340,7 @@ public final class Layout {
     for (int update = 0; update < updates.size(); update++) {
       int number = updates.number(update);
       checkUnknown(updates.unknown(update), entry(number).subject.sources());
-      steps += updates.kind(update) == Update.Kind.CHANGES ? centres.size(number) : 0;
+      steps += updates.kind(update) == Updates.Kind.CHANGES ? centres.size(number) : 0;
       if (covered.get(number)) {
         claim(update, claims);
       }
@@ -375,8 +375,8 @@ public final class Layout {
   private void claim(int update, Tallies claims) {
     int number = updates.number(update);
     Entry entry = entry(number);
-    Update.Kind kind = updates.kind(update);
-    if (kind == Update.Kind.CHANGES) {
+    Updates.Kind kind = updates.kind(update);
+    if (kind == Updates.Kind.CHANGES) {
       Rows others = filters.values();
       int rest = others.rest(number);
       addChanged(others, number, null, claims.values());
@@ -406,7 +406,7 @@ public final class Layout {
     Entry entry = entry(number);
     Rows values = updates.values();
     multiply(values, number, updates.factorOfCentres(update));
-    if (updates.kind(update) == Update.Kind.CHANGES) {
+    if (updates.kind(update) == Updates.Kind.CHANGES) {
       addChanged(centres, number, entry, centres);
     } else {
       for (int cell = values.start(number); cell < values.end(number); cell++) {
@@ -551,12 +551,12 @@ public final class Layout {
   }
 
   /** Refuses a list that names a source twice, or one that is not in the group. */
-  private static void checkUnknown(List<Tally.UnknownSources> unknown, Positions group) {
+  private static void checkUnknown(List<UnknownSources> unknown, Positions group) {
     if (unknown.isEmpty()) {
       return;
     }
     BitSet named = new BitSet();
-    for (Tally.UnknownSources some : unknown) {
+    for (UnknownSources some : unknown) {
       Positions sources = some.sources();
       require(
           sources.size() > 0 && sources.stream().allMatch(group::contains) && !sources.anyIn(named),

@@ -1,6 +1,5 @@
 package io.leeway.link.evidence;
 
-import io.leeway.link.evidence.Tally.UnknownSources;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowIndex;
@@ -141,30 +140,6 @@ public final class Tallies {
     return isOfSameSources(number, truth)
         && (Double.isNaN(peak(number)) || peak(number) == truth.peak(number))
         && scratch.contains(values, number, truth.values, number);
-  }
-
-  public void put(int number, Tally tally) {
-    tally.summary().copyTo(values, number);
-    put(
-        number,
-        tally.subject(),
-        tally.unknown(),
-        tally.extraSeries(),
-        tally.peak(),
-        tally.isSharp());
-  }
-
-  public @Nullable Tally get(int number) {
-    Subject subject = subject(number);
-    return subject == null
-        ? null
-        : new Tally(
-            subject,
-            KeyedSummary.of(values, number),
-            unknown(number),
-            extraSeries(number),
-            peak(number),
-            isSharp(number));
   }
 
   private boolean isOfSameSources(int number, Tallies other) {

@@ -2,8 +2,6 @@ package io.leeway.link.evidence;
 
 import static io.leeway.protocol.wire.WireReader.require;
 
-import io.leeway.link.evidence.Tally.UnknownSources;
-import io.leeway.link.evidence.Update.Kind;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
@@ -28,6 +26,16 @@ import java.util.stream.IntStream;
  * added}. Its other parts are those of a tally.
  */
 public final class Updates {
+  /** How much of the subject an update gives. The order is part of the wire format. */
+  public enum Kind {
+    /** It lists some cells, and every other is inside its filter. */
+    CHANGES,
+    /** It stands alone, and lists the keys that the subject's rule asks for. */
+    WHOLE,
+    /** It stands alone, and lists the keys that a probe asked for. */
+    PROBED
+  }
+
   private static final int KIND_MASK = 3;
   private static final int HAS_UNKNOWN = 4;
   private static final int HAS_PEAK = 8;

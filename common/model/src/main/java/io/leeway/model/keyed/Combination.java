@@ -38,15 +38,6 @@ public enum Combination {
     return Double.isNaN(one) || direction() * other > direction() * one ? other : one;
   }
 
-  /** What one server's value contributes. */
-  KeyedValue partOf(String server, KeyedValue value, BinKeys bins) {
-    return switch (this) {
-      case SUM, MAX, MIN -> value;
-      case HIGHEST, LOWEST -> value.withKey(prefixed(server, value.key()));
-      case DISTRIBUTION -> bins.countOf(value);
-    };
-  }
-
   /** Returns a number that is lower for a value that is more worth listing. */
   double placeOf(double lo, double hi) {
     return direction() < 0 ? lo : -hi;
@@ -63,11 +54,5 @@ public enum Combination {
   /** The greatest that it can be, given the greatest of each. */
   double upper(double one, double other) {
     return adds() ? -Range.sumAtMost(-one, -other) : lower(one, other);
-  }
-
-  private static Key prefixed(String server, Key key) {
-    List<String> values = new ArrayList<>(List.of(server));
-    values.addAll(key.values());
-    return new Key(values);
   }
 }

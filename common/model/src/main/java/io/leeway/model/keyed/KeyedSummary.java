@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
@@ -34,7 +34,6 @@ public final class KeyedSummary {
   public static final int MAX_WEIGHT = 200_000;
 
   private static final int VALUE_WEIGHT = 8;
-  private static final KeyedValue NO_OTHER_KEY = KeyedValue.absent(Key.NONE);
 
   /** So many keys are quicker to search than to index. */
   private static final int FEW_KEYS = 8;
@@ -209,17 +208,9 @@ public final class KeyedSummary {
     return fewer;
   }
 
-  /** The summary of both, which must be of different servers. */
-  public KeyedSummary with(KeyedSummary other, Combination combination) {
-    RowCombiner combiner = new RowCombiner(combination);
-    combiner.add(this);
-    combiner.add(other);
-    return combiner.summary(Listing.ALL);
-  }
-
   /** Returns the same summary with only the keys of a listing listed. */
   public KeyedSummary cut(Listing listing, Combination combination) {
-    RowCombiner combiner = new RowCombiner(combination);
+    Combiner combiner = new Combiner(combination);
     combiner.add(this);
     return combiner.summary(listing);
   }
@@ -229,44 +220,6 @@ public final class KeyedSummary {
     Map<Key, KeyedValue> byKey = new LinkedHashMap<>(2 * listed().size());
     listed().forEach(value -> byKey.put(value.key(), value));
     return byKey;
-  }
-
-  /** Returns whether this summary is true of some servers whenever the other is. */
-  public boolean contains(KeyedSummary other) {
-    KeyedValue rest = requireNonNullElse(unlisted(), NO_OTHER_KEY);
-    KeyedValue otherRest = requireNonNullElse(other.unlisted(), NO_OTHER_KEY);
-    if (!rest.contains(otherRest)) {
-      return false;
-    } else if (listed().size() == 1
-        && other.listed().size() == 1
-        && listed().get(0).key().equals(other.listed().get(0).key())) {
-      return listed().get(0).contains(other.listed().get(0));
-    }
-    Map<Key, KeyedValue> unmatched = byKey();
-    if (unmatched.size() < listed().size()) {
-      // A key that is listed twice would be combined twice.
-      return false;
-    }
-    for (KeyedValue value : other.listed()) {
-      if (!requireNonNullElse(unmatched.remove(value.key()), rest).contains(value)) {
-        return false;
-      }
-    }
-    return unmatched.values().stream().allMatch(value -> value.contains(otherRest));
-  }
-
-  /** Rounds outwards, as {@link KeyedValueCodec#write} does. */
-  public void write(int leastBits, int mostBits, Dictionary<Key> keys, WireWriter out) {
-    KeyedValueCodec.write(listed(), leastBits, mostBits, keys, out);
-    out.optional(unlisted(), (rest, to) -> to.range(rest.range()).unsigned(rest.possibly()));
-  }
-
-  public static KeyedSummary read(WireReader in, List<Key> keysByNumber) {
-    List<KeyedValue> listed = KeyedValueCodec.read(in, keysByNumber);
-    WireReader.require(canList(listed), "a summary lists too much");
-    return new KeyedSummary(
-        listed,
-        in.optional(from -> new KeyedValue(Key.NONE, in.float64(), in.float64(), 0, in.index())));
   }
 
   @Override

@@ -8,7 +8,7 @@ import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.Bytes;
@@ -42,7 +42,7 @@ class CombinerTest {
     /** Of a random tree of relays and coordinators, each of which lists what it likes. */
     KeyedSummary summarise(int depth) {
       KeyTable keys = new KeyTable();
-      RowCombiner combiner =
+      Combiner combiner =
           begin(keys, combination, random.nextBoolean() ? anyBins() : Listing.of(2));
       for (int part = random.nextInt(4); part > 0; part--) {
         if (depth == 0 || random.nextInt(4) == 0) {
@@ -86,18 +86,6 @@ class CombinerTest {
     }
   }
 
-  @Example
-  void aSummaryThatListsMoreThanAnyCombinerWouldIsRefused() {
-    Key large = Key.of("x".repeat(1_000));
-    WireWriter out = new WireWriter();
-    new KeyedSummary(Collections.nCopies(1_000, KeyedValue.of(large, 1, 1)), null)
-        .write(KeyedValueCodec.COARSEST_BITS, KeyedValueCodec.MOST_BITS, new Dictionary<>(), out);
-
-    assertThatThrownBy(
-            () -> Bytes.of(out.toBytes()).decode(in -> KeyedSummary.read(in, List.of(large))))
-        .hasMessage("a summary lists too much");
-  }
-
   @Property(tries = 2_000)
   void everyKeysTrueValueIsInTheSummary(@ForAll long seed) {
     Combination combination = Combination.values()[Math.floorMod(seed, 5)];
@@ -136,7 +124,7 @@ class CombinerTest {
 
   @Example
   void theHighestAreListedBesidesThoseThatAreWanted() {
-    RowCombiner sum = begin(new KeyTable(), Combination.SUM, Listing.ALL);
+    Combiner sum = begin(new KeyTable(), Combination.SUM, Listing.ALL);
     for (int number : List.of(3, 8, 1, 9, 5, 7, 2, 6, 4)) {
       sum.add(KeyedSummary.of(KeyedValue.of(Key.of("k" + number), number, number)));
     }
@@ -150,8 +138,8 @@ class CombinerTest {
 
   @Example
   void wholeNumbersStayExact() {
-    RowCombiner sum = begin(new KeyTable(), Combination.SUM, Listing.ALL);
-    RowCombiner distribution = begin(new KeyTable(), Combination.DISTRIBUTION, Listing.ALL);
+    Combiner sum = begin(new KeyTable(), Combination.SUM, Listing.ALL);
+    Combiner distribution = begin(new KeyTable(), Combination.DISTRIBUTION, Listing.ALL);
     for (int server = 1; server <= 100; server++) {
       sum.addServer(KeyTable.NONE, server, server);
       distribution.addServer(KeyTable.NONE, server, server);
@@ -180,7 +168,7 @@ class CombinerTest {
   void aRankingMakesKeysOnlyForTheSeriesThatItLists() {
     KeyTable keys = new KeyTable();
     Listing listing = Listing.of(2, Set.of(Key.of("s0", "k0")), Range.ALL);
-    RowCombiner ranking = begin(keys, Combination.HIGHEST, listing);
+    Combiner ranking = begin(keys, Combination.HIGHEST, listing);
     for (int server = 0; server < 100; server++) {
       List<KeyedValue> values = new ArrayList<>();
       for (int series = 0; series < 100; series++) {
@@ -200,7 +188,7 @@ class CombinerTest {
   @Example
   void aCombinerKeepsNothingOfItsLastSubject() {
     KeyTable keys = new KeyTable();
-    RowCombiner sum = begin(keys, Combination.SUM, Listing.ALL);
+    Combiner sum = begin(keys, Combination.SUM, Listing.ALL);
     KeyedSummary next = KeyedSummary.of(KeyedValue.of(Key.of("a"), 2, 2));
     sum.add(new KeyedSummary(next.listed(), KeyedValue.perhaps(Key.NONE, 0, 1)));
 
@@ -210,8 +198,8 @@ class CombinerTest {
     assertThat(sum.uncut()).isEqualTo(next);
   }
 
-  private static RowCombiner begin(KeyTable keys, Combination combination, Listing listing) {
-    RowCombiner combiner = new RowCombiner();
+  private static Combiner begin(KeyTable keys, Combination combination, Listing listing) {
+    Combiner combiner = new Combiner();
     combiner.begin(keys, combination, listing);
     return combiner;
   }

@@ -11,7 +11,7 @@ import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.number.Range;
 import java.util.Collections;
 import java.util.Comparator;
@@ -148,7 +148,7 @@ final class Watchlist {
   }
 
   private static int bitsFor(List<KeyedValue> leaders, Allowance allowance) {
-    int bits = KeyedValueCodec.COARSEST_BITS;
+    int bits = RowCodec.COARSEST_BITS;
     for (KeyedValue leader : leaders) {
       bits =
           Math.max(

@@ -109,7 +109,7 @@ public final class Silence {
       areKnown &= last != null;
       List<KeyedValue> values = last == null ? List.of() : valuesOf(term, last.values());
       if (last != null && !values.isEmpty()) {
-        silent.add(server, values);
+        silent.addServer(server, values);
         servers++;
         count += last.count();
       }

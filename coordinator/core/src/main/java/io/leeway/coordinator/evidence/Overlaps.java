@@ -8,7 +8,7 @@ import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Certifier.Group;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.model.keyed.RowCombiner;
+import io.leeway.model.keyed.Combiner;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.GroupOwners;
@@ -187,7 +187,7 @@ final class Overlaps {
   }
 
   private static KeyedSummary combine(Combination combination, Stream<KeyedSummary> parts) {
-    RowCombiner combiner = new RowCombiner(combination);
+    Combiner combiner = new Combiner(combination);
     parts.forEach(combiner::add);
     return combiner.uncut();
   }

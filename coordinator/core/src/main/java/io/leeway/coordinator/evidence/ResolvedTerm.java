@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.answer.Assumption;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
-import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.link.evidence.UnknownSources;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.ExpressionRange;
 import io.leeway.model.keyed.Question;

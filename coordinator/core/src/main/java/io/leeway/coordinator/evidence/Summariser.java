@@ -7,7 +7,7 @@ import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
-import io.leeway.model.keyed.RowCombiner;
+import io.leeway.model.keyed.Combiner;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.Rows;
@@ -17,7 +17,7 @@ import java.util.List;
 /** Adds up what is known of different members of a term. One serves term after term. */
 final class Summariser {
   private final KeyTable keys = new KeyTable();
-  private final RowCombiner combiner = new RowCombiner();
+  private final Combiner combiner = new Combiner();
   private final List<Absence> absences = new ArrayList<>();
   private Combination combination = Combination.SUM;
   private int reporting;

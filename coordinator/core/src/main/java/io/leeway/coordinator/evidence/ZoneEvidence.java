@@ -13,7 +13,7 @@ import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
-import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.link.evidence.UnknownSources;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;

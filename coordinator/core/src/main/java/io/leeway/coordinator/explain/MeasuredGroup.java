@@ -109,7 +109,7 @@ final class MeasuredGroup {
     Combiner combiner = new Combiner(reduction.combination());
     for (MeasuredMember member : members) {
       Range part = reduction.contributionOf(member.reading());
-      combiner.add(member.id(), List.of(KeyedValue.of(Key.NONE, part.lo(), part.hi())));
+      combiner.addServer(member.id(), List.of(KeyedValue.of(Key.NONE, part.lo(), part.hi())));
     }
     return combiner.summary(reduction instanceof TopK top ? Listing.of(top.k()) : Listing.ALL);
   }

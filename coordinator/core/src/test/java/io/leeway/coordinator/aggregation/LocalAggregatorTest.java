@@ -1,5 +1,7 @@
 package io.leeway.coordinator.aggregation;
 
+import io.leeway.link.evidence.Updates;
+import io.leeway.link.evidence.UnknownSources;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,7 +18,6 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Slack;
-import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
@@ -111,9 +112,9 @@ class LocalAggregatorTest {
   @Test
   void aZoneWhoseDigestThrowsCountsAsNotHeard() {
     own.add(relay.say(BEAT_US, true, update(number, 100)), 0);
-    var absent = new Tally.UnknownSources(Unknown.INPUT_FAILED, Positions.only(1));
+    var absent = new UnknownSources(Unknown.INPUT_FAILED, Positions.only(1));
     Update update =
-        new Update(number, Update.Kind.WHOLE, KeyedSummary.EMPTY, List.of(absent), Double.NaN, 1);
+        new Update(number, Updates.Kind.WHOLE, KeyedSummary.EMPTY, List.of(absent), Double.NaN, 1);
     Claims contradictory =
         relay.session.apply(relay.digest(BEAT_US, false, onlyTheFirst(), List.of(), update));
 

@@ -1,5 +1,10 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.link.evidence.Updates;
+import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.Collections;
+import io.leeway.link.evidence.UnknownSources;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,7 +21,6 @@ import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Subject;
-import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
@@ -138,9 +142,9 @@ class HostileDigestTest {
     LiveTerm median = Fixtures.termOf(registry, "quantile(0.5, load) within 1");
     int bins = relay.add(median, Slack.NONE);
     Combiner counts = new Combiner(Combination.DISTRIBUTION);
-    counts.add("s", List.of(KeyedValue.of(Key.NONE, 1, 1), KeyedValue.of(Key.NONE, 50, 50)));
+    counts.addServer("s", List.of(KeyedValue.of(Key.NONE, 1, 1), KeyedValue.of(Key.NONE, 50, 50)));
     List<KeyedValue> two = counts.summary(Listing.ALL).listed();
-    counts.add("s", List.of(KeyedValue.of(Key.NONE, 50, 50)));
+    counts.addServer("s", List.of(KeyedValue.of(Key.NONE, 50, 50)));
     List<KeyedValue> three = counts.summary(Listing.ALL).listed();
     List<KeyedValue> offset = new ArrayList<>(three);
     offset.add(KeyedValue.of(Key.of("x"), -9, -9));
@@ -169,6 +173,19 @@ class HostileDigestTest {
     assertThat(kept).isBetween(Layout.MAX_CELLS / 2, Layout.MAX_CELLS);
   }
 
+  @Test
+  void aRowThatListsMoreThanAnyCombinerWouldIsRefusedInADigestAndInAPartial() {
+    List<KeyedValue> large =
+        Collections.nCopies(1_000, KeyedValue.of(Key.of("x".repeat(1_000)), 1, 1));
+    WireWriter partial = new WireWriter();
+    new Summaries().add(1, TermSummary.NOTHING.withValues(new KeyedSummary(large, null))).write(partial);
+
+    assertThatThrownBy(() -> relay.say(0, true, update(number, large)))
+        .hasMessage("a summary lists too much");
+    assertThatThrownBy(() -> Bytes.of(partial.toBytes()).decode(Summaries::read))
+        .hasMessage("a summary lists too much");
+  }
+
   private TermSummary summaryOf(LiveTerm term, Claims claims) {
     LocalEvidence evidence = new LocalEvidence(claims.digest().instantUs(), roster);
     evidence.add(claims);
@@ -190,12 +207,12 @@ class HostileDigestTest {
   }
 
   private Digest leavingOut(Positions... sources) {
-    List<Tally.UnknownSources> unknown =
+    List<UnknownSources> unknown =
         Stream.of(sources)
-            .map(some -> new Tally.UnknownSources(Unknown.INPUT_FAILED, some))
+            .map(some -> new UnknownSources(Unknown.INPUT_FAILED, some))
             .toList();
     Update update =
-        new Update(number, Update.Kind.WHOLE, KeyedSummary.EMPTY, unknown, Double.NaN, 1);
+        new Update(number, Updates.Kind.WHOLE, KeyedSummary.EMPTY, unknown, Double.NaN, 1);
     return relay.digest(0, true, relay.everyone(), List.of(), update);
   }
 

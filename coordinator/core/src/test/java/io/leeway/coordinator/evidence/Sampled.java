@@ -1,5 +1,9 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.link.evidence.Updates;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.link.evidence.UnknownSources;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.ScriptedRelay;
@@ -9,7 +13,6 @@ import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.link.evidence.Slack;
-import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.Listing;
@@ -29,7 +32,7 @@ import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -151,14 +154,16 @@ final class Sampled {
   }
 
   private Claims claimsOf(Zone zone, ResolvedTerm term, Listing listing) {
-    Combiner combiner = new Combiner(term.question().combination(), listing);
+    KeyTable keys = new KeyTable();
+ Combiner combiner = new Combiner();
+ combiner.begin(keys, term.question().combination(), listing);
     BitSet present = new BitSet();
     BitSet unknown = new BitSet();
     for (int source = 0; source < zone.size(); source++) {
       Server server = requireNonNull(byId.get(zone.member(source).id()));
       if (server.evidence() != null) {
         Range part = term.reduction().contributionOf(server.evidence());
-        combiner.add(server.id(), List.of(KeyedValue.of(Key.NONE, part.lo(), part.hi())));
+        combiner.addServer(keys.numberOf(Key.of(server.id())), part.lo(), part.hi());
       }
       unknown.set(source, server.evidence() == null && random.nextBoolean());
       present.set(source, server.evidence() != null || unknown.get(source));
@@ -167,13 +172,13 @@ final class Sampled {
     Update update =
         new Update(
             relay.add(term, Slack.NONE),
-            Update.Kind.PROBED,
+            Updates.Kind.PROBED,
             combiner.summary(listing),
             unknown.isEmpty()
                 ? List.of()
-                : List.of(new Tally.UnknownSources(Unknown.INPUT_FAILED, Positions.of(unknown))),
+                : List.of(new UnknownSources(Unknown.INPUT_FAILED, Positions.of(unknown))),
             Double.NaN,
-            KeyedValueCodec.MOST_BITS);
+            RowCodec.MOST_BITS);
     return relay.session.apply(relay.digest(0, true, present, List.of(), update));
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.link.evidence.Updates;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -95,7 +96,7 @@ class DigestBudgetTest {
 
   private static Digest digestOf(Trick trick, ScriptedRelay relay) {
     Update nothing =
-        new Update(0, Update.Kind.CHANGES, KeyedSummary.EMPTY, List.of(), Double.NaN, 1);
+        new Update(0, Updates.Kind.CHANGES, KeyedSummary.EMPTY, List.of(), Double.NaN, 1);
     Digest digest =
         switch (trick) {
           case COVER -> relay.digest(0, true, relay.everyone(), List.of());

@@ -73,7 +73,7 @@ public final class RenewedKeys implements Runnable {
   private Claims claim(long instantUs, KeyedSummary values) {
     Updates updates = new Updates(new KeyTable());
     values.copyTo(updates.values(), 0);
-    updates.add(0, Update.Kind.WHOLE, List.of(), 0, Double.NaN, RowCodec.MOST_BITS);
+    updates.add(0, Updates.Kind.WHOLE, List.of(), 0, Double.NaN, RowCodec.MOST_BITS);
     return session.apply(
         new Digest(
             session.id(),

@@ -6,7 +6,7 @@ import io.leeway.link.evidence.Update;
 import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.TrueTallies;
@@ -61,11 +61,11 @@ record WildProposal(SplittableRandom random, TrueTallies truth, Layout layout)
     }
     return new Update(
         number,
-        Update.Kind.values()[random.nextInt(Update.Kind.values().length)],
+        Updates.Kind.values()[random.nextInt(Updates.Kind.values().length)],
         new KeyedSummary(values, isRare() ? null : honest.unlisted()),
         isRare() ? List.of() : truth.all().unknown(number),
         isRare() ? 999 : truth.all().peak(number),
-        random.nextInt(KeyedValueCodec.MOST_BITS + 1));
+        random.nextInt(RowCodec.MOST_BITS + 1));
   }
 
   private boolean isRare() {

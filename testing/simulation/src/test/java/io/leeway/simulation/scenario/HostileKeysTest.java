@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.link.evidence.Updates;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -137,7 +138,7 @@ class HostileKeysTest {
                 ? update
                 : new Update(
                     update.number(),
-                    Update.Kind.WHOLE,
+                    Updates.Kind.WHOLE,
                     forged,
                     update.unknown(),
                     update.peak(),

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.link.evidence.Updates;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,7 +26,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -210,11 +211,11 @@ class HostileRelayTest {
     Update update =
         new Update(
             Math.max(0, like.covered().nextSetBit(0)),
-            Update.Kind.WHOLE,
+            Updates.Kind.WHOLE,
             new KeyedSummary(values, null),
             List.of(),
             Double.NaN,
-            KeyedValueCodec.MOST_BITS);
+            RowCodec.MOST_BITS);
     Digest.Changes changes =
         new Digest.Changes(
             like.changes().plans(), List.of(), Update.encode(List.of(update)), true, 1);

@@ -1,5 +1,7 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.link.evidence.Updates;
+import io.leeway.link.evidence.UnknownSources;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static java.util.Objects.requireNonNull;
@@ -13,7 +15,6 @@ import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
@@ -25,7 +26,7 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.EncodedReadings.NewNames;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec.Message;
@@ -487,15 +488,15 @@ class SeriesPathTest {
 
   /** Leaves out of the first subject a source that the zone does not have. */
   private static Digest withStranger(Digest digest) {
-    var stranger = new Tally.UnknownSources(Unknown.NOT_EVALUATED, Positions.only(99));
+    var stranger = new UnknownSources(Unknown.NOT_EVALUATED, Positions.only(99));
     Update update =
         new Update(
             0,
-            Update.Kind.WHOLE,
+            Updates.Kind.WHOLE,
             KeyedSummary.EMPTY,
             List.of(stranger),
             Double.NaN,
-            KeyedValueCodec.MOST_BITS);
+            RowCodec.MOST_BITS);
     Digest.Changes changes =
         new Digest.Changes(
             digest.changes().plans(), List.of(), Update.encode(List.of(update)), true, 1);

@@ -1,5 +1,6 @@
 package io.leeway.link.evidence;
 
+import io.leeway.link.evidence.Updates.Kind;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowCodec;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The values that a digest gives of one subject. The other parts are those of a {@link Tally}.
+ * One of some {@link Updates} as a plain object, with which tests make and read digests.
  *
  * @param number the subject's in the session's layout
  * @param bits the most precision with which the values are sent
@@ -17,27 +18,17 @@ public record Update(
     int number,
     Kind kind,
     KeyedSummary values,
-    List<Tally.UnknownSources> unknown,
+    List<UnknownSources> unknown,
     int extraSeries,
     double peak,
     int bits) {
-
-  /** How much of the subject an update gives. The order is part of the wire format. */
-  public enum Kind {
-    /** It lists some cells, and every other is inside its filter. */
-    CHANGES,
-    /** It stands alone, and lists the keys that the subject's rule asks for. */
-    WHOLE,
-    /** It stands alone, and lists the keys that a probe asked for. */
-    PROBED
-  }
 
   /** Makes an update of a subject in which no source has several series in place of a gauge. */
   public Update(
       int number,
       Kind kind,
       KeyedSummary values,
-      List<Tally.UnknownSources> unknown,
+      List<UnknownSources> unknown,
       double peak,
       int bits) {
     this(number, kind, values, unknown, 0, peak, bits);

@@ -1,0 +1,17 @@
+package io.leeway.link.evidence;
+
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
+/** Some present sources of a subject that have no value, for one reason. */
+public record UnknownSources(Unknown reason, Positions sources) {
+  void write(WireWriter out) {
+    sources.write(out.choice(reason));
+  }
+
+  static UnknownSources read(WireReader in) {
+    return new UnknownSources(in.choice(Unknown.values()), Positions.read(in));
+  }
+}
