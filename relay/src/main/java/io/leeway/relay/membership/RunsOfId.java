@@ -123,12 +123,16 @@ final class RunsOfId {
     } else if (run.obstacle != null && run.obstacle != RunState.TWIN) {
       return run.obstacle;
     }
-    // Another relay may have heard the recorded run after this one began. That matters only if
-    // this one has fallen silent, since a living run is about to succeed a silent one anyway.
+    // Another relay may have heard the recorded run after this one began. A living run that was too
+    // young to have succeeded it there is taken for a restart all the same.
+    boolean isRestarting =
+        run.isAlive(nowUs, timetable)
+            && run.firstHeardAtUs + RunTimes.successionUs(timetable) + timetable.leaseUs()
+                > servingSinceUs;
     boolean mayOverlapRecord =
         recorded != RunId.UNKNOWN
             && run.replaces != recorded
-            && !run.isAlive(nowUs, timetable)
+            && !isRestarting
             && run.firstHeardAtUs < servingSinceUs;
     return mayOverlapRecord || others(run).anyMatch(run::overlaps)
         ? RunState.TWIN
@@ -139,6 +143,12 @@ final class RunsOfId {
   void dropEnded(long nowUs, Timetable timetable) {
     List<Run> ended =
         runs.stream().filter(run -> !isRecorded(run) && isOver(run, nowUs, timetable)).toList();
+    for (Run run : ended) {
+      // A digest may still be made of an instant from before the successor was heard.
+      others(run)
+          .filter(next -> !run.hasEnded() && succeeds(next, run, nowUs, timetable))
+          .forEach(next -> next.knownSinceUs = Math.min(next.knownSinceUs, run.knownSinceUs));
+    }
     runs.removeAll(ended);
   }
 
