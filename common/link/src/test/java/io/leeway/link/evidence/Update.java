@@ -23,16 +23,6 @@ public record Update(
     double peak,
     int bits) {
 
-  /** How much of the subject an update gives. The order is part of the wire format. */
-  public enum Kind {
-    /** It lists some cells, and every other is inside its filter. */
-    CHANGES,
-    /** It stands alone, and lists the keys that the subject's rule asks for. */
-    WHOLE,
-    /** It stands alone, and lists the keys that a probe asked for. */
-    PROBED
-  }
-
   public Update {
     if (number >= Layout.MAX_SUBJECTS) {
       throw new IllegalArgumentException("no subject has so high a number");
