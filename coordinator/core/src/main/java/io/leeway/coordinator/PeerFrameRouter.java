@@ -1,11 +1,13 @@
 package io.leeway.coordinator;
 
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.frame.AnswerCounts;
+import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.ListOfRuns;
@@ -33,6 +35,7 @@ record PeerFrameRouter(
     WallClock wallClock,
     CatalogReplica replica,
     Peers peers,
+    Health health,
     Rounds rounds,
     Sharing sharing,
     Estimator estimator,
@@ -55,6 +58,10 @@ record PeerFrameRouter(
     } else if (frame instanceof ListOfRuns list) {
       if (replica.sharesHistory(peers.historyOf(peer))) {
         rounds.onListOfRuns(list, now);
+      }
+    } else if (frame instanceof Confirmation confirmation) {
+      if (health.isHealthy() && replica.sharesHistory(peers.historyOf(peer))) {
+        rounds.onConfirmation(confirmation, now);
       }
     } else if (frame instanceof Feedback feedback) {
       rounds.onFeedback(feedback);

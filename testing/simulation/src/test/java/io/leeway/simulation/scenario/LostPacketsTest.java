@@ -12,7 +12,6 @@ import io.leeway.simulation.world.Network;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every site is 300 ms from the coordinators. */
 class LostPacketsTest {
@@ -52,7 +51,6 @@ class LostPacketsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 603: a coordinator has only its own link by which to confirm the catalog")
   void aConfirmationThatIsHeldUpAtOneCoordinatorWidensNothing() {
     CoordinatorHost far = scene.world.coordinators().get(0);
     scene.runPastBeat(BEAT_US - 10_000);
