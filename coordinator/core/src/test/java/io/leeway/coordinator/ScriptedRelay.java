@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.link.evidence.Updates;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.ResolvedTerm;
@@ -12,6 +11,7 @@ import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;

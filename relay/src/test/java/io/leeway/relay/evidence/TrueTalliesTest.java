@@ -1,6 +1,5 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.link.evidence.UnknownSources;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.UnknownSources;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;

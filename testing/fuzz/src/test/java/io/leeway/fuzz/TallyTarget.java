@@ -1,10 +1,8 @@
 package io.leeway.fuzz;
 
-import io.leeway.link.evidence.Updates;
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.link.evidence.UnknownSources;
 import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.Distribution;
@@ -13,8 +11,9 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowCodec;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -78,8 +77,6 @@ final class TallyTarget implements Target {
 
   private static Bytes encode(KeyedSummary values, List<UnknownSources> unknown, double peak) {
     return Update.encode(
-        List.of(
-            new Update(
-                0, Updates.Kind.WHOLE, values, unknown, peak, RowCodec.COARSEST_BITS)));
+        List.of(new Update(0, Updates.Kind.WHOLE, values, unknown, peak, RowCodec.COARSEST_BITS)));
   }
 }

@@ -1,6 +1,5 @@
 package io.leeway.link.evidence;
 
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;

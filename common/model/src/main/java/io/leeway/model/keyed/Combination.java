@@ -1,10 +1,6 @@
 package io.leeway.model.keyed;
 
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
-import java.util.ArrayList;
-import java.util.List;
 
 /** How the values of several servers are combined. The order is part of the wire format. */
 public enum Combination {

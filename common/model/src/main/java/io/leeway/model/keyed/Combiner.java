@@ -1,11 +1,11 @@
 package io.leeway.model.keyed;
 
-import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Key;
-import java.util.List;
 import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
+import java.util.List;
 
 /**
  * Combines the values of different servers, key by key. Relays, coordinators and the merge all use

@@ -1,15 +1,9 @@
 package io.leeway.model.keyed;
 
-import static java.util.Objects.requireNonNullElse;
-
-import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
-import io.leeway.protocol.wire.WireReader;
-import io.leeway.protocol.wire.WireWriter;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -2,17 +2,12 @@ package io.leeway.model.keyed;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
-import io.leeway.protocol.wire.Bytes;
-import io.leeway.protocol.wire.WireWriter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.aggregation;
 
-import io.leeway.link.evidence.Updates;
-import io.leeway.link.evidence.UnknownSources;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,7 +16,9 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Slack;
+import io.leeway.link.evidence.UnknownSources;
 import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Metric;

@@ -1,10 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.link.evidence.Updates;
-import io.leeway.protocol.wire.Bytes;
-import io.leeway.protocol.wire.WireWriter;
-import java.util.Collections;
-import io.leeway.link.evidence.UnknownSources;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,7 +16,9 @@ import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.UnknownSources;
 import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
@@ -35,9 +32,12 @@ import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -178,7 +178,9 @@ class HostileDigestTest {
     List<KeyedValue> large =
         Collections.nCopies(1_000, KeyedValue.of(Key.of("x".repeat(1_000)), 1, 1));
     WireWriter partial = new WireWriter();
-    new Summaries().add(1, TermSummary.NOTHING.withValues(new KeyedSummary(large, null))).write(partial);
+    new Summaries()
+        .add(1, TermSummary.NOTHING.withValues(new KeyedSummary(large, null)))
+        .write(partial);
 
     assertThatThrownBy(() -> relay.say(0, true, update(number, large)))
         .hasMessage("a summary lists too much");
@@ -208,9 +210,7 @@ class HostileDigestTest {
 
   private Digest leavingOut(Positions... sources) {
     List<UnknownSources> unknown =
-        Stream.of(sources)
-            .map(some -> new UnknownSources(Unknown.INPUT_FAILED, some))
-            .toList();
+        Stream.of(sources).map(some -> new UnknownSources(Unknown.INPUT_FAILED, some)).toList();
     Update update =
         new Update(number, Updates.Kind.WHOLE, KeyedSummary.EMPTY, unknown, Double.NaN, 1);
     return relay.digest(0, true, relay.everyone(), List.of(), update);

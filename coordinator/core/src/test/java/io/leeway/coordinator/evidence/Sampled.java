@@ -1,9 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.link.evidence.Updates;
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.link.evidence.UnknownSources;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.ScriptedRelay;
@@ -13,7 +9,9 @@ import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.link.evidence.Slack;
+import io.leeway.link.evidence.UnknownSources;
 import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Metric;
@@ -31,7 +29,7 @@ import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
@@ -155,8 +153,8 @@ final class Sampled {
 
   private Claims claimsOf(Zone zone, ResolvedTerm term, Listing listing) {
     KeyTable keys = new KeyTable();
- Combiner combiner = new Combiner();
- combiner.begin(keys, term.question().combination(), listing);
+    Combiner combiner = new Combiner();
+    combiner.begin(keys, term.question().combination(), listing);
     BitSet present = new BitSet();
     BitSet unknown = new BitSet();
     for (int source = 0; source < zone.size(); source++) {

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.link.evidence.Updates;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;

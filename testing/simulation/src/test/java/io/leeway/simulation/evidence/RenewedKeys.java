@@ -14,7 +14,6 @@ import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.Subject;
-import io.leeway.link.evidence.Update;
 import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;

@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.link.evidence.Updates;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.EncodedReadings;

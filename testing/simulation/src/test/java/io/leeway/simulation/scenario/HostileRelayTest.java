@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.link.evidence.Updates;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.membership.Pins;

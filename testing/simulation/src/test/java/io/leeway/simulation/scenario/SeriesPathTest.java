@@ -1,7 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.link.evidence.Updates;
-import io.leeway.link.evidence.UnknownSources;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static java.util.Objects.requireNonNull;
@@ -15,7 +13,9 @@ import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.UnknownSources;
 import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
