@@ -1,11 +1,9 @@
 package io.leeway.model.query;
 
+import io.leeway.model.keyed.Narrowing;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.protocol.expression.Aggregation;
-import io.leeway.protocol.expression.Binary;
-import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.LabelChoice;
-import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.Key;
@@ -24,10 +22,6 @@ public final class Pick {
   private static final Set<Reduction> KEY_BY_KEY =
       Set.of(Reduction.SUM, Reduction.MIN, Reduction.MAX);
 
-  /** The result of each of these depends on other series than one, or on there being none. */
-  private static final Set<Call.Function> ACROSS_SERIES =
-      Set.of(Call.Function.SCALAR, Call.Function.VECTOR, Call.Function.ABSENT, Call.Function.ABOVE);
-
   private final Term shared;
   private final Matcher test;
   private final Key key;
@@ -44,7 +38,7 @@ public final class Pick {
         || !KEY_BY_KEY.contains(term.reduction())
         || !(term.expression() instanceof Aggregation root)
         || !root.by().equals(LabelChoice.NONE)
-        || !root.operand().parts().stream().allMatch(Pick::keepsSeriesApart)) {
+        || !root.operand().parts().stream().allMatch(Narrowing::keepsSeriesApart)) {
       return List.of();
     }
     List<Pick> picks = new ArrayList<>(1);
@@ -76,15 +70,6 @@ public final class Pick {
   /** Selects the servers that the shared term would wrongly leave out. */
   public Selector labelledServers() {
     return new Selector(List.of(test.asWritten()));
-  }
-
-  private static boolean keepsSeriesApart(ServerExpression part) {
-    if (part instanceof Binary binary) {
-      return binary.left().isScalar() || binary.right().isScalar();
-    } else if (part instanceof Call call) {
-      return !ACROSS_SERIES.contains(call.function());
-    }
-    return !(part instanceof Aggregation || part instanceof LabelReplace);
   }
 
   /** A numeric label has several spellings of one value, and so several keys. */

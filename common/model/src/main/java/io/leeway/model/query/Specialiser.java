@@ -1,17 +1,13 @@
 package io.leeway.model.query;
 
+import io.leeway.model.keyed.Narrowing;
 import io.leeway.protocol.expression.Aggregation;
-import io.leeway.protocol.expression.Binary;
-import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.LabelMatcher;
-import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.ServerExpressionCodec;
-import io.leeway.protocol.expression.WindowCall;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,29 +66,7 @@ public final class Specialiser {
   }
 
   static ServerExpression without(List<Matcher> tests, ServerExpression part) {
-    List<ServerExpression> operands =
-        part.operands().stream().map(operand -> without(tests, operand)).toList();
-    if (part instanceof SeriesSelector series) {
-      List<LabelMatcher> left = new ArrayList<>(series.matchers());
-      tests.forEach(test -> left.removeIf(test::isSameAs));
-      return new SeriesSelector(series.metric(), left, series.offset());
-    } else if (part instanceof WindowCall call) {
-      return new WindowCall(
-          call.function(), (SeriesSelector) operands.get(0), call.window(), call.horizonS());
-    } else if (part instanceof Call call) {
-      return new Call(call.function(), operands);
-    } else if (part instanceof Binary binary) {
-      return new Binary(binary.operator(), operands.get(0), operands.get(1), binary.matching());
-    } else if (part instanceof Aggregation aggregation) {
-      return new Aggregation(aggregation.function(), aggregation.by(), operands.get(0));
-    } else if (part instanceof LabelReplace replace) {
-      return new LabelReplace(
-          operands.get(0),
-          replace.target(),
-          replace.replacement(),
-          replace.source(),
-          replace.pattern());
-    }
-    return part;
+    return Narrowing.withMatchers(
+        left -> tests.forEach(test -> left.removeIf(test::isSameAs)), part);
   }
 }

@@ -12,6 +12,7 @@ import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
@@ -95,7 +96,7 @@ class DigestBudgetTest {
 
   private static Digest digestOf(Trick trick, ScriptedRelay relay) {
     Update nothing =
-        new Update(0, Update.Kind.CHANGES, KeyedSummary.EMPTY, List.of(), Double.NaN, 1);
+        new Update(0, Updates.Kind.CHANGES, KeyedSummary.EMPTY, List.of(), Double.NaN, 1);
     Digest digest =
         switch (trick) {
           case COVER -> relay.digest(0, true, relay.everyone(), List.of());
