@@ -17,6 +17,7 @@ public final class Combiner {
   private final Totals totals = new Totals();
   private final Bins bins = new Bins();
   private final Contenders contenders = new Contenders(totals);
+  private final PlainSums sums = new PlainSums(totals);
   private final Lister lister = new Lister(totals);
   private final Rows scratch = new Rows(totals.keys());
   private Combination combination = Combination.SUM;
@@ -41,6 +42,7 @@ public final class Combiner {
     served = listing;
     totals.clear(keys, how);
     contenders.clear();
+    sums.clear();
   }
 
   /**
@@ -55,6 +57,8 @@ public final class Combiner {
       for (int cell = rows.start(row); cell < rows.end(row); cell++) {
         count(rows.lo(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
       }
+    } else if (combination == Combination.SUM) {
+      sums.add(rows, row);
     } else {
       totals.addListed(rows, row);
     }
@@ -94,6 +98,7 @@ public final class Combiner {
   /** Returns how many keys it has. */
   public int size() {
     contenders.settle(served);
+    sums.settle();
     return totals.size();
   }
 
@@ -119,6 +124,7 @@ public final class Combiner {
   /** Writes a row with every key, which may be more than one on the wire can hold. */
   public void writeAll(Rows into, int row) {
     contenders.settle(served);
+    sums.settle();
     totals.writeAll(into, row);
   }
 

@@ -110,19 +110,9 @@ final class Totals {
   void addListed(Rows rows, int row) {
     rowsAdded++;
     KeyTable from = rows.keys();
-    boolean adds = combination.adds();
     for (int cell = rows.start(row), end = rows.end(row); cell < end; cell++) {
       int slot = slotOf(keys.numberOf(from, rows.key(cell)));
-      int holders = possibly[slot] + rows.possibly(cell);
-      if (adds && surely[slot] > 0 && rows.surely(cell) > 0 && holders <= KeyedValue.MAX_HOLDERS) {
-        // Nearly every cell is one more sure part of a sure sum, which is done here without a call.
-        lo[slot] = Range.sumAtMost(lo[slot], rows.lo(cell));
-        hi[slot] = -Range.sumAtMost(-hi[slot], -rows.hi(cell));
-        surely[slot] += rows.surely(cell);
-        possibly[slot] = holders;
-      } else {
-        fold(slot, rows.lo(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
-      }
+      fold(slot, rows.lo(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
       lastListedBy[slot] = rowsAdded;
     }
   }

@@ -15,9 +15,14 @@ public record Range(double lo, double hi) {
 
   /** Rounds down, unless the sum is exact. Knuth's two-sum gives the rounding error. */
   public static double sumAtMost(double a, double b) {
+    return atMost(a + b, errorOfSum(a, b));
+  }
+
+  /** Returns exactly what a finite sum of two doubles loses by being rounded. */
+  public static double errorOfSum(double a, double b) {
     double sum = a + b;
     double part = sum - a;
-    return atMost(sum, (a - (sum - part)) + (b - part));
+    return (a - (sum - part)) + (b - part);
   }
 
   /** Returns the least double that is not below a sum. */
