@@ -1,5 +1,8 @@
 package io.leeway.relay.evidence;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.stream.IntStream;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -75,7 +78,7 @@ public final class TrueTallies {
       folder.demand(number, subject(number));
     }
     space.readings.shareOut(present.cardinality());
-    foldAll(folder);
+    foldAll(folder, agesByColumn(inputs.columns()));
 
     boolean hasRoom = FairShare.of(weights, MAX_WEIGHT) == FairShare.UNLIMITED;
     this.mostWeights = hasRoom ? null : FairShare.byToken(weights, tokens(), MAX_WEIGHT);
@@ -135,9 +138,9 @@ public final class TrueTallies {
   /**
    * Once the keys fill their budget, each further subject may add an equal share of half as much.
    */
-  private void foldAll(Folder folder) {
+  private void foldAll(Folder folder, int[] ages) {
     int mostCells = budget.cells();
-    for (int age = 0; age < oldestFirst.length; age++) {
+    for (int age : ages) {
       int number = oldestFirst[age];
       Subject subject = subject(number);
       long ownShare = layout.keys().footprint() + budget.keyBytes() / 2 / oldestFirst.length;
@@ -197,6 +200,13 @@ public final class TrueTallies {
     space.combiner.begin(values.keys(), subject(number).combination(), Listing.ALL);
     space.combiner.add(values, number);
     return space.combiner;
+  }
+
+  /** The subjects of one column are folded together, while its readings are in the processor's cache. */
+  private int[] agesByColumn(Columns columns) {
+    int[] ages = IntStream.range(0, oldestFirst.length).toArray();
+    IntArrays.radixSortIndirect(ages, Arrays.stream(oldestFirst).map(columns::columnOf).toArray(), true);
+    return ages;
   }
 
   private int mostWeight(int number) {
