@@ -1,5 +1,7 @@
 package io.leeway.relay;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -220,6 +222,7 @@ final class DigestProposal implements DigestChecker.Proposal {
   private void writeChanges(int number, Rows filters, boolean isProbed, Rows changes) {
     Rule rule = layout.rule(number);
     index.index(filters, number);
+    Int2ObjectMap<Slack> named = layout.namedSlacks(number);
     matched.clear();
     for (int cell = values.start(number); cell < values.end(number); cell++) {
       int own = index.find(values.key(cell));
@@ -227,19 +230,19 @@ final class DigestProposal implements DigestChecker.Proposal {
         matched.set(own - filters.start(number));
       }
       if (!filters.contains(own < 0 ? filters.rest(number) : own, values, cell)
-          || ((own < 0 || isProbed) && rule.named().containsKey(values.keyOf(cell)))
-          || (own >= 0 && isWorthRecentring(cell, filters.hi(own), rule))) {
+          || ((own < 0 || isProbed) && named.containsKey(values.key(cell)))
+          || (own >= 0 && isWorthRecentring(cell, filters.hi(own), rule, named))) {
         changes.add(values, cell);
       }
     }
     for (int cell = filters.start(number); cell < filters.end(number); cell++) {
       if (!matched.get(cell - filters.start(number))
           && (filters.possibly(cell) > 0
-              || (isProbed && rule.named().containsKey(filters.keyOf(cell))))) {
+              || (isProbed && named.containsKey(filters.key(cell))))) {
         changes.add(filters.key(cell), 0, 0, 0, 0);
       }
     }
-    if (lacksNamed(rule)) {
+    if (lacksNamed(number, filters)) {
       List<Key> owed =
           rule.named().keySet().stream().filter(key -> !isIndexed(key)).sorted().toList();
       index.index(values, number);
@@ -254,9 +257,9 @@ final class DigestProposal implements DigestChecker.Proposal {
    * Returns whether a value has used up enough of its slack to be sent with the others. A cell that
    * has only a ceiling has its centre one slack below that.
    */
-  private boolean isWorthRecentring(int cell, double ceiling, Rule rule) {
+  private boolean isWorthRecentring(int cell, double ceiling, Rule rule, Int2ObjectMap<Slack> named) {
     double middle = values.middle(cell);
-    Slack slack = rule.slackOf(values.keyOf(cell));
+    Slack slack = named.getOrDefault(values.key(cell), rule.others());
     double reach = slack.reach(middle, rule.stretch(), Combination.SUM);
     return Math.abs(ceiling - reach - middle)
         > reach * (slack.weight() > 0 ? USED_IF_BUDGETED : USED);
@@ -271,8 +274,7 @@ final class DigestProposal implements DigestChecker.Proposal {
     if (filters.rest(number) == Rows.ABSENT) {
       return false;
     } else if (subject(number).combination().adds()) {
-      index.index(filters, number);
-      return lacksNamed(rule);
+      return lacksNamed(number, filters);
     }
     int held = 0;
     for (int cell = filters.start(number); cell < filters.end(number); cell++) {
@@ -281,14 +283,13 @@ final class DigestProposal implements DigestChecker.Proposal {
     return held < Math.min(rule.listing().leaders(), values.size(number));
   }
 
-  /** Returns whether the indexed row lacks a key that a rule names. */
-  private boolean lacksNamed(Rule rule) {
-    for (Key key : rule.named().keySet()) {
-      if (!isIndexed(key)) {
-        return true;
-      }
+  /** Returns whether a subject has no filter for a key that its rule names. */
+  private boolean lacksNamed(int number, Rows filters) {
+    int lacking = layout.rule(number).named().size();
+    for (int cell = filters.start(number); cell < filters.end(number) && lacking > 0; cell++) {
+      lacking -= layout.namedSlacks(number).containsKey(filters.key(cell)) ? 1 : 0;
     }
-    return false;
+    return lacking > 0;
   }
 
   private boolean isIndexed(Key key) {

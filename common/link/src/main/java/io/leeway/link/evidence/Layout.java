@@ -1,5 +1,8 @@
 package io.leeway.link.evidence;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
@@ -55,6 +58,9 @@ public final class Layout {
     Rule rule = Rule.exact(Listing.ALL);
     List<UnknownSources> unknown = List.of();
     int extraSeries;
+
+    /** The rule's named slacks by the numbers of their keys, once a relay has asked for them. */
+    @Nullable Int2ObjectMap<Slack> named;
 
     /** The memory that its centres take, in cells. */
     int cells;
@@ -177,6 +183,17 @@ public final class Layout {
     return entry(number).rule;
   }
 
+  /** Returns a rule's named slacks by the numbers of their keys, so that no labels are compared. */
+  public Int2ObjectMap<Slack> namedSlacks(int number) {
+    Entry entry = entry(number);
+    if (entry.named == null) {
+      Int2ObjectMap<Slack> byKey = new Int2ObjectOpenHashMap<>(entry.rule.named().size());
+      entry.rule.named().forEach((key, slack) -> byKey.put(keys.numberOf(key), slack));
+      entry.named = byKey;
+    }
+    return entry.named;
+  }
+
   /**
    * Returns the table that numbers the keys of the centres and the filters, until it is renewed.
    */
@@ -195,7 +212,7 @@ public final class Layout {
   public Tallies filters() {
     for (int number = stale.nextSetBit(0); number >= 0; number = stale.nextSetBit(number + 1)) {
       Entry entry = entry(number);
-      entry.rule.writeFilters(centres, number, entry.subject, filters.values());
+      entry.rule.writeFilters(centres, number, entry.subject, entry.named, filters.values());
       boolean isSharp =
           entry.rule.isExact() && !entry.lacksBuckets() && !isAnyRounded(centres, number);
       filters.put(number, entry.subject, entry.unknown, entry.extraSeries, Double.NaN, isSharp);
@@ -220,6 +237,7 @@ public final class Layout {
       Rows kept = new Rows(keys, size(), centres.cells());
       for (int number : numbers()) {
         kept.copy(centres, number, number);
+        entry(number).named = null;
         stale.set(number);
       }
       centres = kept;
@@ -256,6 +274,7 @@ public final class Layout {
     for (Plan.NewRule changed : plan.rules()) {
       Entry entry = entry(changed.number());
       entry.rule = changed.replacing(entry.rule);
+      entry.named = changed.rule() == null ? entry.named : null;
       stale.set(changed.number());
     }
   }

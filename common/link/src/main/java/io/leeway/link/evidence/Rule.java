@@ -1,5 +1,8 @@
 package io.leeway.link.evidence;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import org.jspecify.annotations.Nullable;
+
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
@@ -30,7 +33,7 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing, Stretch
   }
 
   public Slack slackOf(Key key) {
-    return named.getOrDefault(key, others);
+    return named.isEmpty() ? others : named.getOrDefault(key, others);
   }
 
   /** Returns how far a key's filter reaches from a centre. */
@@ -53,10 +56,14 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing, Stretch
     return new Rule(both, others.and(other.others, value), listing.and(other.listing), stretch);
   }
 
-  /** Returns the filters of a subject's cells. Both ends of a link work them out here. */
-  void writeFilters(Rows centres, int number, Subject subject, Rows filters) {
+  /**
+   * Writes the filters of a subject's cells. Both ends of a link work them out here.
+   *
+   * @param numbered the named slacks by the numbers of their keys, if the caller has them so
+   */
+  void writeFilters(Rows centres, int number, Subject subject, @Nullable Int2ObjectMap<Slack> numbered, Rows filters) {
     for (int cell = centres.start(number); cell < centres.end(number); cell++) {
-      Slack slack = named.isEmpty() ? others : slackOf(centres.keyOf(cell));
+      Slack slack = numbered == null ? slackOf(centres.keyOf(cell)) : numbered.getOrDefault(centres.key(cell), others);
       slack.addFilter(centres, cell, subject, stretch, filters);
     }
     Slack.Band band = others.band();
