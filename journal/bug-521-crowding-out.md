@@ -30,10 +30,11 @@ An expression that a process of version 5 ordered is charged to no token until i
 **A token's large queries.** `TimeShares` now also sets room aside for the oldest large queries with each set of selectors, up to an equal part of what the modest ones leave. A server can inflate only the sets that select it.
 `SlowQueriesTest.aServersKeysCostNoQueryThatDoesNotSelectIt` failed before. The cost is that a token's new query with another selector can displace the newest of its queries in a set that takes more than its part.
 
+**A relay's room for reports.** A relay cannot keep part of a report, since all its expressions share one dictionary. So it now tells an agent whose report it refuses to drop the token that takes most of it (`TokenSizes`),
+and asks again once a third of the common room would stay free. The common room stays with the servers that came first, but the equal shares serve the other tokens. `RelayMemoryTest.aTokensQueriesLeaveRoomForAnothersAmongARelaysReports` failed before.
+The other tokens still lose that server for the beats in which it is refused.
+
 **What is left.** A set that takes more than its part can still lose the excess to a server that it does not select (`SlowQueriesTest.aServersKeysCostNoQueryOfOthersThatTakeMostOfTheShare`). By the argument above that needs the catalog,
 since a coordinator that went by its own memory of who grew would suspend other queries than one that had restarted.
-
-A token can also still fill a relay's room for reports (`RelayMemoryTest.aTokensQueriesLeaveRoomForAnothersAmongARelaysReports`). A relay cannot keep part of a report, since all its expressions share one dictionary.
-It would have to tell every agent in the zone to send less, and later more again. Telling only those that it refuses leaves the room with the servers that came first. Neither has been tried.
 
 [SECURITY.md](../SECURITY.md#what-is-not-defended) lists other ways, which cost time, traffic or history and have no tests: the rate of requests and handshakes with no token, one long search, the shared history, and a zone that is made to resend.

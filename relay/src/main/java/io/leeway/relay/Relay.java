@@ -371,7 +371,8 @@ public final class Relay implements StateMachine, Link.Listener {
       collectors.askToDateAgain(source, report.instantUs());
     }
     if (expressions != null && source.position() >= 0) {
-      expressions.onReport(source.position(), report, nowUs);
+      incarnation.expressions().restoreIf(memory::hasAmpleRoomFor);
+      expressions.onReport(source.position(), report, readings == ReadingsDecoder.Readings.NO_ROOM, nowUs);
     }
     boolean counts = collected && credible && source.isTrusted(report.incarnation(), nowUs);
     if (moves != null && counts && !source.isRelabelled(assigned.sources())) {

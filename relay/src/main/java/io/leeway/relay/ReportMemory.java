@@ -29,6 +29,9 @@ final class ReportMemory {
   private long arrivedBytes;
   private long partBytes;
 
+  /** While room is short it is counted afresh about once a beat, however small the reports are. */
+  private int arrivals;
+
   /** Takes a function that gives a source's readings at the instants that are being collected. */
   ReportMemory(
       long heapBytes, SourceTable sources, Function<SourceState, Stream<Readings>> collected) {
@@ -56,13 +59,20 @@ final class ReportMemory {
     return hasRoom;
   }
 
+  /** Returns whether so many more bytes would leave a whole part free for others. */
+  boolean hasAmpleRoomFor(int bytes) {
+    return keptBytes + bytes <= (PARTS_FOR_ANYONE - 1) * partBytes;
+  }
+
   void onFragment(Fragment fragment, long nowUs) {
     onArrival(fragment.bytes().length(), nowUs);
   }
 
   private void onArrival(int bytes, long nowUs) {
     arrivedBytes += bytes;
-    if (arrivedBytes > partBytes / COUNTS_PER_PART) {
+    boolean isStale = ++arrivals > sources.all().size() && !hasAmpleRoomFor(bytes);
+    if (arrivedBytes > partBytes / COUNTS_PER_PART || isStale) {
+      arrivals = 0;
       arrivedBytes = 0;
       sources.all().forEach(source -> source.forgetIdleDictionaries(nowUs));
       keptBytes = sources.all().stream().mapToLong(this::keptBy).sum();

@@ -206,7 +206,7 @@ final class ZoneReadings {
     Readings said = inputs().reports.report(source).expressions();
     if (column.namesLostGauge(inputs().reports.enrolled(source))) {
       return ~Unknown.INPUT_FAILED.ordinal();
-    } else if (said == Readings.NO_ROOM) {
+    } else if (said.isCutShort()) {
       return ~Unknown.TOO_MUCH_WORK.ordinal();
     } else if (said == Readings.OF_OLD_AGENT) {
       return ~Unknown.AGENT_OUTDATED.ordinal();

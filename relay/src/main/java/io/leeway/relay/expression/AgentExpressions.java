@@ -1,5 +1,9 @@
 package io.leeway.relay.expression;
 
+import java.util.function.IntPredicate;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ReadingsDecoder;
@@ -16,6 +20,12 @@ public final class AgentExpressions {
   private final boolean isOldAgent;
   private Readings latest = Readings.NONE;
   private long nextOrderAtUs = Long.MIN_VALUE;
+
+  /** The tokens that it is not asked for, since its reports did not fit with their expressions. */
+  private final IntSet withheldTokens = new IntArraySet();
+
+  /** About how much memory the largest of those reports would have taken. */
+  private int refusedBytes;
 
   /** An agent of an earlier protocol version is given no expressions, and believed in none. */
   public AgentExpressions(boolean isOldAgent) {
@@ -39,6 +49,9 @@ public final class AgentExpressions {
     }
     EncodedReadings encoded = report.expressions();
     Readings readings = encoded == null ? Readings.NONE : decoder.accept(encoded);
+    if (encoded != null && readings != null && !withheldTokens.isEmpty()) {
+      readings.markCutShort();
+    }
     latest = readings == null ? latest : readings;
     return readings;
   }
@@ -54,6 +67,23 @@ public final class AgentExpressions {
   public void forget() {
     decoder.forget();
     latest = Readings.NONE;
+  }
+
+  /** Asks for every token's expressions again, if there is room for so many more bytes. */
+  public void restoreIf(IntPredicate hasRoom) {
+    if (refusedBytes > 0 && hasRoom.test(refusedBytes)) {
+      withheldTokens.clear();
+      refusedBytes = 0;
+    }
+  }
+
+  void withhold(int token, EncodedReadings refused) {
+    withheldTokens.add(token);
+    refusedBytes = Math.max(refusedBytes, refused.footprint());
+  }
+
+  IntSet withheldTokens() {
+    return withheldTokens;
   }
 
   public Readings latest() {

@@ -1,5 +1,7 @@
 package io.leeway.relay.expression;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
+
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.keyed.EncodedExpression;
@@ -30,8 +32,9 @@ final class ExpressionOrders {
   /** Each fits a datagram and stands alone. Drops come first, since they make room. */
   static List<ExpressionOrder> of(RunningAgent agent, List<Long> held, Columns plan) {
     ExpressionOrders batch = new ExpressionOrders(agent.source(), agent.incarnation());
+    IntSet withheld = agent.expressions().withheldTokens();
     for (Long id : held) {
-      if (!plan.isOrderedOf(agent.position(), id)) {
+      if (!plan.isOrderedOf(agent.position(), id) || withheld.contains(plan.tokenOf(id))) {
         batch.withRoomFor(Long.BYTES).dropped().add(id);
       }
     }
@@ -40,7 +43,7 @@ final class ExpressionOrders {
     }
     Set<Long> ids = new HashSet<>(held);
     for (EncodedExpression expression : plan.orderedOf(agent.position())) {
-      if (!ids.contains(expression.id())) {
+      if (!ids.contains(expression.id()) && !withheld.contains(plan.tokenOf(expression.id()))) {
         batch
             .withRoomFor(BYTES_BESIDE_AN_EXPRESSION + expression.length())
             .added()

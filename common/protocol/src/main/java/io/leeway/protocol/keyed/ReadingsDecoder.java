@@ -87,6 +87,8 @@ public final class ReadingsDecoder {
      */
     private char[] ends = NO_ENDS;
 
+    private boolean isCutShort;
+
     private Readings(Bytes body, Edition edition) {
       this.body = body;
       this.edition = edition;
@@ -117,6 +119,16 @@ public final class ReadingsDecoder {
         bytes += counted.add(readings.edition) ? readings.edition.footprint() : 0;
       }
       return bytes;
+    }
+
+    /** Notes that the agent was not asked for some expressions, for lack of room. */
+    public void markCutShort() {
+      isCutShort = true;
+    }
+
+    /** Returns whether lack of room is why they may lack an expression. */
+    public boolean isCutShort() {
+      return isCutShort || this == NO_ROOM;
     }
 
     /** Returns about how much memory they keep, with their dictionaries. */

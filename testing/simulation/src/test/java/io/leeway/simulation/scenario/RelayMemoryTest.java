@@ -189,14 +189,12 @@ class RelayMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 521: a relay's room for reports is not shared out by token")
   void aTokensQueriesLeaveRoomForAnothersAmongARelaysReports() {
     fleet.world.addRelay("a", OptionalLong.empty(), HEAP_BYTES).start();
-    for (int n = 0; n < SERVERS; n++) {
-      fleet.show(fleet.addServer("s" + n, "a"), "m", "k", valuesWithKeysOf(800));
-    }
+    List<SourceHost> servers = IntStream.range(0, SERVERS).mapToObj(n -> fleet.addServer("s" + n, "a")).toList();
+    servers.forEach(server -> fleet.show(server, "m", "k", valuesWithKeysOf(800)));
     fleet.put("own", "sum(m) within 1");
-    assumeThat(fleet.answers("own", 6).get(5).status()).isEqualTo(Status.BOUNDED);
+    assertThat(fleet.answers("own", 6).get(5).status()).isEqualTo(Status.BOUNDED);
 
     Query large = Query.parse("max(sum by (k) (m)) within 1");
     fleet.submit(new Command.PutQuery("large", large, "greedy"));
@@ -204,6 +202,12 @@ class RelayMemoryTest {
 
     assertThat(fleet.answers("own", 4))
         .allSatisfy(answer -> assertBoundedAround(answer, SERVERS * KEYS));
+    assertThat(fleet.latest("large").reason()).isEqualTo(Reason.OVER_LIMIT);
+    assertThat(fleet.answers("own", 30)).allMatch(answer -> answer.status() == Status.BOUNDED);
+
+    servers.forEach(server -> fleet.show(server, "m", "k", valuesWithKeysOf(1)));
+    fleet.runBeats(10);
+    assertBoundedAround(fleet.latest("large"), SERVERS);
   }
 
   private List<SourceHost> fillTwoThirds() {
