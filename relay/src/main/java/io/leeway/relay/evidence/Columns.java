@@ -1,5 +1,8 @@
 package io.leeway.relay.evidence;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -40,6 +43,57 @@ public final class Columns {
   /** The columns that some sources of a subject are read from, as in a {@link Variant}. */
   record Choice(Positions sources, int column, boolean standsForGauge, int countColumn) {}
 
+  /** Orders the columns of one subject after another, or defers them. */
+  private final class Wishes {
+    final Map<Integer, BitSet> deferredBySource = new TreeMap<>();
+
+    /* By column, the sources that have been dealt with. Most subjects add none to them. */
+    private final Int2ObjectMap<BitSet> ordered = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<BitSet> deferred = new Int2ObjectOpenHashMap<>();
+
+    private final Map<Positions, BitSet> groups = new HashMap<>();
+    private final BitSet left = new BitSet();
+    private final BitSet fresh = new BitSet();
+
+    void add(Positions members, Choice[] choices) {
+      left.or(setOf(members));
+      for (Choice choice : choices) {
+        BitSet chosen = setOf(choice.sources);
+        want(chosen, choice.column, choice.standsForGauge);
+        want(chosen, choice.countColumn, choice.standsForGauge);
+        left.andNot(chosen);
+      }
+    }
+
+    private void want(BitSet chosen, int index, boolean standsForGauge) {
+      if (index == NONE || !columns.get(index).isEvaluatedByAgents()) {
+        return;
+      }
+      boolean defers = standsForGauge || columns.get(index).screen() != null;
+      BitSet dealtWith = (defers ? deferred : ordered).computeIfAbsent(index, (int first) -> new BitSet());
+      fresh.clear();
+      fresh.or(chosen);
+      fresh.and(left);
+      fresh.andNot(dealtWith);
+      dealtWith.or(fresh);
+      for (int source = fresh.nextSetBit(0); source >= 0; source = fresh.nextSetBit(source + 1)) {
+        if (defers) {
+          deferredBySource.computeIfAbsent(source, first -> new BitSet()).set(index);
+        } else {
+          order(source, index);
+        }
+      }
+    }
+
+    private BitSet setOf(Positions group) {
+      BitSet set = groups.computeIfAbsent(group, first -> new BitSet());
+      if (set.isEmpty()) {
+        group.addTo(set);
+      }
+      return set;
+    }
+  }
+
   /** A member of a gauge's subject is also in a filter, which follows it between beats. */
   private static final int BYTES_PER_MEMBER_OF_A_GAUGE = 16;
 
@@ -58,6 +112,9 @@ public final class Columns {
 
   /** By source, how many those are. Every report asks, so they are kept in one array. */
   private final int[] orderedCounts;
+
+  /** By source, the sum of the ids of those columns. */
+  private final long[] orderedSums;
 
   /** By column, the keys that are wanted by the subjects which list no others. */
   private final Map<Integer, Set<Key>> pickedKeys = new HashMap<>();
@@ -78,6 +135,7 @@ public final class Columns {
   Columns(Layout layout, int sources, @Nullable Columns earlier) {
     this.choicesBySubject = new Choice[layout.size()][];
     this.orderedBySource = new BitSet[sources];
+    this.orderedSums = new long[sources];
     this.orderedCounts = new int[sources];
     Arrays.setAll(orderedBySource, source -> new BitSet());
     if (earlier != null) {
@@ -87,7 +145,7 @@ public final class Columns {
           .forEach(known -> validators.put(known, known));
     }
     Map<Integer, Listing> picked = new HashMap<>();
-    Map<Integer, BitSet> deferredBySource = new TreeMap<>();
+    Wishes wishes = new Wishes();
     for (int number : layout.numbers()) {
       Subject subject = requireNonNull(layout.subject(number));
       choicesBySubject[number] = choicesOf(subject, layout.token(number), earlier);
@@ -97,14 +155,11 @@ public final class Columns {
           (long) subject.sources().size()
               * (isOfGauge ? BYTES_PER_MEMBER_OF_A_GAUGE : Integer.BYTES);
       boolean asksAgents = !isOfGauge || !subject.variants().isEmpty();
-      for (int at = 0; asksAgents && at < subject.sources().size(); at++) {
-        int source = subject.sources().get(at);
-        Choice choice = choose(choicesBySubject[number], source);
-        want(source, choice.column, choice.standsForGauge, deferredBySource);
-        want(source, choice.countColumn, choice.standsForGauge, deferredBySource);
+      if (asksAgents) {
+        wishes.add(subject.sources(), choicesBySubject[number]);
       }
     }
-    deferredBySource.forEach((source, deferred) -> orderDeferred(source, deferred, earlier));
+    wishes.deferredBySource.forEach((source, deferred) -> orderDeferred(source, deferred, earlier));
     for (Plan.Warmup warmup : layout.warmups()) {
       int index = indexOf(warmup.expression(), 0, earlier);
       warmup.sources().stream().forEach(source -> order(source, index));
@@ -162,6 +217,11 @@ public final class Columns {
     return orderedBySource[source].stream()
         .mapToObj(column -> columns.get(column).encoded())
         .toList();
+  }
+
+  /** Returns a number that changes whenever what a source is to evaluate does. */
+  public long fingerprintOf(int source) {
+    return orderedSums[source];
   }
 
   public int countOrderedOf(int source) {
@@ -256,17 +316,6 @@ public final class Columns {
     return choices.toArray(Choice[]::new);
   }
 
-  private void want(int source, int index, boolean standsForGauge, Map<Integer, BitSet> deferred) {
-    if (index == NONE || !columns.get(index).isEvaluatedByAgents()) {
-      return;
-    }
-    if (standsForGauge || columns.get(index).screen() != null) {
-      deferred.computeIfAbsent(source, first -> new BitSet()).set(index);
-    } else {
-      order(source, index);
-    }
-  }
-
   /**
    * A source that has no room for them all first gets the screens that several of them share. It
    * then gets the expressions with the rarest screens, since a crowd is likely to be screened out.
@@ -294,6 +343,7 @@ public final class Columns {
         && !orderedBySource[source].get(column)) {
       orderedBySource[source].set(column);
       orderedCounts[source]++;
+      orderedSums[source] += columns.get(column).encoded().id();
     }
   }
 

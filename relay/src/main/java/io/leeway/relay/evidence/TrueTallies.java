@@ -51,7 +51,7 @@ public final class TrueTallies {
   /** By token, how much each of its subjects may list, or null if there is room for all. */
   private final @Nullable Int2IntMap mostWeights;
 
-  /** Combines the subjects that have a listing, which is null for the others. */
+  /** Combines the subjects that have a listing, which is null for the others. It takes over the array. */
   TrueTallies(
       ZoneReadings.Inputs inputs,
       Layout layout,
@@ -61,10 +61,8 @@ public final class TrueTallies {
     this.budget = inputs.budget();
     this.reports = inputs.reports();
     this.present = reports.present();
-    this.listings = listings.clone();
-    IntArrayList asked = IntArrayList.wrap(layout.numbers());
-    asked.removeIf((int number) -> listings[number] == null);
-    this.oldestFirst = asked.toIntArray();
+    this.listings = listings;
+    this.oldestFirst = layout.numbers(number -> listings[number] != null);
     this.weights = new int[oldestFirst.length];
 
     space.truth.clear(inputs.keys());

@@ -42,12 +42,10 @@ public final class ExpressionOrderer {
     Columns previous = columns;
     columns = next;
     for (int source = 0; source < sources && next != previous; source++) {
-      settled[source] = null;
-      order(
-          source,
-          AgentExpressions::held,
-          previous != null && !next.orderedOf(source).equals(previous.orderedOf(source)),
-          nowUs);
+      if (previous == null || previous.fingerprintOf(source) != next.fingerprintOf(source)) {
+        settled[source] = null;
+        order(source, AgentExpressions::held, previous != null, nowUs);
+      }
     }
   }
 

@@ -1,5 +1,10 @@
 package io.leeway.link.evidence;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntPredicate;
+
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
@@ -152,6 +157,18 @@ public final class Layout {
   /** Returns the numbers of the subjects, the oldest first. */
   public int[] numbers() {
     return oldestFirst.toIntArray();
+  }
+
+  /** Returns those of the numbers that pass a test. */
+  public int[] numbers(IntPredicate test) {
+    IntList chosen = new IntArrayList();
+    for (IntIterator all = oldestFirst.iterator(); all.hasNext(); ) {
+      int number = all.nextInt();
+      if (test.test(number)) {
+        chosen.add(number);
+      }
+    }
+    return chosen.toIntArray();
   }
 
   /** Returns a negative number if it has no such subject. */
