@@ -31,7 +31,7 @@ An expression that a process of version 5 ordered is charged to no token until i
 `SlowQueriesTest.aServersKeysCostNoQueryThatDoesNotSelectIt` failed before. The cost is that a token's new query with another selector can displace the newest of its queries in a set that takes more than its part.
 
 **A relay's room for reports.** A relay cannot keep part of a report, since all its expressions share one dictionary. So it now tells an agent whose report it refuses to drop the token that takes most of it (`TokenSizes`),
-and asks again once a third of the common room would stay free. The common room stays with the servers that came first, but the equal shares serve the other tokens. `RelayMemoryTest.aTokensQueriesLeaveRoomForAnothersAmongARelaysReports` failed before.
+and asks again once a third of the common room would stay free, or after five minutes. The common room stays with the servers that came first, but the equal shares serve the other tokens. `RelayMemoryTest.aTokensQueriesLeaveRoomForAnothersAmongARelaysReports` failed before.
 The other tokens still lose that server for the beats in which it is refused.
 
 **What is left.** A set that takes more than its part can still lose the excess to a server that it does not select (`SlowQueriesTest.aServersKeysCostNoQueryOfOthersThatTakeMostOfTheShare`). By the argument above that needs the catalog,

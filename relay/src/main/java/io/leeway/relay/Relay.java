@@ -371,7 +371,7 @@ public final class Relay implements StateMachine, Link.Listener {
       collectors.askToDateAgain(source, report.instantUs());
     }
     if (expressions != null && source.position() >= 0) {
-      incarnation.expressions().restoreIf(memory::hasAmpleRoomFor);
+      incarnation.expressions().restoreIf(memory::hasAmpleRoomFor, nowUs);
       expressions.onReport(source.position(), report, readings == ReadingsDecoder.Readings.NO_ROOM, nowUs);
     }
     boolean counts = collected && credible && source.isTrusted(report.incarnation(), nowUs);

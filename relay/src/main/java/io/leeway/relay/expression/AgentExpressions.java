@@ -27,6 +27,8 @@ public final class AgentExpressions {
   /** About how much memory the largest of those reports would have taken. */
   private int refusedBytes;
 
+  private long restoreAtUs;
+
   /** An agent of an earlier protocol version is given no expressions, and believed in none. */
   public AgentExpressions(boolean isOldAgent) {
     this.isOldAgent = isOldAgent;
@@ -69,15 +71,16 @@ public final class AgentExpressions {
     latest = Readings.NONE;
   }
 
-  /** Asks for every token's expressions again, if there is room for so many more bytes. */
-  public void restoreIf(IntPredicate hasRoom) {
-    if (refusedBytes > 0 && hasRoom.test(refusedBytes)) {
+  /** Asks for every token's expressions again, if there is room for so many more bytes, or it is time to try. */
+  public void restoreIf(IntPredicate hasRoom, long nowUs) {
+    if (refusedBytes > 0 && (nowUs >= restoreAtUs || hasRoom.test(refusedBytes))) {
       withheldTokens.clear();
       refusedBytes = 0;
     }
   }
 
-  void withhold(int token, EncodedReadings refused) {
+  void withhold(int token, EncodedReadings refused, long nowUs) {
+    restoreAtUs = nowUs + ReportTimes.WITHHELD_US;
     withheldTokens.add(token);
     refusedBytes = Math.max(refusedBytes, refused.footprint());
   }

@@ -55,7 +55,7 @@ public final class ExpressionOrderer {
     EncodedReadings sent = report.expressions();
     RunningAgent agent = isRefused ? agents.apply(source) : null;
     if (sent != null && agent != null && columns != null) {
-      TokenSizes.largestOfSeveral(sent, columns, source).ifPresent(token -> agent.expressions().withhold(token, sent));
+      TokenSizes.largestOfSeveral(sent, columns, source).ifPresent(token -> agent.expressions().withhold(token, sent, nowUs));
       settled[source] = null;
     }
     if (sent != null || (columns != null && columns.countOrderedOf(source) > 0)) {

@@ -58,6 +58,12 @@ public final class ReportTimes {
    */
   public static final long DROPPED_WINDOW_US = 10 * EXPRESSION_ORDER_US;
 
+  /**
+   * An agent is asked again after this long for the expressions that its relay had no room for, since
+   * they may have shrunk. If they have not, its other expressions are unknown for a beat or two.
+   */
+  public static final long WITHHELD_US = 300_000_000;
+
   private ReportTimes() {}
 
   /** Returns the time between two requests, which is longer once the sources' leases have ended. */

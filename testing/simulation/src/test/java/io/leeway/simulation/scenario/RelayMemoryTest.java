@@ -1,5 +1,8 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.protocol.time.ReportTimes;
+import io.leeway.protocol.time.Timetable;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -206,7 +209,7 @@ class RelayMemoryTest {
     assertThat(fleet.answers("own", 30)).allMatch(answer -> answer.status() == Status.BOUNDED);
 
     servers.forEach(server -> fleet.show(server, "m", "k", valuesWithKeysOf(1)));
-    fleet.runBeats(10);
+    fleet.runBeats((int) (ReportTimes.WITHHELD_US / Timetable.DEFAULT.beatUs()));
     assertBoundedAround(fleet.latest("large"), SERVERS);
   }
 
