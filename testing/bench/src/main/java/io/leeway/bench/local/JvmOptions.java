@@ -19,7 +19,8 @@ record JvmOptions(int cores) {
   private static final List<String> OF_EVERY_SERVER =
       List.of(
           "-Dfile.encoding=UTF-8",
-          "-XX:+PerfDisableSharedMem",
+          "-XX:-UsePerfData",
+          "-XX:MaxHeapFreeRatio=90",
           "-XX:InlineSmallCode=800",
           "-XX:FreqInlineSize=150",
           "-XX:LoopUnrollLimit=0");
