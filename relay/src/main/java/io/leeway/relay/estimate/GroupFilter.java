@@ -18,9 +18,13 @@ final class GroupFilter {
 
   private final Combination kind;
   private final List<TrackedValue> members;
+  private final TrackedMetric metric;
+  private final int[] positions;
   private Target target;
 
-  GroupFilter(Combination kind, List<TrackedValue> members, Target target) {
+  GroupFilter(Combination kind, TrackedMetric metric, List<TrackedValue> members, Target target) {
+    this.metric = metric;
+    this.positions = members.stream().mapToInt(TrackedValue::position).toArray();
     this.kind = kind;
     this.members = members;
     this.target = target;
@@ -29,6 +33,10 @@ final class GroupFilter {
 
   void aimAt(Target next) {
     target = next;
+  }
+
+  void addTargetToMembers() {
+    metric.strictest(kind).add(target, positions);
   }
 
   /** Takes it out of its members' groups. */
@@ -41,7 +49,7 @@ final class GroupFilter {
   }
 
   int metric() {
-    return members.get(0).metric();
+    return metric.number();
   }
 
   Target target() {
@@ -58,18 +66,18 @@ final class GroupFilter {
 
   private @Nullable TrackedValue largestChange(long beatUs) {
     double error = 0;
-    for (TrackedValue member : members) {
-      error += member.changeWithheld(beatUs);
+    for (int position : positions) {
+      error += metric.changeWithheld(position, beatUs);
     }
     if (!(Math.abs(error) > SUM_TOLERANCE * target.bound())) {
       return null;
     }
     TrackedValue largest = null;
     double most = 0;
-    for (TrackedValue member : members) {
-      double towards = Math.signum(error) * member.changeWithheld(beatUs);
+    for (int position : positions) {
+      double towards = Math.signum(error) * metric.changeWithheld(position, beatUs);
       if (towards > most) {
-        largest = member;
+        largest = metric.value(position);
         most = towards;
       }
     }
@@ -78,18 +86,19 @@ final class GroupFilter {
 
   /** Values under the group's floor cannot be its query's max, and are all alike. */
   private @Nullable TrackedValue staleLeader(double noiseMultiple) {
+    int direction = kind.direction();
     TrackedValue leader = null;
     TrackedValue believedLeader = null;
     double highest = target.floor();
     double highestBelieved = target.floor();
-    for (TrackedValue member : members) {
-      if (kind.direction() * member.heard() > highest) {
-        leader = member;
-        highest = kind.direction() * member.heard();
+    for (int position : positions) {
+      if (direction * metric.heard(position) > highest) {
+        leader = metric.value(position);
+        highest = direction * metric.heard(position);
       }
-      if (kind.direction() * member.passedOn() > highestBelieved) {
-        believedLeader = member;
-        highestBelieved = kind.direction() * member.passedOn();
+      if (direction * metric.passedOn(position) > highestBelieved) {
+        believedLeader = metric.value(position);
+        highestBelieved = direction * metric.passedOn(position);
       }
     }
     TrackedValue stale = highest > highestBelieved ? leader : believedLeader;

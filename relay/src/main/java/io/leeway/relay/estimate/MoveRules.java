@@ -1,6 +1,5 @@
 package io.leeway.relay.estimate;
 
-import io.leeway.link.evidence.Target;
 import io.leeway.model.keyed.Combination;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.MoveRule.Tail;
@@ -16,9 +15,6 @@ final class MoveRules {
 
   private static final double EXTREME_DEADBAND = 0.9;
 
-  /** A member matters to a max once it is this share of the bound above the group's level. */
-  private static final double THRESHOLD = 1.5;
-
   private static final double SPIKE_MARGIN = 1.5;
 
   /** A rule would hide spikes once its threshold, or its margin, is too high by so many margins. */
@@ -28,19 +24,14 @@ final class MoveRules {
 
   private MoveRules() {}
 
-  static MoveRule wanted(TrackedValue value, CommonMove commonMove, double noiseMultiple) {
-    double bound = Double.POSITIVE_INFINITY;
-    for (GroupFilter filter : value.groups()) {
-      if (filter.kind() == Combination.SUM) {
-        bound = Math.min(bound, filter.target().bound());
-      }
-    }
+  static MoveRule wanted(TrackedValue value, TrackedMetric metric, CommonMove commonMove, double noiseMultiple) {
+    double bound = metric.strictest(Combination.SUM).bound(value.position());
     double forSums =
         Math.max(SUM_DEADBAND * bound, noiseMultiple * value.noise(Combination.SUM, bound));
     return new MoveRule(
         (float) Math.min(forSums, commonMove.deadband(value, noiseMultiple)),
-        tail(value, Combination.MAX, noiseMultiple),
-        tail(value, Combination.MIN, noiseMultiple));
+        tail(value, metric, Combination.MAX, noiseMultiple),
+        tail(value, metric, Combination.MIN, noiseMultiple));
   }
 
   /**
@@ -77,19 +68,11 @@ final class MoveRules {
     return one == other ? 0 : 1 - Math.min(one, other) / Math.max(one, other);
   }
 
-  private static Tail tail(TrackedValue value, Combination kind, double noiseMultiple) {
-    double threshold = Double.POSITIVE_INFINITY;
-    double bound = Double.POSITIVE_INFINITY;
-    double noticeBound = Double.POSITIVE_INFINITY;
-    for (GroupFilter filter : value.groups()) {
-      Target target = filter.target();
-      if (filter.kind() == kind) {
-        threshold = Math.min(threshold, target.level() + THRESHOLD * target.noticeBound());
-        bound = Math.min(bound, target.bound());
-        noticeBound = Math.min(noticeBound, target.noticeBound());
-      }
-    }
+  private static Tail tail(TrackedValue value, TrackedMetric metric, Combination kind, double noiseMultiple) {
+    StrictestTargets strictest = metric.strictest(kind);
+    double bound = strictest.bound(value.position());
+    double noticeBound = strictest.noticeBound(value.position());
     double deadband = Math.max(EXTREME_DEADBAND * bound, noiseMultiple * value.noise(kind, bound));
-    return new Tail((float) threshold, (float) deadband, (float) (SPIKE_MARGIN * noticeBound));
+    return new Tail(strictest.threshold(value.position()), (float) deadband, (float) (SPIKE_MARGIN * noticeBound));
   }
 }

@@ -42,12 +42,12 @@ public final class TrackedSource {
   }
 
   /** Starts a session, in which the source has this position and the metrics have these numbers. */
-  void place(int position, Map<String, Integer> numbers) {
+  void place(int position, Map<String, Integer> numbers, List<TrackedMetric> ofZone) {
     TrackedValue[] placed = new TrackedValue[numbers.size()];
     numbers.forEach(
         (name, metric) -> {
-          placed[metric] = requireNonNullElseGet(value(name), TrackedValue::new);
-          placed[metric].place(position, metric);
+          placed[metric] = requireNonNullElseGet(value(name), () -> new TrackedValue(ofZone.get(metric)));
+          placed[metric].place(position, ofZone.get(metric));
         });
     metrics = numbers;
     values = placed;

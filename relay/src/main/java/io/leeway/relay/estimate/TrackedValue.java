@@ -31,7 +31,7 @@ final class TrackedValue {
   private final List<GroupFilter> groups = new ArrayList<>();
 
   private int position;
-  private int metric;
+  private TrackedMetric metric;
   private MoveRule rule = MoveRule.OPEN;
   private double heard = Double.NaN;
 
@@ -54,13 +54,19 @@ final class TrackedValue {
   private double meanMove;
   private int movesSeen;
 
+  TrackedValue(TrackedMetric metric) {
+    this.metric = metric;
+  }
+
   /** Starts a session, in which the coordinator has been told nothing. */
-  void place(int newPosition, int newMetric) {
+  void place(int newPosition, TrackedMetric newMetric) {
     position = newPosition;
     metric = newMetric;
     groups.clear();
     passedOn = Double.NaN;
     changePassedOn = change;
+    metric.seat(this);
+    metric.onChanged(this, beatUs);
   }
 
   /** Whether the rule in force is near enough to this one. */
@@ -78,7 +84,7 @@ final class TrackedValue {
   }
 
   int metric() {
-    return metric;
+    return metric.number();
   }
 
   /** Those of the present plan that it is in. */
@@ -151,6 +157,7 @@ final class TrackedValue {
     if (beatUs < sinceUs) {
       heard = Double.NaN;
       heardForUs = Long.MIN_VALUE;
+      metric.onChanged(this, beatUs);
     }
   }
 
@@ -186,12 +193,14 @@ final class TrackedValue {
     float added = (float) changeWithheld(sinceUs);
     passedOn = value;
     changePassedOn = change;
-    return new Moves.OfSource(position, metric, value, added, spikeAt);
+    metric.onChanged(this, beatUs);
+    return new Moves.OfSource(position, metric(), value, added, spikeAt);
   }
 
   private void measureChange(double commonFactor) {
     double own = heard - atBeat * commonFactor;
     change = Float.isFinite((float) own) ? own : changePassedOn;
+    metric.onChanged(this, beatUs);
   }
 
   private void learnNoise(double move) {

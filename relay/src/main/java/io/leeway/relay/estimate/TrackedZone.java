@@ -54,6 +54,7 @@ public final class TrackedZone {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Map<String, Integer> metricNumbers;
+  private final List<TrackedMetric> trackedMetrics = new ArrayList<>();
   private final List<CommonMove> commonMoves = new ArrayList<>();
   private final List<EncodedExpression> expressions;
 
@@ -87,6 +88,7 @@ public final class TrackedZone {
     this.expressions = metrics.stream().map(SeriesSelector::of).map(EncodedExpression::of).toList();
     this.metricNumbers = numbersByName(metrics);
     for (int metric = 0; metric < metrics.size(); metric++) {
+      trackedMetrics.add(new TrackedMetric(metric));
       commonMoves.add(new CommonMove(metric));
     }
     reassign(assignment, sources);
@@ -96,7 +98,7 @@ public final class TrackedZone {
   public void reassign(Assignment next, List<TrackedSource> nextSources) {
     for (int position = 0; position < nextSources.size(); position++) {
       if (position >= sources.size() || sources.get(position) != nextSources.get(position)) {
-        nextSources.get(position).place(position, metricNumbers);
+        nextSources.get(position).place(position, metricNumbers, trackedMetrics);
       }
     }
     assignment = next;
@@ -131,6 +133,8 @@ public final class TrackedZone {
     moves.targets().forEach(next -> aim(next.number(), next.target(), layout));
     List<GroupFilter> all = allGroups();
     commonMoves.forEach(commonMove -> commonMove.follow(all));
+    trackedMetrics.forEach(TrackedMetric::forgetTargets);
+    all.forEach(GroupFilter::addTargetToMembers);
     List<Integer> changed = new ArrayList<>();
     for (int position = 0; position < sources.size(); position++) {
       if (sources.get(position).review(this::wantedRule)) {
@@ -227,7 +231,7 @@ public final class TrackedZone {
   }
 
   private MoveRule wantedRule(TrackedValue value) {
-    return MoveRules.wanted(value, commonMoves.get(value.metric()), noiseMultiple);
+    return MoveRules.wanted(value, trackedMetrics.get(value.metric()), commonMoves.get(value.metric()), noiseMultiple);
   }
 
   /** A beat's reports bring news of moves that were lost, or were too small to send. */
@@ -325,7 +329,7 @@ public final class TrackedZone {
     WireReader.require(metric >= 0, "a target for a subject that is not of a gauge");
     IntStream members = Objects.requireNonNull(subject).usualSources().stream();
     List<TrackedValue> gauges = values(metric, members);
-    return gauges.isEmpty() ? null : new GroupFilter(subject.combination(), gauges, target);
+    return gauges.isEmpty() ? null : new GroupFilter(subject.combination(), trackedMetrics.get(metric), gauges, target);
   }
 
   private List<TrackedValue> values(int metric, IntStream positions) {
