@@ -111,6 +111,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [cost-of-a-beat](cost-of-a-beat.md) | A coordinator answers in batches on one thread, and selectors share their work. |
 | [processor-time](processor-time.md) | The time goes in cache misses and waking. Flat arrays, less inlining and adding up as digests arrive won back a little of it. *Cells replaced the code that it tuned.* |
 | [processor-time-of-cells](processor-time-of-cells.md) | Cells cost half as much again as `fa388a0`, in many small places. Touching fewer cold objects won back under a tenth. |
+| [waking-less](waking-less.md) | Timers, heartbeats and bursts woke relays for nothing, and reports that were asked for again had doubled the age. |
 | [cold-start](cold-start.md) | What it took to bound 5,000 queries within 15 s of a start from nothing. |
 | [query-admission](query-admission.md) | Queries are admitted by their memory, and suspended if they stop fitting. |
 | [serving-answers](serving-answers.md) | The API has its own thread, and a slow client gets only the newest answers. |

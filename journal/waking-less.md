@@ -1,0 +1,51 @@
+# Relays and coordinators wake less often
+
+**The problem.** A quarter of `kestrel`'s central time went in waking, selecting and polling, and 9% in heartbeats. A zone whose relays had processes of their own took 0.024 cores.
+The scheduler's counts showed why: that zone's two loops woke 51 times a second, at nearly 400 us each, because every wake finds cold caches. Even a thread that does nothing cost 55 us a wake on this virtual machine.
+
+All figures here are of `kestrel` at 5,000 sources with two coordinators, as real processes on four cores of a busy machine, with 160 s of warm-up unless they say otherwise. Each is one run.
+Counts are solid. Times are not: the catalog, which nothing changed, took 0.06 to 0.13 cores in these runs, and the first had a profiler attached. The profiles are async-profiler's, since JFR does not see time in the kernel.
+
+## What woke them
+
+| cause | before | now | how |
+| --- | --- | --- | --- |
+| reviews of certificates | 32 timers a second for a zone | none | A link is reviewed when it opens, and when a file or the peer's certificate changes. |
+| rereading key files | 12 reads a second for a zone, each with a timer | 6, in one wake of each process | The thread's time in the processes of many relays fell from 0.0105 to 0.0034 cores (40 s of warm-up). |
+| the owner's heartbeats | 9.7 a second for a zone | 3.0 | See below. That is 12,500 a second for 4,171 zones. |
+| a beat's reports | a wake for every few | one every 2 ms | `DatagramInbox` reads a burst by a timer, and stamps all that wait before it handles one. |
+| the JVM's sampling of its statistics | 20 a second in each process | none | `-XX:-UsePerfData` saves 0.001 cores a process. |
+
+The lone zone's loops now wake 16 times a second, and those of the other 22 zones 144 times, from 277.
+
+## Heartbeats
+
+| option | a second | result |
+| --- | --- | --- |
+| Every 250 ms, to both relays. | 9.7 | As it was. |
+| Only at each beat, and in reply to a digest. | 1.7 | Not built. A zone that lost both its owner and its successor would begin its search up to a beat later. |
+| **Every 460 ms to the active relay, with the same timeout of 850 ms. A standby gets only the reply to its own, at each beat.** | 3.0 | The active relay complains as soon as before. A standby complains 850 ms after the next beat, and no zone is adopted before it has missed a beat anyway. |
+
+The price is slack: a heartbeat may now be 390 ms and two round trips late, where it could be 600. A suspicion alone moves nothing.
+
+It had one cost that was not foreseen. A long link learns its loss from its packets, so with half as many it stayed short of parity for longer, and `LostPacketsTest` had three late beats, all among the first fifteen after the loss began. The prior now weighs half as much.
+
+## Why the age had risen
+
+The suspect was the collector. Pauses were 20 to 50 ms every 5 to 40 s in each process, which cannot make a median of 0.2 s.
+The profile showed instead that two thirds of a relay's time on reports went in answering them with orders and requests. Agents and relays share the bench's cores, so a burst is read over 15 ms late.
+Each such report then cost three more datagrams in the same burst, and its zone's digest waited for them. Once late reports counted and bursts were stamped first, the median fell from 0.205 to 0.109 s, and the p99 from 0.38 to 0.15 s.
+The stamps alone gained nothing (0.24 s against 0.20, with 40 s of warm-up), since most of the wait is for a processor, before the socket is read.
+
+What is left, by the scheduler's figures for each 20 ms of a beat, is 80 ms in which agents and relays wait for cores twice as long as they run, and then 40 ms for partials, answers and writing them.
+
+## Tried, or weighed, and not kept
+
+| idea | result |
+| --- | --- |
+| `-XX:CompileThresholdScaling=0.2` | Loops took 11 to 24% less, but the lone zone spent 0.014 cores on compiling instead of 0.003, and so cost more in all. It changes only a process's first minutes. |
+| No optimising compiler for relays or the catalog | Not run. SHA-256 and AES have their intrinsics only there, and series need them. |
+| Fewer heartbeats to clients | Not built. They take 0.05 cores for 400 clients, whatever the fleet's size, but their interval is part of the API. |
+
+Three smaller changes were kept without a figure of their own. A zone's channels are no longer reordered at every packet, the groups of estimates look through arrays and not objects,
+and G1 may keep ten times the live heap (it had shrunk a coordinator's to 144 MB).

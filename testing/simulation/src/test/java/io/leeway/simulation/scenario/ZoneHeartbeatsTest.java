@@ -1,0 +1,68 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.link.Heartbeat;
+import io.leeway.link.RelayHeartbeat;
+import io.leeway.protocol.wire.MessageCodec.Message;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.RelayHost;
+import io.leeway.simulation.world.Wiretap;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A zone costs few heartbeats, and still notices soon that it has lost its owner. */
+class ZoneHeartbeatsTest {
+  private final ScenarioCluster scene = new ScenarioCluster();
+  private final List<RelayHost> relays = scene.world.relaysOf("a");
+  private final List<Message> sent = new ArrayList<>();
+
+  @BeforeEach
+  void tapTheZone() {
+    scene.world.network().tap(
+        new Wiretap() {
+          @Override
+          public void onSent(Host from, Host to, Message message) {
+            if (relays.contains(from) || relays.contains(to)) {
+              sent.add(message);
+            }
+          }
+        });
+  }
+
+  @Test
+  void aQuietZoneGetsFewerThanSixHeartbeatsABeatAndSuspectsNobody() {
+    scene.run(50 * BEAT_US);
+
+    assertThat(sent).filteredOn(Heartbeat.class::isInstance).hasSizeBetween(5 * 50, 6 * 50);
+    assertThat(sent).noneMatch(ZoneHeartbeatsTest::isComplaint);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {200, 470, 700, 930, 1_200, 1_390, 1_600, 1_790})
+  void aCutIsNoticedWithinASecondAndTheZoneIsAdoptedAfterOneBeatWithoutIt(long afterBeatMs) {
+    scene.runPastBeat(afterBeatMs * 1_000);
+    long nextBeatUs = scene.nowUs() - afterBeatMs * 1_000 + BEAT_US;
+    CoordinatorHost owner = scene.ownerOf("a");
+    scene.world.network().impair(
+        (from, to) -> (from == owner && relays.contains(to)) || (to == owner && relays.contains(from)),
+        Conditions.CUT);
+
+    scene.run(870_000);
+    assertThat(sent).anyMatch(ZoneHeartbeatsTest::isComplaint);
+
+    scene.run(nextBeatUs + 1_200_000 - scene.nowUs());
+    assertThat(scene.ownerOf("a")).isNotSameAs(owner);
+  }
+
+  private static boolean isComplaint(Message message) {
+    return message instanceof RelayHeartbeat heartbeat && !heartbeat.status().unreachable().isEmpty();
+  }
+}
