@@ -39,6 +39,11 @@ The stamps alone gained nothing (0.24 s against 0.20, with 40 s of warm-up), sin
 
 What is left, by the scheduler's figures for each 20 ms of a beat, is 80 ms in which agents and relays wait for cores twice as long as they run, and then 40 ms for partials, answers and writing them.
 
+## Watches that reconnect
+
+In an overloaded start of 60,000 living servers, three quarters of the clients' samples were TLS handshakes, mostly their first message. A watch opened another stream at every late heartbeat,
+and gave it up when the old one spoke, which counted as no failure and so had no pause. It now makes three such tries at once, and then one every 6 s. A closed or unhealthy stream is replaced as soon as before. The gain has not been measured by itself.
+
 ## Tried, or weighed, and not kept
 
 | idea | result |

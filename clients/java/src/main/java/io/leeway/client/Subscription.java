@@ -26,6 +26,11 @@ final class Subscription implements EventStream.Owner {
   private static final long DISCONNECTED_PAUSE_US = 200_000;
   private static final long UNHEALTHY_PAUSE_US = 1_000_000;
 
+  // A stream that is only slow is doubted a few times at once, and then once in each gap. A handshake
+  // is costly, so watches that tried again at every delay would keep a busy machine busy.
+  private static final int DOUBTS_AT_ONCE = 3;
+  private static final long DOUBT_GAP_US = 6_000_000;
+
   private final Coordinators coordinators;
   private final LocalClock clock;
   private final Transport transport;
@@ -46,6 +51,7 @@ final class Subscription implements EventStream.Owner {
   private int failuresInARow;
   private long nextAttemptUs;
   private long stayUntilUs;
+  private long nextDoubtUs = Long.MIN_VALUE;
 
   /** Whether the candidate was opened only because its coordinator is preferred. */
   private boolean candidateIsOptional;
@@ -83,8 +89,13 @@ final class Subscription implements EventStream.Owner {
     }
     long dueUs = current == null || isSilent() ? Long.MAX_VALUE : silentFromUs(current);
     if (candidate == null && needsCandidate(wanted)) {
-      if (nowUs < nextAttemptUs) {
-        return Math.min(dueUs, nextAttemptUs);
+      boolean isOnlySlow = current != null && current.healthy() && current.selection() == wanted;
+      long attemptUs = isOnlySlow ? Math.max(nextAttemptUs, nextDoubtUs) : nextAttemptUs;
+      if (nowUs < attemptUs) {
+        return Math.min(dueUs, attemptUs);
+      }
+      if (isOnlySlow) {
+        nextDoubtUs = Math.max(nextDoubtUs, nowUs - (DOUBTS_AT_ONCE - 1) * DOUBT_GAP_US) + DOUBT_GAP_US;
       }
       nextCoordinator(wanted).ifPresent(coordinator -> openCandidate(coordinator, wanted));
       candidateIsOptional = false;

@@ -233,6 +233,20 @@ class WatchTest {
   }
 
   @Test
+  void aLagThatNewStreamsDoNotCureCostsOnlyAFewOfThem() throws InterruptedException {
+    watchOnFirst();
+    int before = first.requests.size();
+
+    first.lagUs = 1_000_000;
+    Thread.sleep(5_500);
+
+    assertThat(first.requests.size() - before).isBetween(1, 3);
+    second.opening.add(answered("a", "bounded", 200));
+    first.close();
+    expect("a bounded 200");
+  }
+
+  @Test
   void theQueriesChangeWithoutDisturbingTheOthers() throws InterruptedException {
     Watch watch = watchOnFirst();
     first.opening.add(answered("b", "bounded", 50));
