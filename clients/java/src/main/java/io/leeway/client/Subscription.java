@@ -26,7 +26,8 @@ final class Subscription implements EventStream.Owner {
   private static final long DISCONNECTED_PAUSE_US = 200_000;
   private static final long UNHEALTHY_PAUSE_US = 1_000_000;
 
-  // A stream that is only slow is doubted a few times at once, and then once in each gap. A handshake
+  // A stream that is only slow is doubted a few times at once, and then once in each gap. A
+  // handshake
   // is costly, so watches that tried again at every delay would keep a busy machine busy.
   private static final int DOUBTS_AT_ONCE = 3;
   private static final long DOUBT_GAP_US = 6_000_000;
@@ -95,7 +96,8 @@ final class Subscription implements EventStream.Owner {
         return Math.min(dueUs, attemptUs);
       }
       if (isOnlySlow) {
-        nextDoubtUs = Math.max(nextDoubtUs, nowUs - (DOUBTS_AT_ONCE - 1) * DOUBT_GAP_US) + DOUBT_GAP_US;
+        nextDoubtUs =
+            Math.max(nextDoubtUs, nowUs - (DOUBTS_AT_ONCE - 1) * DOUBT_GAP_US) + DOUBT_GAP_US;
       }
       nextCoordinator(wanted).ifPresent(coordinator -> openCandidate(coordinator, wanted));
       candidateIsOptional = false;

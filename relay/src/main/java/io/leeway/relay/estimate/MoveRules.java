@@ -24,7 +24,8 @@ final class MoveRules {
 
   private MoveRules() {}
 
-  static MoveRule wanted(TrackedValue value, TrackedMetric metric, CommonMove commonMove, double noiseMultiple) {
+  static MoveRule wanted(
+      TrackedValue value, TrackedMetric metric, CommonMove commonMove, double noiseMultiple) {
     double bound = metric.strictest(Combination.SUM).bound(value.position());
     double forSums =
         Math.max(SUM_DEADBAND * bound, noiseMultiple * value.noise(Combination.SUM, bound));
@@ -68,11 +69,15 @@ final class MoveRules {
     return one == other ? 0 : 1 - Math.min(one, other) / Math.max(one, other);
   }
 
-  private static Tail tail(TrackedValue value, TrackedMetric metric, Combination kind, double noiseMultiple) {
+  private static Tail tail(
+      TrackedValue value, TrackedMetric metric, Combination kind, double noiseMultiple) {
     StrictestTargets strictest = metric.strictest(kind);
     double bound = strictest.bound(value.position());
     double noticeBound = strictest.noticeBound(value.position());
     double deadband = Math.max(EXTREME_DEADBAND * bound, noiseMultiple * value.noise(kind, bound));
-    return new Tail(strictest.threshold(value.position()), (float) deadband, (float) (SPIKE_MARGIN * noticeBound));
+    return new Tail(
+        strictest.threshold(value.position()),
+        (float) deadband,
+        (float) (SPIKE_MARGIN * noticeBound));
   }
 }

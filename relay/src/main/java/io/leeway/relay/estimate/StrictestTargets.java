@@ -3,7 +3,9 @@ package io.leeway.relay.estimate;
 import io.leeway.link.evidence.Target;
 import java.util.Arrays;
 
-/** For each position, the strictest that its groups of one kind ask. It is infinite if it has none. */
+/**
+ * For each position, the strictest that its groups of one kind ask. It is infinite if it has none.
+ */
 final class StrictestTargets {
   /** A member matters to a max once it is this share of the bound above the group's level. */
   private static final double THRESHOLD = 1.5;

@@ -46,7 +46,8 @@ public final class TrackedSource {
     TrackedValue[] placed = new TrackedValue[numbers.size()];
     numbers.forEach(
         (name, metric) -> {
-          placed[metric] = requireNonNullElseGet(value(name), () -> new TrackedValue(ofZone.get(metric)));
+          placed[metric] =
+              requireNonNullElseGet(value(name), () -> new TrackedValue(ofZone.get(metric)));
           placed[metric].place(position, ofZone.get(metric));
         });
     metrics = numbers;

@@ -231,7 +231,8 @@ public final class TrackedZone {
   }
 
   private MoveRule wantedRule(TrackedValue value) {
-    return MoveRules.wanted(value, trackedMetrics.get(value.metric()), commonMoves.get(value.metric()), noiseMultiple);
+    return MoveRules.wanted(
+        value, trackedMetrics.get(value.metric()), commonMoves.get(value.metric()), noiseMultiple);
   }
 
   /** A beat's reports bring news of moves that were lost, or were too small to send. */
@@ -329,7 +330,9 @@ public final class TrackedZone {
     WireReader.require(metric >= 0, "a target for a subject that is not of a gauge");
     IntStream members = Objects.requireNonNull(subject).usualSources().stream();
     List<TrackedValue> gauges = values(metric, members);
-    return gauges.isEmpty() ? null : new GroupFilter(subject.combination(), trackedMetrics.get(metric), gauges, target);
+    return gauges.isEmpty()
+        ? null
+        : new GroupFilter(subject.combination(), trackedMetrics.get(metric), gauges, target);
   }
 
   private List<TrackedValue> values(int metric, IntStream positions) {

@@ -26,15 +26,18 @@ class ZoneHeartbeatsTest {
 
   @BeforeEach
   void tapTheZone() {
-    scene.world.network().tap(
-        new Wiretap() {
-          @Override
-          public void onSent(Host from, Host to, Message message) {
-            if (relays.contains(from) || relays.contains(to)) {
-              sent.add(message);
-            }
-          }
-        });
+    scene
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, Message message) {
+                if (relays.contains(from) || relays.contains(to)) {
+                  sent.add(message);
+                }
+              }
+            });
   }
 
   @Test
@@ -51,9 +54,13 @@ class ZoneHeartbeatsTest {
     scene.runPastBeat(afterBeatMs * 1_000);
     long nextBeatUs = scene.nowUs() - afterBeatMs * 1_000 + BEAT_US;
     CoordinatorHost owner = scene.ownerOf("a");
-    scene.world.network().impair(
-        (from, to) -> (from == owner && relays.contains(to)) || (to == owner && relays.contains(from)),
-        Conditions.CUT);
+    scene
+        .world
+        .network()
+        .impair(
+            (from, to) ->
+                (from == owner && relays.contains(to)) || (to == owner && relays.contains(from)),
+            Conditions.CUT);
 
     scene.run(870_000);
     assertThat(sent).anyMatch(ZoneHeartbeatsTest::isComplaint);
@@ -63,6 +70,7 @@ class ZoneHeartbeatsTest {
   }
 
   private static boolean isComplaint(Message message) {
-    return message instanceof RelayHeartbeat heartbeat && !heartbeat.status().unreachable().isEmpty();
+    return message instanceof RelayHeartbeat heartbeat
+        && !heartbeat.status().unreachable().isEmpty();
   }
 }
