@@ -1,7 +1,5 @@
 package io.leeway.relay;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -23,6 +21,7 @@ import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.TrueTallies;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.BitSet;
 import java.util.List;
@@ -237,8 +236,7 @@ final class DigestProposal implements DigestChecker.Proposal {
     }
     for (int cell = filters.start(number); cell < filters.end(number); cell++) {
       if (!matched.get(cell - filters.start(number))
-          && (filters.possibly(cell) > 0
-              || (isProbed && named.containsKey(filters.key(cell))))) {
+          && (filters.possibly(cell) > 0 || (isProbed && named.containsKey(filters.key(cell))))) {
         changes.add(filters.key(cell), 0, 0, 0, 0);
       }
     }
@@ -257,7 +255,8 @@ final class DigestProposal implements DigestChecker.Proposal {
    * Returns whether a value has used up enough of its slack to be sent with the others. A cell that
    * has only a ceiling has its centre one slack below that.
    */
-  private boolean isWorthRecentring(int cell, double ceiling, Rule rule, Int2ObjectMap<Slack> named) {
+  private boolean isWorthRecentring(
+      int cell, double ceiling, Rule rule, Int2ObjectMap<Slack> named) {
     double middle = values.middle(cell);
     Slack slack = named.getOrDefault(values.key(cell), rule.others());
     double reach = slack.reach(middle, rule.stretch(), Combination.SUM);

@@ -372,7 +372,8 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     if (expressions != null && source.position() >= 0) {
       incarnation.expressions().restoreIf(memory::hasAmpleRoomFor, nowUs);
-      expressions.onReport(source.position(), report, readings == ReadingsDecoder.Readings.NO_ROOM, nowUs);
+      expressions.onReport(
+          source.position(), report, readings == ReadingsDecoder.Readings.NO_ROOM, nowUs);
     }
     boolean counts = collected && credible && source.isTrusted(report.incarnation(), nowUs);
     if (moves != null && counts && !source.isRelabelled(assigned.sources())) {

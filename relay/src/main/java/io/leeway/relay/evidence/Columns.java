@@ -1,8 +1,5 @@
 package io.leeway.relay.evidence;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -16,6 +13,8 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.Key;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -70,7 +69,8 @@ public final class Columns {
         return;
       }
       boolean defers = standsForGauge || columns.get(index).screen() != null;
-      BitSet dealtWith = (defers ? deferred : ordered).computeIfAbsent(index, (int first) -> new BitSet());
+      BitSet dealtWith =
+          (defers ? deferred : ordered).computeIfAbsent(index, (int first) -> new BitSet());
       fresh.clear();
       fresh.or(chosen);
       fresh.and(left);

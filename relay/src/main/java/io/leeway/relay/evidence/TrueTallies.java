@@ -1,8 +1,5 @@
 package io.leeway.relay.evidence;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.stream.IntStream;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -18,10 +15,11 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +49,10 @@ public final class TrueTallies {
   /** By token, how much each of its subjects may list, or null if there is room for all. */
   private final @Nullable Int2IntMap mostWeights;
 
-  /** Combines the subjects that have a listing, which is null for the others. It takes over the array. */
+  /**
+   * Combines the subjects that have a listing, which is null for the others. It takes over the
+   * array.
+   */
   TrueTallies(
       ZoneReadings.Inputs inputs,
       Layout layout,
@@ -200,10 +201,14 @@ public final class TrueTallies {
     return space.combiner;
   }
 
-  /** The subjects of one column are folded together, while its readings are in the processor's cache. */
+  /**
+   * The subjects of one column are folded together, while its readings are in the processor's
+   * cache.
+   */
   private int[] agesByColumn(Columns columns) {
     int[] ages = IntStream.range(0, oldestFirst.length).toArray();
-    IntArrays.radixSortIndirect(ages, Arrays.stream(oldestFirst).map(columns::columnOf).toArray(), true);
+    IntArrays.radixSortIndirect(
+        ages, Arrays.stream(oldestFirst).map(columns::columnOf).toArray(), true);
     return ages;
   }
 

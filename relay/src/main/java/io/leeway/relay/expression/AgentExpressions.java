@@ -1,15 +1,14 @@
 package io.leeway.relay.expression;
 
-import java.util.function.IntPredicate;
-import it.unimi.dsi.fastutil.ints.IntSet;
-
-import it.unimi.dsi.fastutil.ints.IntArraySet;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.time.ReportTimes;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one run of an agent has reported of its server expressions. It outlasts sessions. */
@@ -71,7 +70,10 @@ public final class AgentExpressions {
     latest = Readings.NONE;
   }
 
-  /** Asks for every token's expressions again, if there is room for so many more bytes, or it is time to try. */
+  /**
+   * Asks for every token's expressions again, if there is room for so many more bytes, or it is
+   * time to try.
+   */
   public void restoreIf(IntPredicate hasRoom, long nowUs) {
     if (refusedBytes > 0 && (nowUs >= restoreAtUs || hasRoom.test(refusedBytes))) {
       withheldTokens.clear();

@@ -1,10 +1,9 @@
 package io.leeway.relay.expression;
 
-import io.leeway.protocol.keyed.EncodedReadings;
-
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.relay.evidence.Columns;
 import java.util.List;
 import java.util.function.Function;
@@ -49,13 +48,16 @@ public final class ExpressionOrderer {
     }
   }
 
-  /** Orders the source's agent anew if its last report shows other expressions than are needed. If
-   * there was no room for the report, the token that takes most of it makes way for the others. */
+  /**
+   * Orders the source's agent anew if its last report shows other expressions than are needed. If
+   * there was no room for the report, the token that takes most of it makes way for the others.
+   */
   public void onReport(int source, Report report, boolean isRefused, long nowUs) {
     EncodedReadings sent = report.expressions();
     RunningAgent agent = isRefused ? agents.apply(source) : null;
     if (sent != null && agent != null && columns != null) {
-      TokenSizes.largestOfSeveral(sent, columns, source).ifPresent(token -> agent.expressions().withhold(token, sent, nowUs));
+      TokenSizes.largestOfSeveral(sent, columns, source)
+          .ifPresent(token -> agent.expressions().withhold(token, sent, nowUs));
       settled[source] = null;
     }
     if (sent != null || (columns != null && columns.countOrderedOf(source) > 0)) {

@@ -1,11 +1,10 @@
 package io.leeway.relay.expression;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.relay.evidence.Columns;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

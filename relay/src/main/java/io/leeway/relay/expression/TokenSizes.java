@@ -1,17 +1,17 @@
 package io.leeway.relay.expression;
 
-import io.leeway.relay.evidence.Columns;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.model.keyed.KeyedSummary;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.relay.evidence.Columns;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import io.leeway.protocol.expression.Unknown;
+import org.jspecify.annotations.Nullable;
 
 /** Adds up how much of a report each token's expressions take. */
 final class TokenSizes implements ReadingsDecoder.Sink {

@@ -1,16 +1,15 @@
 package io.leeway.link.evidence;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import org.jspecify.annotations.Nullable;
-
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How closely a relay is to follow a subject's cells. Any rule gives true answers.
@@ -61,9 +60,17 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing, Stretch
    *
    * @param numbered the named slacks by the numbers of their keys, if the caller has them so
    */
-  void writeFilters(Rows centres, int number, Subject subject, @Nullable Int2ObjectMap<Slack> numbered, Rows filters) {
+  void writeFilters(
+      Rows centres,
+      int number,
+      Subject subject,
+      @Nullable Int2ObjectMap<Slack> numbered,
+      Rows filters) {
     for (int cell = centres.start(number); cell < centres.end(number); cell++) {
-      Slack slack = numbered == null ? slackOf(centres.keyOf(cell)) : numbered.getOrDefault(centres.key(cell), others);
+      Slack slack =
+          numbered == null
+              ? slackOf(centres.keyOf(cell))
+              : numbered.getOrDefault(centres.key(cell), others);
       slack.addFilter(centres, cell, subject, stretch, filters);
     }
     Slack.Band band = others.band();

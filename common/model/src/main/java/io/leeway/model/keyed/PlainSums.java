@@ -1,14 +1,15 @@
 package io.leeway.model.keyed;
 
-import java.util.Arrays;
 import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.protocol.number.Range;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.number.Range;
+import java.util.Arrays;
 
 /**
  * Adds up the servers' values that need no care: those that are certain and far from overflowing.
- * Nearly all are, and whether a key is new or a sum is exact cannot be predicted, so the loop has no
- * branch on either. It keeps the exact error of each addition, and widens the sum by them at the end.
+ * Nearly all are, and whether a key is new or a sum is exact cannot be predicted, so the loop has
+ * no branch on either. It keeps the exact error of each addition, and widens the sum by them at the
+ * end.
  */
 final class PlainSums {
   /** No sum of {@link KeyedValue#MAX_HOLDERS} values of this size overflows. */

@@ -4,7 +4,6 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
-import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 
 /**

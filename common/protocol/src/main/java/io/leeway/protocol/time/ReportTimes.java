@@ -59,8 +59,9 @@ public final class ReportTimes {
   public static final long DROPPED_WINDOW_US = 10 * EXPRESSION_ORDER_US;
 
   /**
-   * An agent is asked again after this long for the expressions that its relay had no room for, since
-   * they may have shrunk. If they have not, its other expressions are unknown for a beat or two.
+   * An agent is asked again after this long for the expressions that its relay had no room for,
+   * since they may have shrunk. If they have not, its other expressions are unknown for a beat or
+   * two.
    */
   public static final long WITHHELD_US = 300_000_000;
 

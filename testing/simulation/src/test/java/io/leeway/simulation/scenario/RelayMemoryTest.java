@@ -1,10 +1,6 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.protocol.time.ReportTimes;
-import io.leeway.protocol.time.Timetable;
-
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
@@ -13,6 +9,8 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.ReportTimes;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
@@ -23,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay keeps no more of its zone's reports than its heap allows. */
 class RelayMemoryTest {
@@ -194,7 +191,8 @@ class RelayMemoryTest {
   @Test
   void aTokensQueriesLeaveRoomForAnothersAmongARelaysReports() {
     fleet.world.addRelay("a", OptionalLong.empty(), HEAP_BYTES).start();
-    List<SourceHost> servers = IntStream.range(0, SERVERS).mapToObj(n -> fleet.addServer("s" + n, "a")).toList();
+    List<SourceHost> servers =
+        IntStream.range(0, SERVERS).mapToObj(n -> fleet.addServer("s" + n, "a")).toList();
     servers.forEach(server -> fleet.show(server, "m", "k", valuesWithKeysOf(800)));
     fleet.put("own", "sum(m) within 1");
     assertThat(fleet.answers("own", 6).get(5).status()).isEqualTo(Status.BOUNDED);
