@@ -35,6 +35,9 @@ def put_queries(cluster: Cluster, prefix: str) -> None:
         "either-label": f"sum by (rack) (queue{LIVE}) within 1",
     }.items():
         put(cluster, f"{prefix}-{name}", query)
+    # So many differ only in a label's value that the last share a term.
+    for number in range(10):
+        put(cluster, f"{prefix}-lane{number}", f'sum(queue{{lane="l{number}"}}) within 1')
     # From version 7 on, this spelling has the meaning that the first had before.
     put(cluster, f"{prefix}-none", 'count_or_zero(load{id=~"a1|a2"} > 99) < 1')
     put(cluster, f"{prefix}-labelled", f"min(load{LIVE}) < 1",

@@ -46,6 +46,9 @@ public final class Cardinalities {
 
   private final Map<String, Integer> valuesByLabel = new HashMap<>();
 
+  /** A roster is in use for some beats, and these are asked for at each change of those in use. */
+  private final Map<Selection, Size> grouped = new HashMap<>();
+
   public Cardinalities(Roster roster, RosterScanner scanner) {
     this.scanner = scanner;
     this.roster = roster;
@@ -56,13 +59,18 @@ public final class Cardinalities {
     if (selection.by().isEmpty()) {
       return new Size(found.members(), found.zoneNumbers().size(), 1, false);
     }
+    return grouped.computeIfAbsent(selection, first -> measureGroups(first, found));
+  }
+
+  private Size measureGroups(Selection selection, MemberSet found) {
+    scanner.onStep();
     long groups = 1;
     for (String label : selection.by()) {
       int values = valuesByLabel.computeIfAbsent(label, this::countValues);
       groups = Math.min(groups * values, Grouping.MAX_GROUPS);
     }
     long slices = 0;
-    for (int number : scanner.scan(found.zoneNumbers())) {
+    for (int number : found.zoneNumbers()) {
       slices += slicesIn(roster.zones().get(number), found.membersInZone(number), selection.by());
     }
     boolean hasKeys = selection.by().stream().anyMatch(roster::lacksLabel);
@@ -75,6 +83,7 @@ public final class Cardinalities {
 
   public void forget(Selection selection) {
 
+    grouped.remove(selection);
     selection.by().forEach(valuesByLabel::remove);
   }
 
