@@ -12,7 +12,7 @@ Counts are solid. Times are not: the catalog, which nothing changed, took 0.06 t
 | --- | --- | --- | --- |
 | reviews of certificates | 32 timers a second for a zone | none | A link is reviewed when it opens, and when a file or the peer's certificate changes. |
 | rereading key files | 12 reads a second for a zone, each with a timer | 6, in one wake of each process | The thread's time in the processes of many relays fell from 0.0105 to 0.0034 cores (40 s of warm-up). |
-| the owner's heartbeats | 9.7 a second for a zone | 3.0 | See below. That is 12,500 a second for 4,171 zones. |
+| the owner's heartbeats | 9.7 a second for a zone | 4.1 | See below. That is 17,000 a second for 4,171 zones. |
 | a beat's reports | a wake for every few | one every 2 ms | `DatagramInbox` reads a burst by a timer, and stamps all that wait before it handles one. |
 | the JVM's sampling of its statistics | 20 a second in each process | none | `-XX:-UsePerfData` saves 0.001 cores a process. |
 
@@ -24,11 +24,10 @@ The lone zone's loops now wake 16 times a second, and those of the other 22 zone
 | --- | --- | --- |
 | Every 250 ms, to both relays. | 9.7 | As it was. |
 | Only at each beat, and in reply to a digest. | 1.7 | Not built. A zone that lost both its owner and its successor would begin its search up to a beat later. |
-| **Every 460 ms to the active relay, with the same timeout of 850 ms. A standby gets only the reply to its own, at each beat.** | 3.0 | The active relay complains as soon as before. A standby complains 850 ms after the next beat, and no zone is adopted before it has missed a beat anyway. |
+| Every 460 ms to the active relay. | 3.0 | Built (`fec1cfd4`), and the times here are of it. A heartbeat could be only 390 ms late, where it had 600, and `BusyCoordinatorTest` allows no gap over 350 ms. |
+| **Every 0.3 s to the active relay, with the same timeout of 850 ms. A standby gets only the reply to its own, at each beat.** | 4.1 | The active relay complains as soon as before. A standby complains 850 ms after the next beat, and no zone is adopted before it has missed a beat anyway. |
 
-The price is slack: a heartbeat may now be 390 ms and two round trips late, where it could be 600. A suspicion alone moves nothing.
-
-It had one cost that was not foreseen. A long link learns its loss from its packets, so with half as many it stayed short of parity for longer, and `LostPacketsTest` had three late beats, all among the first fifteen after the loss began. The prior now weighs half as much.
+Fewer heartbeats had one cost that was not foreseen. A long link learns its loss from its packets, so at 460 ms it stayed short of parity for longer, and `LostPacketsTest` had three late beats, all among the first fifteen after the loss began. The prior now weighs half as much.
 
 ## Why the age had risen
 

@@ -25,9 +25,9 @@ public record LivenessTimes(long roundTripUs) {
 
   /**
    * Between an owner's heartbeats to a zone's active relay, counted from each beat. It is just over
-   * a quarter of the default beat. A standby gets one only in reply to its own, at each beat.
+   * a sixth of the default beat. A standby gets one only in reply to its own, at each beat.
    */
-  public static final long OWNER_HEARTBEAT_US = 460_000;
+  public static final long OWNER_HEARTBEAT_US = 302_000;
 
   /** A coordinator looks this often for relays to replace and zones to adopt. */
   public static final long ZONE_REVIEW_US = 250_000;

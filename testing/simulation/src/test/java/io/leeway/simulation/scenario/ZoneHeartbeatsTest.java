@@ -41,15 +41,15 @@ class ZoneHeartbeatsTest {
   }
 
   @Test
-  void aQuietZoneGetsFewerThanSixHeartbeatsABeatAndSuspectsNobody() {
+  void aQuietZoneGetsFewerThanEightHeartbeatsABeatAndSuspectsNobody() {
     scene.run(50 * BEAT_US);
 
-    assertThat(sent).filteredOn(Heartbeat.class::isInstance).hasSizeBetween(5 * 50, 6 * 50);
+    assertThat(sent).filteredOn(Heartbeat.class::isInstance).hasSizeBetween(7 * 50, 8 * 50);
     assertThat(sent).noneMatch(ZoneHeartbeatsTest::isComplaint);
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {200, 470, 700, 930, 1_200, 1_390, 1_600, 1_790})
+  @ValueSource(longs = {200, 310, 470, 700, 930, 1_200, 1_390, 1_520, 1_600, 1_790})
   void aCutIsNoticedWithinASecondAndTheZoneIsAdoptedAfterOneBeatWithoutIt(long afterBeatMs) {
     scene.runPastBeat(afterBeatMs * 1_000);
     long nextBeatUs = scene.nowUs() - afterBeatMs * 1_000 + BEAT_US;
