@@ -294,7 +294,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   }
 
   private List<Frame> greeting(String peer) {
-    return sharing.greeting(peer, rounds.ownPartials());
+    return sharing.greeting(peer, rounds.ownPartials(term -> true));
   }
 
   private void updateSubscription(TimeFix now) {

@@ -161,7 +161,11 @@ public final class Key implements Comparable<Key> {
   }
 
   public static Key readFrontCoded(WireReader in) {
-    Key labels = checked(in.list(WireReader::frontCoded));
+    String[] values = new String[in.length()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = in.frontCoded();
+    }
+    Key labels = values.length == 0 ? NONE : checked(List.of(values));
     int count = in.index();
     WireReader.require(count <= MAX_EDGES, "a key has too many edges");
     double[] edges = count == 0 ? NO_EDGES : new double[count];

@@ -22,11 +22,14 @@ public final class WireReader {
   /** The JDK decodes a byte that is not UTF-8 to this character. */
   private static final int REPLACEMENT = 0xFFFD;
 
+  private static final byte[] NO_TEXT = {};
+
   private final ByteBuffer bytes;
 
   private int elementsLeft;
   private final List<Object> sharedItems = new ArrayList<>();
-  private byte[] lastFrontCoded = {};
+  private byte[] lastFrontCoded = NO_TEXT;
+  private int lastLength;
 
   private WireReader(ByteBuffer bytes, int maxElements) {
     this.bytes = bytes;
@@ -189,26 +192,29 @@ public final class WireReader {
 
   /** Refuses bytes that are not UTF-8, since different ones would decode to the same text. */
   public String text() {
-    return textOf(bytes());
+    byte[] encoded = bytes();
+    return textOf(encoded, encoded.length);
   }
 
   /** Reads what {@link WireWriter#frontCoded} wrote. */
   public String frontCoded() {
     int prefix = index();
     require(
-        prefix <= Math.min(WireWriter.LONGEST_PREFIX, lastFrontCoded.length),
+        prefix <= Math.min(WireWriter.LONGEST_PREFIX, lastLength),
         "a prefix is too long");
-    byte[] rest = bytes();
-    lastFrontCoded = Arrays.copyOf(lastFrontCoded, prefix + rest.length);
-    System.arraycopy(rest, 0, lastFrontCoded, prefix, rest.length);
-    return textOf(lastFrontCoded);
+    lastLength = prefix + lengthInBytes();
+    if (lastLength > lastFrontCoded.length) {
+      lastFrontCoded = Arrays.copyOf(lastFrontCoded, lastLength);
+    }
+    bytes.get(lastFrontCoded, prefix, lastLength - prefix);
+    return textOf(lastFrontCoded, lastLength);
   }
 
-  private static String textOf(byte[] encoded) {
-    String text = new String(encoded, StandardCharsets.UTF_8);
+  private static String textOf(byte[] encoded, int length) {
+    String text = new String(encoded, 0, length, StandardCharsets.UTF_8);
     require(
         text.indexOf(REPLACEMENT) < 0
-            || Arrays.equals(encoded, text.getBytes(StandardCharsets.UTF_8)),
+            || Arrays.equals(Arrays.copyOf(encoded, length), text.getBytes(StandardCharsets.UTF_8)),
         "a text is not UTF-8");
     return text;
   }

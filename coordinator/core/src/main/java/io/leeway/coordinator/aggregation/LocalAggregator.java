@@ -1,5 +1,6 @@
 package io.leeway.coordinator.aggregation;
 
+import java.util.function.LongPredicate;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.LocalEvidence;
@@ -178,9 +179,9 @@ public final class LocalAggregator {
     schedule.onAmended(begunAtUs, endedAtUs);
   }
 
-  /** All that has been published, for a coordinator that missed it; null if nothing has. */
-  public @Nullable Partial whole() {
-    return evidence.whole();
+  /** All that has been published of some terms, for a coordinator that missed it; null if nothing has. */
+  public @Nullable Partial whole(LongPredicate terms) {
+    return evidence.whole(terms);
   }
 
   /** Shows each of a term's tallies, by its number in its zone's evidence. */

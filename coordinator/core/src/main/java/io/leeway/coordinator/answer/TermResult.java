@@ -122,7 +122,7 @@ public record TermResult(
   }
 
   private static @Nullable Range onlyValueOf(KeyedSummary values) {
-    boolean hasOne = values.listed().size() == 1 && values.listed().get(0).key().equals(Key.NONE);
-    return hasOne ? values.listed().get(0).range() : null;
+    boolean hasOne = values.size() == 1 && values.key(0).equals(Key.NONE);
+    return hasOne ? values.range(0) : null;
   }
 }

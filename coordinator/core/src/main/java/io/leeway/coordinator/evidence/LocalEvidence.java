@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
@@ -205,11 +206,11 @@ public final class LocalEvidence {
     return partial;
   }
 
-  /** All that has been published, for a coordinator that missed it; null if nothing has. */
-  public @Nullable Partial whole() {
+  /** All that has been published of some terms, for a coordinator that missed it; null if nothing has. */
+  public @Nullable Partial whole(LongPredicate terms) {
     return published
         ? new Partial(
-            instantUs, roster.version(), true, List.copyOf(covered.values()), summaries.all())
+            instantUs, roster.version(), true, List.copyOf(covered.values()), summaries.copyOf(terms))
         : null;
   }
 

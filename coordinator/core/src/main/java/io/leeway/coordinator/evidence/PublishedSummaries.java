@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evidence;
 
+import java.util.function.LongPredicate;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
 import io.leeway.model.keyed.KeyedSummary;
@@ -96,15 +99,15 @@ final class PublishedSummaries {
     return tables.get(entry) == table && rows.getInt(entry) == row;
   }
 
-  Summaries all() {
-    Summaries all = new Summaries(keys, terms.size(), terms.size());
-    for (int entry = 0; entry < terms.size(); entry++) {
-      Summaries table = tables.get(entry);
+  Summaries copyOf(LongPredicate wanted) {
+    Summaries copy = new Summaries(keys, 0, 0);
+    for (Long2IntMap.Entry entry : Long2IntMaps.fastIterable(entryByTerm)) {
+      Summaries table = wanted.test(entry.getLongKey()) ? tables.get(entry.getIntValue()) : null;
       if (table != null) {
-        all.add(table, rows.getInt(entry));
+        copy.add(table, rows.getInt(entry.getIntValue()));
       }
     }
-    return all;
+    return copy;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.round;
 
+import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.RosterHistory;
@@ -116,8 +117,8 @@ final class Round {
     return merger.silentByZone();
   }
 
-  @Nullable Partial ownPartial() {
-    return own.whole();
+  @Nullable Partial ownPartial(LongPredicate terms) {
+    return own.whole(terms);
   }
 
   /** Asks for a query to be answered at this instant between beats. */

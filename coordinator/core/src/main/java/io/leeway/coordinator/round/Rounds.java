@@ -1,5 +1,6 @@
 package io.leeway.coordinator.round;
 
+import java.util.function.LongPredicate;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -149,12 +150,12 @@ public final class Rounds {
   }
 
   /**
-   * All that has been published for each instant, for a peer that has missed some. The newest come
+   * All that has been published of some terms for each instant, for a peer that has missed some. The newest come
    * first, so that its first answers are the latest.
    */
-  public List<Partial> ownPartials() {
+  public List<Partial> ownPartials(LongPredicate terms) {
     return rounds.descendingMap().values().stream()
-        .map(Round::ownPartial)
+        .map(round -> round.ownPartial(terms))
         .filter(Objects::nonNull)
         .toList();
   }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.share;
 
+import java.util.function.Function;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.frame.Subscription;
@@ -27,17 +28,17 @@ public final class Subscribers {
   /**
    * Takes in a subscription, and sends what the peer has missed of its new terms.
    *
-   * @param published this coordinator's whole partials for the instants that are still current
+   * @param published gives this coordinator's partials of some terms, for the instants that are still current
    */
   public void onSubscription(
-      String peer, Subscription subscription, Supplier<List<Partial>> published) {
+      String peer, Subscription subscription, Function<LongPredicate, List<Partial>> published) {
     LongSet before = termsByPeer.get(peer);
     if (before != null && subscription.kind() == Subscription.Kind.ALL) {
-      catchUp(peer, term -> !before.contains(term), published.get());
+      catchUp(peer, published.apply(term -> !before.contains(term)));
     } else if (before != null && !subscription.added().isEmpty()) {
       LongSet missed = new LongOpenHashSet(subscription.added());
       missed.removeIf(before::contains);
-      catchUp(peer, missed::contains, published.get());
+      catchUp(peer, published.apply(missed::contains));
     }
     switch (subscription.kind()) {
       case ALL -> termsByPeer.remove(peer);
@@ -89,8 +90,8 @@ public final class Subscribers {
     peers.send(peer, frame);
   }
 
-  private void catchUp(String peer, LongPredicate missed, List<Partial> published) {
-    published.forEach(partial -> sendUnlessEmpty(peer, partial.only(missed).asAmendment()));
+  private void catchUp(String peer, List<Partial> published) {
+    published.forEach(partial -> sendUnlessEmpty(peer, partial.asAmendment()));
   }
 
   private void sendUnlessEmpty(String peer, Partial partial) {

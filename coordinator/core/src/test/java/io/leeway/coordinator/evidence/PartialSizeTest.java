@@ -113,7 +113,7 @@ class PartialSizeTest {
     summarise(ofAll, terms.subList(0, 40));
     Partial last = summarise(ofAll, terms.subList(40, terms.size()));
 
-    for (Partial partial : List.of(last, requireNonNull(ofAll.whole()))) {
+    for (Partial partial : List.of(last, requireNonNull(ofAll.whole(term -> true)))) {
       assertThat(CoordinatorFrames.WIRE.encode(partial).length).isLessThan(Frame.MAX_BYTES);
     }
     assertThat(ofAll.summaryOf(small).reporting()).isEqualTo(ZONES);
