@@ -199,9 +199,7 @@ public final class WireReader {
   /** Reads what {@link WireWriter#frontCoded} wrote. */
   public String frontCoded() {
     int prefix = index();
-    require(
-        prefix <= Math.min(WireWriter.LONGEST_PREFIX, lastLength),
-        "a prefix is too long");
+    require(prefix <= Math.min(WireWriter.LONGEST_PREFIX, lastLength), "a prefix is too long");
     lastLength = prefix + lengthInBytes();
     if (lastLength > lastFrontCoded.length) {
       lastFrontCoded = Arrays.copyOf(lastFrontCoded, lastLength);

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.aggregation;
 
-import java.util.function.LongPredicate;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.LocalEvidence;
@@ -21,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -179,7 +179,10 @@ public final class LocalAggregator {
     schedule.onAmended(begunAtUs, endedAtUs);
   }
 
-  /** All that has been published of some terms, for a coordinator that missed it; null if nothing has. */
+  /**
+   * All that has been published of some terms, for a coordinator that missed it; null if nothing
+   * has.
+   */
   public @Nullable Partial whole(LongPredicate terms) {
     return evidence.whole(terms);
   }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -206,11 +206,18 @@ public final class LocalEvidence {
     return partial;
   }
 
-  /** All that has been published of some terms, for a coordinator that missed it; null if nothing has. */
+  /**
+   * All that has been published of some terms, for a coordinator that missed it; null if nothing
+   * has.
+   */
   public @Nullable Partial whole(LongPredicate terms) {
     return published
         ? new Partial(
-            instantUs, roster.version(), true, List.copyOf(covered.values()), summaries.copyOf(terms))
+            instantUs,
+            roster.version(),
+            true,
+            List.copyOf(covered.values()),
+            summaries.copyOf(terms))
         : null;
   }
 

@@ -1,8 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import java.util.function.LongPredicate;
-import it.unimi.dsi.fastutil.longs.Long2IntMaps;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
 import io.leeway.model.keyed.KeyedSummary;
@@ -12,9 +9,12 @@ import io.leeway.protocol.wire.WireWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.round;
 
-import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.RosterHistory;
@@ -42,6 +41,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.round;
 
-import java.util.function.LongPredicate;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The instants that a coordinator is working on: each beat, and those that queries ask for. */
@@ -150,8 +150,8 @@ public final class Rounds {
   }
 
   /**
-   * All that has been published of some terms for each instant, for a peer that has missed some. The newest come
-   * first, so that its first answers are the latest.
+   * All that has been published of some terms for each instant, for a peer that has missed some.
+   * The newest come first, so that its first answers are the latest.
    */
   public List<Partial> ownPartials(LongPredicate terms) {
     return rounds.descendingMap().values().stream()

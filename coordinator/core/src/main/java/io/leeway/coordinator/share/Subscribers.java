@@ -1,6 +1,5 @@
 package io.leeway.coordinator.share;
 
-import java.util.function.Function;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.frame.Subscription;
@@ -11,8 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 
 /** Sends each peer the summaries that it has subscribed to, or all of them until it subscribes. */
 public final class Subscribers {
@@ -28,7 +27,8 @@ public final class Subscribers {
   /**
    * Takes in a subscription, and sends what the peer has missed of its new terms.
    *
-   * @param published gives this coordinator's partials of some terms, for the instants that are still current
+   * @param published gives this coordinator's partials of some terms, for the instants that are
+   *     still current
    */
   public void onSubscription(
       String peer, Subscription subscription, Function<LongPredicate, List<Partial>> published) {
