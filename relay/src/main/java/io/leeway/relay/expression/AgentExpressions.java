@@ -5,7 +5,10 @@ import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.time.ReportTimes;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one run of an agent has reported of its server expressions. It outlasts sessions. */
@@ -16,6 +19,14 @@ public final class AgentExpressions {
   private final boolean isOldAgent;
   private Readings latest = Readings.NONE;
   private long nextOrderAtUs = Long.MIN_VALUE;
+
+  /** The tokens that it is not asked for, since its reports did not fit with their expressions. */
+  private final IntSet withheldTokens = new IntArraySet();
+
+  /** About how much memory the largest of those reports would have taken. */
+  private int refusedBytes;
+
+  private long restoreAtUs;
 
   /** An agent of an earlier protocol version is given no expressions, and believed in none. */
   public AgentExpressions(boolean isOldAgent) {
@@ -39,6 +50,9 @@ public final class AgentExpressions {
     }
     EncodedReadings encoded = report.expressions();
     Readings readings = encoded == null ? Readings.NONE : decoder.accept(encoded);
+    if (encoded != null && readings != null && !withheldTokens.isEmpty()) {
+      readings.markCutShort();
+    }
     latest = readings == null ? latest : readings;
     return readings;
   }
@@ -54,6 +68,27 @@ public final class AgentExpressions {
   public void forget() {
     decoder.forget();
     latest = Readings.NONE;
+  }
+
+  /**
+   * Asks for every token's expressions again, if there is room for so many more bytes, or it is
+   * time to try.
+   */
+  public void restoreIf(IntPredicate hasRoom, long nowUs) {
+    if (refusedBytes > 0 && (nowUs >= restoreAtUs || hasRoom.test(refusedBytes))) {
+      withheldTokens.clear();
+      refusedBytes = 0;
+    }
+  }
+
+  void withhold(int token, EncodedReadings refused, long nowUs) {
+    restoreAtUs = nowUs + ReportTimes.WITHHELD_US;
+    withheldTokens.add(token);
+    refusedBytes = Math.max(refusedBytes, refused.footprint());
+  }
+
+  IntSet withheldTokens() {
+    return withheldTokens;
   }
 
   public Readings latest() {

@@ -1,7 +1,6 @@
 package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
@@ -10,6 +9,8 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.ReportTimes;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
@@ -20,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay keeps no more of its zone's reports than its heap allows. */
 class RelayMemoryTest {
@@ -189,14 +189,13 @@ class RelayMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 521: a relay's room for reports is not shared out by token")
   void aTokensQueriesLeaveRoomForAnothersAmongARelaysReports() {
     fleet.world.addRelay("a", OptionalLong.empty(), HEAP_BYTES).start();
-    for (int n = 0; n < SERVERS; n++) {
-      fleet.show(fleet.addServer("s" + n, "a"), "m", "k", valuesWithKeysOf(800));
-    }
+    List<SourceHost> servers =
+        IntStream.range(0, SERVERS).mapToObj(n -> fleet.addServer("s" + n, "a")).toList();
+    servers.forEach(server -> fleet.show(server, "m", "k", valuesWithKeysOf(800)));
     fleet.put("own", "sum(m) within 1");
-    assumeThat(fleet.answers("own", 6).get(5).status()).isEqualTo(Status.BOUNDED);
+    assertThat(fleet.answers("own", 6).get(5).status()).isEqualTo(Status.BOUNDED);
 
     Query large = Query.parse("max(sum by (k) (m)) within 1");
     fleet.submit(new Command.PutQuery("large", large, "greedy"));
@@ -204,6 +203,12 @@ class RelayMemoryTest {
 
     assertThat(fleet.answers("own", 4))
         .allSatisfy(answer -> assertBoundedAround(answer, SERVERS * KEYS));
+    assertThat(fleet.latest("large").reason()).isEqualTo(Reason.OVER_LIMIT);
+    assertThat(fleet.answers("own", 30)).allMatch(answer -> answer.status() == Status.BOUNDED);
+
+    servers.forEach(server -> fleet.show(server, "m", "k", valuesWithKeysOf(1)));
+    fleet.runBeats((int) (ReportTimes.WITHHELD_US / Timetable.DEFAULT.beatUs()));
+    assertBoundedAround(fleet.latest("large"), SERVERS);
   }
 
   private List<SourceHost> fillTwoThirds() {
