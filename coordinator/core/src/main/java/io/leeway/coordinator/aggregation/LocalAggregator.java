@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -178,9 +179,12 @@ public final class LocalAggregator {
     schedule.onAmended(begunAtUs, endedAtUs);
   }
 
-  /** All that has been published, for a coordinator that missed it; null if nothing has. */
-  public @Nullable Partial whole() {
-    return evidence.whole();
+  /**
+   * All that has been published of some terms, for a coordinator that missed it; null if nothing
+   * has.
+   */
+  public @Nullable Partial whole(LongPredicate terms) {
+    return evidence.whole(terms);
   }
 
   /** Shows each of a term's tallies, by its number in its zone's evidence. */
