@@ -26,6 +26,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [histogram-quantiles](histogram-quantiles.md) | A histogram's quantile is Prometheus's number, and relays filter the rank that remains at each edge near it. |
 | [sharing-between-coordinators](sharing-between-coordinators.md) | In a small cluster every coordinator gets every partial. They share a sum's width by their noise. |
 | [sharing-the-queries](sharing-the-queries.md) | In a large cluster a coordinator answers its share and what its clients want, with no extra hop. |
+| [cost-of-answers](cost-of-answers.md) | Many queries are shared at any size, an alert has two answerers, and rankings work in arrays. |
 | [many-queries](many-queries.md) | Enrolment and confirmations no longer flood the catalog, and members are listed only when asked for. 240,000 sources with 50,000 queries still do not fit. |
 | [estimates](estimates.md) | Estimates follow the truth between beats, within a budget of messages. *They were off by default until one-budget.* |
 | [series-through-the-cluster](series-through-the-cluster.md) | Relays combine server expressions for each group at every beat, with no filters, and list only the keys that may lead a ranking. *Superseded by cells, which filters them.* |
