@@ -90,7 +90,8 @@ final class QueryQueue {
     }
     List<LiveQuery> taken = new ArrayList<>();
     int cost = 0;
-    while (cost < QUERIES_PER_TURN && !candidates.isEmpty()) {
+    long steps = 0;
+while (cost < QUERIES_PER_TURN && steps <= STEPS_PER_TURN && !candidates.isEmpty()) {
       int next = candidates.nextSetBit(cursor);
       cursor = next >= 0 ? next : candidates.nextSetBit(0);
       LiveQuery first = registry.withNumber(cursor);
@@ -107,6 +108,7 @@ final class QueryQueue {
           take(query.number());
           taken.add(query);
           cost += costOf(query);
+steps += registry.time().stepsMeasured(query.standing().id());
         }
       }
     }

@@ -23,7 +23,9 @@ final class Absentees {
   /** The zone in which each missing server went missing, or null while they are not followed. */
   private @Nullable Map<String, Integer> lostIn;
 
-  Absentees(Recalls recalls) {
+  private MissingMembers followed = MissingMembers.NONE;
+
+Absentees(Recalls recalls) {
     this.recalls = recalls;
   }
 
@@ -32,8 +34,11 @@ final class Absentees {
     if (answer.members() == 0) {
       return;
     }
-    Map<String, Integer> next = new HashMap<>();
-    for (MissingMembers.Part part : answer.result().coverage().missing().parts()) {
+    MissingMembers missing = answer.result().coverage().missing();
+if (lostIn != null && missing.areListedAs(followed)) { return; }
+followed = missing;
+Map<String, Integer> next = new HashMap<>(2 * missing.count());
+for (MissingMembers.Part part : missing.parts()) {
       for (int member = 0;
           member < part.sources().size() && !part.zone().isOfUnenrolled();
           member++) {
@@ -47,6 +52,7 @@ final class Absentees {
   }
 
   void stopFollowing() {
+followed = MissingMembers.NONE;
     lostIn = null;
   }
 

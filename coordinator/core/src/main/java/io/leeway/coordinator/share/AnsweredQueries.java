@@ -58,7 +58,10 @@ public final class AnsweredQueries {
   /** Clients have asked for these since the last poll, and they are not answered yet. */
   private final BitSet requested = new BitSet();
 
-  private boolean reviewDue = true;
+  /** The queries that may be wanted here although nobody has asked, since they are new. */
+private final BitSet unreviewed = new BitSet();
+
+private boolean reviewDue = true;
   private boolean placementChanged;
   private long homesRegistryVersion = -1;
   private long homesRosterVersion = -1;
@@ -152,10 +155,13 @@ public final class AnsweredQueries {
     registry.setShared(!isSmall);
     if (nowUs >= mayReviewAtUs && areHomesStale(roster)) {
       mayReviewAtUs = nowUs + SharingTimes.reviewGapUs(registry.queries().size());
-      placementChanged = false;
+      if (placementChanged) {
+// The whole catalog may have been replaced, and its pages with it.
+unreviewed.or(registry.numbers()); }
+placementChanged = false;
       homesRegistryVersion = registry.version();
       homesRosterVersion = roster.version();
-      homes.update(roster, placement);
+      unreviewed.or(homes.update(roster, placement));
       reviewDue = true;
     }
     boolean wantsAll = isSmall || interest.includesAll(nowUs);
@@ -169,7 +175,7 @@ public final class AnsweredQueries {
     if (wantsAll) {
       subscription.changeToAll();
     } else if (reviewDue || areAll()) {
-      share = findShare();
+      share = findShare(before);
       if (!times.get().hasTimeForFeedback()) {
         share.or(findWithMembersHere(roster, placement));
       }
@@ -205,15 +211,17 @@ public final class AnsweredQueries {
         || roster.version() != homesRosterVersion;
   }
 
-  private BitSet findShare() {
-    BitSet found = homes.numbers();
-    for (LiveQuery query : registry.queries()) {
-      if (interest.includes(query.standing().id()) || pages.mustFollow(query.standing())) {
-        found.set(query.number());
-      }
-    }
-    return found;
-  }
+  /** Any other query comes to be wanted only by being requested. */
+private BitSet findShare(BitSet before) {
+BitSet found = homes.numbers();
+unreviewed.or(before);
+unreviewed.or(requested);
+unreviewed.andNot(found);
+unreviewed.stream().mapToObj(registry::withNumber).filter(Objects::nonNull)
+.filter(query -> interest.includes(query.standing().id()) || pages.mustFollow(query.standing()))
+.forEach(query -> found.set(query.number()));
+unreviewed.clear();
+return found; }
 
   private BitSet findWithMembersHere(Roster roster, Placement placement) {
     BitSet zones = new BitSet();

@@ -86,7 +86,7 @@ public final class LiveQuery {
     return groups.values();
   }
 
-  /** Of all its groups. */
+  /** Returns those of all its groups, in the same list until they change. */
   public List<LiveTerm> terms() {
     return terms;
   }
@@ -114,15 +114,18 @@ public final class LiveQuery {
       return;
     }
     byRoster.keySet().retainAll(rosters.stream().map(Roster::version).toList());
-    Set<LiveGroup> vanished = new LinkedHashSet<>(groups.values());
-    for (Roster roster : rosters) {
-      byRoster
-          .computeIfAbsent(roster.version(), version -> expand(roster))
-          .ifPresent(present -> present.forEach(vanished::remove));
-    }
-    vanished.forEach(this::drop);
-    listTerms();
-  }
+    int before = groups.size();
+int mostInOne = 0;
+for (Roster roster : rosters) {
+Optional<List<LiveGroup>> present = byRoster.computeIfAbsent(roster.version(), version -> expand(roster));
+mostInOne = Math.max(mostInOne, present.orElse(List.of()).size()); }
+boolean hasChanged = groups.size() > before;
+if (mostInOne < groups.size()) {
+Set<LiveGroup> vanished = new LinkedHashSet<>(groups.values());
+byRoster.values().forEach(present -> present.orElse(List.of()).forEach(vanished::remove));
+vanished.forEach(this::drop);
+hasChanged |= !vanished.isEmpty(); }
+if (hasChanged) { listTerms(); } }
 
   void resume(Collection<Roster> rosters) {
     suspended = false;

@@ -1,4 +1,6 @@
 package io.leeway.server.http.request;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 
 import io.leeway.protocol.time.Clock;
 import io.vertx.core.Future;
@@ -19,12 +21,14 @@ public final class PacedQueue {
   /** Work this short holds nobody up, so thousands of ordinary puts follow each other closely. */
   private static final long FREE_US = 1_000;
 
-  /** A result, and how long the thread took over it. */
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+/** A result, and the processor time that it took. A pause of the thread is no token's doing. */
   public record Timed<T>(T value, long tookUs) {
     public static <T> Timed<T> of(Supplier<T> work) {
-      long beganAtUs = Clock.SYSTEM.monotonicUs();
+      long beganNs = THREADS.getCurrentThreadCpuTime();
       T value = work.get();
-      return new Timed<>(value, Clock.SYSTEM.monotonicUs() - beganAtUs);
+      return new Timed<>(value, TimeUnit.NANOSECONDS.toMicros(THREADS.getCurrentThreadCpuTime() - beganNs));
     }
   }
 
