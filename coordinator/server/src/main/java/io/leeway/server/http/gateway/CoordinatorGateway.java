@@ -167,7 +167,10 @@ public final class CoordinatorGateway {
     allKept.ask();
   }
 
-  /** Unlike {@link #snapshot} it does not wait for first answers, which the stream will bring. */
+  /** A stream may open so long after {@link #startWatch} that its queries have been dropped again. */
+public void onWatchOpened(Set<String> ids) { coordinatorThread.execute(() -> frontCoordinatorApi.watch(ids)); }
+
+/** Unlike {@link #snapshot} it does not wait for first answers, which the stream will bring. */
   public Future<Snapshot> startWatch(Set<String> ids) {
     return ids.isEmpty()
         ? allWatched.ask()

@@ -116,6 +116,7 @@ public final class WatchEndpoints {
     }
     WatchStream stream = new WatchStream(new ResponseSocket(request), clock, afterUs);
     streams.add(request.owner(), stream, queries);
+    gateway.onWatchOpened(queries);
     response
         .setChunked(true)
         .putHeader(HttpHeaders.CONTENT_TYPE, "text/event-stream")
