@@ -3,6 +3,7 @@ package io.leeway.relay.expression;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.relay.evidence.Columns;
 import java.util.List;
 import java.util.function.Function;
@@ -40,18 +41,26 @@ public final class ExpressionOrderer {
     Columns previous = columns;
     columns = next;
     for (int source = 0; source < sources && next != previous; source++) {
-      settled[source] = null;
-      order(
-          source,
-          AgentExpressions::held,
-          previous != null && !next.orderedOf(source).equals(previous.orderedOf(source)),
-          nowUs);
+      if (previous == null || previous.fingerprintOf(source) != next.fingerprintOf(source)) {
+        settled[source] = null;
+        order(source, AgentExpressions::held, previous != null, nowUs);
+      }
     }
   }
 
-  /** Orders the source's agent anew if its last report shows other expressions than are needed. */
-  public void onReport(int source, Report report, long nowUs) {
-    if (report.expressions() != null || (columns != null && columns.countOrderedOf(source) > 0)) {
+  /**
+   * Orders the source's agent anew if its last report shows other expressions than are needed. If
+   * there was no room for the report, the token that takes most of it makes way for the others.
+   */
+  public void onReport(int source, Report report, boolean isRefused, long nowUs) {
+    EncodedReadings sent = report.expressions();
+    RunningAgent agent = isRefused ? agents.apply(source) : null;
+    if (sent != null && agent != null && columns != null) {
+      TokenSizes.largestOfSeveral(sent, columns, source)
+          .ifPresent(token -> agent.expressions().withhold(token, sent, nowUs));
+      settled[source] = null;
+    }
+    if (sent != null || (columns != null && columns.countOrderedOf(source) > 0)) {
       order(source, expressions -> expressions.heldAfter(report), false, nowUs);
     }
   }
