@@ -91,7 +91,7 @@ final class QueryQueue {
     List<LiveQuery> taken = new ArrayList<>();
     int cost = 0;
     long steps = 0;
-while (cost < QUERIES_PER_TURN && steps <= STEPS_PER_TURN && !candidates.isEmpty()) {
+    while (cost < QUERIES_PER_TURN && steps <= STEPS_PER_TURN && !candidates.isEmpty()) {
       int next = candidates.nextSetBit(cursor);
       cursor = next >= 0 ? next : candidates.nextSetBit(0);
       LiveQuery first = registry.withNumber(cursor);
@@ -108,7 +108,7 @@ while (cost < QUERIES_PER_TURN && steps <= STEPS_PER_TURN && !candidates.isEmpty
           take(query.number());
           taken.add(query);
           cost += costOf(query);
-steps += registry.time().stepsMeasured(query.standing().id());
+          steps += registry.time().stepsMeasured(query.standing().id());
         }
       }
     }

@@ -25,7 +25,7 @@ final class Absentees {
 
   private MissingMembers followed = MissingMembers.NONE;
 
-Absentees(Recalls recalls) {
+  Absentees(Recalls recalls) {
     this.recalls = recalls;
   }
 
@@ -35,10 +35,12 @@ Absentees(Recalls recalls) {
       return;
     }
     MissingMembers missing = answer.result().coverage().missing();
-if (lostIn != null && missing.areListedAs(followed)) { return; }
-followed = missing;
-Map<String, Integer> next = new HashMap<>(2 * missing.count());
-for (MissingMembers.Part part : missing.parts()) {
+    if (lostIn != null && missing.areListedAs(followed)) {
+      return;
+    }
+    followed = missing;
+    Map<String, Integer> next = new HashMap<>(2 * missing.count());
+    for (MissingMembers.Part part : missing.parts()) {
       for (int member = 0;
           member < part.sources().size() && !part.zone().isOfUnenrolled();
           member++) {
@@ -52,7 +54,7 @@ for (MissingMembers.Part part : missing.parts()) {
   }
 
   void stopFollowing() {
-followed = MissingMembers.NONE;
+    followed = MissingMembers.NONE;
     lostIn = null;
   }
 

@@ -59,9 +59,9 @@ public final class AnsweredQueries {
   private final BitSet requested = new BitSet();
 
   /** The queries that may be wanted here although nobody has asked, since they are new. */
-private final BitSet unreviewed = new BitSet();
+  private final BitSet unreviewed = new BitSet();
 
-private boolean reviewDue = true;
+  private boolean reviewDue = true;
   private boolean placementChanged;
   private long homesRegistryVersion = -1;
   private long homesRosterVersion = -1;
@@ -156,9 +156,10 @@ private boolean reviewDue = true;
     if (nowUs >= mayReviewAtUs && areHomesStale(roster)) {
       mayReviewAtUs = nowUs + SharingTimes.reviewGapUs(registry.queries().size());
       if (placementChanged) {
-// The whole catalog may have been replaced, and its pages with it.
-unreviewed.or(registry.numbers()); }
-placementChanged = false;
+        // The whole catalog may have been replaced, and its pages with it.
+        unreviewed.or(registry.numbers());
+      }
+      placementChanged = false;
       homesRegistryVersion = registry.version();
       homesRosterVersion = roster.version();
       unreviewed.or(homes.update(roster, placement));
@@ -212,16 +213,20 @@ placementChanged = false;
   }
 
   /** Any other query comes to be wanted only by being requested. */
-private BitSet findShare(BitSet before) {
-BitSet found = homes.numbers();
-unreviewed.or(before);
-unreviewed.or(requested);
-unreviewed.andNot(found);
-unreviewed.stream().mapToObj(registry::withNumber).filter(Objects::nonNull)
-.filter(query -> interest.includes(query.standing().id()) || pages.mustFollow(query.standing()))
-.forEach(query -> found.set(query.number()));
-unreviewed.clear();
-return found; }
+  private BitSet findShare(BitSet before) {
+    BitSet found = homes.numbers();
+    unreviewed.or(before);
+    unreviewed.or(requested);
+    unreviewed.andNot(found);
+    unreviewed.stream()
+        .mapToObj(registry::withNumber)
+        .filter(Objects::nonNull)
+        .filter(
+            query -> interest.includes(query.standing().id()) || pages.mustFollow(query.standing()))
+        .forEach(query -> found.set(query.number()));
+    unreviewed.clear();
+    return found;
+  }
 
   private BitSet findWithMembersHere(Roster roster, Placement placement) {
     BitSet zones = new BitSet();

@@ -1,7 +1,4 @@
 package io.leeway.coordinator.share;
-import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
-import java.util.Arrays;
 
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -12,8 +9,11 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The queries of which this coordinator is the home. It answers them even if no client asks, and
@@ -28,21 +28,25 @@ import java.util.List;
  * fails. If the zone has no successor, every coordinator stands in for one.
  */
 final class Homes {
-  /** The zone whose owner is a query's home, and the term with the least key, which mostly decides it. */
-private record Anchor(LiveQuery query, List<LiveTerm> terms, List<LiveTerm> least, int zone, boolean isAlert) {}
+  /**
+   * The zone whose owner is a query's home, and the term with the least key, which mostly decides
+   * it.
+   */
+  private record Anchor(
+      LiveQuery query, List<LiveTerm> terms, List<LiveTerm> least, int zone, boolean isAlert) {}
 
-private final String self;
+  private final String self;
   private final TermRegistry registry;
   private final List<LiveQuery> queries = new ArrayList<>();
   private final BitSet numbers = new BitSet();
   private final LongSet terms = new LongOpenHashSet();
 
   /** By the numbers of the queries. */
-private @Nullable Anchor[] anchors = {};
+  private @Nullable Anchor[] anchors = {};
 
-private long rosterVersion = -1;
+  private long rosterVersion = -1;
 
-Homes(String self, TermRegistry registry) {
+  Homes(String self, TermRegistry registry) {
     this.self = self;
     this.registry = registry;
   }
@@ -63,62 +67,81 @@ Homes(String self, TermRegistry registry) {
   }
 
   /** Returns the numbers of the queries that are new since the last call. */
-BitSet update(Roster roster, Placement placement) {
+  BitSet update(Roster roster, Placement placement) {
     queries.clear();
     terms.clear();
     numbers.clear();
     boolean isFirst =
         placement.coordinators().stream().limit(1).anyMatch(first -> first.id().equals(self));
     BitSet owned = new BitSet();
-BitSet succeeded = new BitSet();
-for (int zone = 0; zone < Math.max(1, roster.zones().size()); zone++) {
-boolean isOwned = zone < roster.zones().size() && placement.ownerOf(zone) != null;
-owned.set(zone, isOwned ? placement.owns(self, zone) : isFirst);
-String successor = isOwned ? placement.of(roster.zones().get(zone)).successor() : self;
-succeeded.set(zone, successor.equals(self) || !placement.isActive(successor));
-}
-BitSet added = moveAnchorsTo(roster);
-for (int number = 0; number < anchors.length; number++) {
-Anchor anchor = anchors[number];
-if (anchor != null && owned.get(anchor.zone())) {
-queries.add(anchor.query());
-numbers.set(number);
-anchor.terms().forEach(term -> terms.add(term.key()));
-} else if (anchor != null && anchor.isAlert() && succeeded.get(anchor.zone())) { numbers.set(number); }
-}
-return added; }
+    BitSet succeeded = new BitSet();
+    for (int zone = 0; zone < Math.max(1, roster.zones().size()); zone++) {
+      boolean isOwned = zone < roster.zones().size() && placement.ownerOf(zone) != null;
+      owned.set(zone, isOwned ? placement.owns(self, zone) : isFirst);
+      String successor = isOwned ? placement.of(roster.zones().get(zone)).successor() : self;
+      succeeded.set(zone, successor.equals(self) || !placement.isActive(successor));
+    }
+    BitSet added = moveAnchorsTo(roster);
+    for (int number = 0; number < anchors.length; number++) {
+      Anchor anchor = anchors[number];
+      if (anchor != null && owned.get(anchor.zone())) {
+        queries.add(anchor.query());
+        numbers.set(number);
+        anchor.terms().forEach(term -> terms.add(term.key()));
+      } else if (anchor != null && anchor.isAlert() && succeeded.get(anchor.zone())) {
+        numbers.set(number);
+      }
+    }
+    return added;
+  }
 
-private BitSet moveAnchorsTo(Roster roster) {
-BitSet added = new BitSet();
-anchors = Arrays.copyOf(anchors, registry.numbers().length());
-for (int number = 0; number < anchors.length; number++) {
-LiveQuery query = registry.withNumber(number);
-Anchor old = anchors[number];
-if (query == null) { anchors[number] = null;
-} else if (old == null || old.query() != query || old.terms() != query.terms()) {
-added.set(number, old == null || old.query() != query);
-List<LiveTerm> least = query.terms().stream().min(Comparator.comparingLong(LiveTerm::key)).stream().toList();
-anchors[number] = new Anchor(query, query.terms(), least, zoneOf(query, least, roster), query.standing().query().alert() != null);
-} else if (roster.version() != rosterVersion) {
-int zone = zoneOf(query, old.least(), roster);
-anchors[number] = zone == old.zone() ? old : new Anchor(query, old.terms(), old.least(), zone, old.isAlert());
-} }
-rosterVersion = roster.version();
-return added; }
+  private BitSet moveAnchorsTo(Roster roster) {
+    BitSet added = new BitSet();
+    anchors = Arrays.copyOf(anchors, registry.numbers().length());
+    for (int number = 0; number < anchors.length; number++) {
+      LiveQuery query = registry.withNumber(number);
+      Anchor old = anchors[number];
+      if (query == null) {
+        anchors[number] = null;
+      } else if (old == null || old.query() != query || old.terms() != query.terms()) {
+        added.set(number, old == null || old.query() != query);
+        List<LiveTerm> least =
+            query.terms().stream().min(Comparator.comparingLong(LiveTerm::key)).stream().toList();
+        anchors[number] =
+            new Anchor(
+                query,
+                query.terms(),
+                least,
+                zoneOf(query, least, roster),
+                query.standing().query().alert() != null);
+      } else if (roster.version() != rosterVersion) {
+        int zone = zoneOf(query, old.least(), roster);
+        anchors[number] =
+            zone == old.zone()
+                ? old
+                : new Anchor(query, old.terms(), old.least(), zone, old.isAlert());
+      }
+    }
+    rosterVersion = roster.version();
+    return added;
+  }
 
-private static int zoneOf(LiveQuery query, List<LiveTerm> least, Roster roster) {
-int zone = zoneOf(least, roster);
-zone = zone >= 0 ? zone : zoneOf(query.terms(), roster);
-return zone >= 0 ? zone : Math.floorMod(query.standing().id().hashCode(), Math.max(1, roster.zones().size())); }
+  private static int zoneOf(LiveQuery query, List<LiveTerm> least, Roster roster) {
+    int zone = zoneOf(least, roster);
+    zone = zone >= 0 ? zone : zoneOf(query.terms(), roster);
+    return zone >= 0
+        ? zone
+        : Math.floorMod(query.standing().id().hashCode(), Math.max(1, roster.zones().size()));
+  }
 
   /**
- * Returns a zone of the term with the least key that has members, or else -1. It depends only on the terms, so
- * queries that differ only in their bounds share a home.
- */
-private static int zoneOf(List<LiveTerm> terms, Roster roster) {
-long key = 0;
-IntList zones = IntList.of();
-for (LiveTerm term : terms) {
+   * Returns a zone of the term with the least key that has members, or else -1. It depends only on
+   * the terms, so queries that differ only in their bounds share a home.
+   */
+  private static int zoneOf(List<LiveTerm> terms, Roster roster) {
+    long key = 0;
+    IntList zones = IntList.of();
+    for (LiveTerm term : terms) {
       if (zones.isEmpty() || term.key() < key) {
         IntList ofTerm = term.resolveMembers(roster).zoneNumbers();
         if (!ofTerm.isEmpty()) {
@@ -127,7 +150,6 @@ for (LiveTerm term : terms) {
         }
       }
     }
-    return zones.isEmpty() ? -1
-        : zones.getInt(Math.floorMod(key, zones.size()));
+    return zones.isEmpty() ? -1 : zones.getInt(Math.floorMod(key, zones.size()));
   }
 }

@@ -115,17 +115,23 @@ public final class LiveQuery {
     }
     byRoster.keySet().retainAll(rosters.stream().map(Roster::version).toList());
     int before = groups.size();
-int mostInOne = 0;
-for (Roster roster : rosters) {
-Optional<List<LiveGroup>> present = byRoster.computeIfAbsent(roster.version(), version -> expand(roster));
-mostInOne = Math.max(mostInOne, present.orElse(List.of()).size()); }
-boolean hasChanged = groups.size() > before;
-if (mostInOne < groups.size()) {
-Set<LiveGroup> vanished = new LinkedHashSet<>(groups.values());
-byRoster.values().forEach(present -> present.orElse(List.of()).forEach(vanished::remove));
-vanished.forEach(this::drop);
-hasChanged |= !vanished.isEmpty(); }
-if (hasChanged) { listTerms(); } }
+    int mostInOne = 0;
+    for (Roster roster : rosters) {
+      Optional<List<LiveGroup>> present =
+          byRoster.computeIfAbsent(roster.version(), version -> expand(roster));
+      mostInOne = Math.max(mostInOne, present.orElse(List.of()).size());
+    }
+    boolean hasChanged = groups.size() > before;
+    if (mostInOne < groups.size()) {
+      Set<LiveGroup> vanished = new LinkedHashSet<>(groups.values());
+      byRoster.values().forEach(present -> present.orElse(List.of()).forEach(vanished::remove));
+      vanished.forEach(this::drop);
+      hasChanged |= !vanished.isEmpty();
+    }
+    if (hasChanged) {
+      listTerms();
+    }
+  }
 
   void resume(Collection<Roster> rosters) {
     suspended = false;

@@ -167,10 +167,14 @@ public final class CoordinatorGateway {
     allKept.ask();
   }
 
-  /** A stream may open so long after {@link #startWatch} that its queries have been dropped again. */
-public void onWatchOpened(Set<String> ids) { coordinatorThread.execute(() -> frontCoordinatorApi.watch(ids)); }
+  /**
+   * A stream may open so long after {@link #startWatch} that its queries have been dropped again.
+   */
+  public void onWatchOpened(Set<String> ids) {
+    coordinatorThread.execute(() -> frontCoordinatorApi.watch(ids));
+  }
 
-/** Unlike {@link #snapshot} it does not wait for first answers, which the stream will bring. */
+  /** Unlike {@link #snapshot} it does not wait for first answers, which the stream will bring. */
   public Future<Snapshot> startWatch(Set<String> ids) {
     return ids.isEmpty()
         ? allWatched.ask()

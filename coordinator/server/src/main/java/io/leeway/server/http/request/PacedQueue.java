@@ -1,10 +1,10 @@
 package io.leeway.server.http.request;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 
 import io.leeway.protocol.time.Clock;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -23,12 +23,13 @@ public final class PacedQueue {
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-/** A result, and the processor time that it took. A pause of the thread is no token's doing. */
+  /** A result, and the processor time that it took. A pause of the thread is no token's doing. */
   public record Timed<T>(T value, long tookUs) {
     public static <T> Timed<T> of(Supplier<T> work) {
       long beganNs = THREADS.getCurrentThreadCpuTime();
       T value = work.get();
-      return new Timed<>(value, TimeUnit.NANOSECONDS.toMicros(THREADS.getCurrentThreadCpuTime() - beganNs));
+      return new Timed<>(
+          value, TimeUnit.NANOSECONDS.toMicros(THREADS.getCurrentThreadCpuTime() - beganNs));
     }
   }
 
