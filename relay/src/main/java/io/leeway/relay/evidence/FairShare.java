@@ -1,5 +1,6 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.protocol.datagram.ExpressionOrder;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -47,8 +48,13 @@ final class FairShare {
     for (int index = 0; index < demands.length; index++) {
       grouped.computeIfAbsent(tokens[index], first -> new IntArrayList()).add(demands[index]);
     }
+    IntList ofQuestions = grouped.remove(ExpressionOrder.TOKEN_OF_QUESTIONS);
     int part = of(grouped.values().stream().mapToInt(FairShare::sumOf).toArray(), total);
     Int2IntMap limits = new Int2IntOpenHashMap();
+    if (ofQuestions != null) {
+      long left = total - grouped.values().stream().mapToLong(FairShare::sumOf).sum();
+      limits.put(ExpressionOrder.TOKEN_OF_QUESTIONS, of(ofQuestions.toIntArray(), (int) Math.max(0, left)));
+    }
     for (int token : grouped.keySet().toIntArray()) {
       limits.put(token, part == UNLIMITED ? UNLIMITED : of(grouped.get(token).toIntArray(), part));
     }

@@ -1,5 +1,6 @@
 package io.leeway.protocol.keyed;
 
+import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings.NewNames;
 import io.leeway.protocol.wire.Bytes;
@@ -94,7 +95,7 @@ public final class ReadingsEncoder {
 
   /**
    * Orders expressions by the room that their token takes with them and its smaller ones. So a
-   * token loses its largest first, and none while another token takes more.
+   * token loses its largest first, and none while another token takes more. Questions come last.
    */
   private static List<Integer> inOrderOfClaim(Readings readings) {
     int[] sizes =
@@ -104,7 +105,7 @@ public final class ReadingsEncoder {
             .boxed()
             .sorted(Comparator.comparing(row -> sizes[row]))
             .toList();
-    Map<Integer, Integer> byToken = new HashMap<>();
+    Map<Integer, Integer> byToken = new HashMap<>(Map.of(ExpressionOrder.TOKEN_OF_QUESTIONS, IntStream.of(sizes).sum()));
     int[] claims = new int[sizes.length];
     for (int row : smallestFirst) {
       claims[row] = byToken.merge(readings.token(row), sizes[row], Integer::sum);

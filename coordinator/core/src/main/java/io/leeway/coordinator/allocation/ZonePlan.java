@@ -1,5 +1,7 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.protocol.datagram.ExpressionOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -256,6 +258,9 @@ public final class ZonePlan {
 
   /** Every session gives a token the same number, since agents keep it through a failover. */
   private static int numberOfToken(String owner) {
+if (owner.equals(StandingQuery.QUESTION_OWNER)) {
+return ExpressionOrder.TOKEN_OF_QUESTIONS;
+}
     return ByteBuffer.wrap(Sha256.of(owner.getBytes(UTF_8))).getInt() >>> 4;
   }
 

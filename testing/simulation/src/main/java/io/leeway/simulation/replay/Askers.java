@@ -1,5 +1,7 @@
 package io.leeway.simulation.replay;
 
+import java.util.stream.IntStream;
+import io.leeway.simulation.world.Host;
 import io.leeway.coordinator.question.QuestionResult;
 import io.leeway.model.query.Query;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -37,7 +39,12 @@ public final class Askers {
     this.workload = workload;
   }
 
-  void schedule(long startUs, int perSecond) {
+  /** Agents that are to be asked record their gauges, as daemons do. */
+  void schedule(Deployment deployment, long startUs, int perSecond) {
+    if (perSecond == 0) {
+      return;
+    }
+    IntStream.range(0, workload.fleet().size()).mapToObj(deployment::source).filter(Host::isAlive).forEach(host -> host.source().series().recordGauges());
     List<Operation.Put> standing =
         workload.operations().stream()
             .filter(Operation.Put.class::isInstance)

@@ -202,7 +202,7 @@ final class Clients {
   }
 
   private boolean isWatchedAt(CoordinatorHost host, String query) {
-    return coordinatorOf(clientOf(query)) == host;
+    return !StandingQuery.isIdOfQuestion(query) && coordinatorOf(clientOf(query)) == host;
   }
 
   private int clientOf(String query) {

@@ -122,7 +122,7 @@ public final class Replay {
     Replay replay = new Replay(workload, setup);
     replay.enrolFleet(setup.settings());
     Askers askers = new Askers(replay.world, workload);
-    askers.schedule(replay.timeline.nowUs(), questions);
+    askers.schedule(replay.deployment, replay.timeline.nowUs(), questions);
     replay.play(record);
     Outline outline = workload.outline();
     double streamed =
