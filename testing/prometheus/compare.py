@@ -76,9 +76,10 @@ def start_server(processes: Processes, number: int, all_collectors: bool) -> dic
         f"nginx-exporter-{number}", "prometheus-nginx-exporter", "-nginx.retries=30",
         "-nginx.retry-interval=1s", f"-nginx.scrape-uri=http://127.0.0.1:{web}/nginx_status",
         f"-web.listen-address=127.0.0.1:{nginx_exporter}")
+    usual = ["--no-collector.systemd", f"--collector.textfile.directory={folder}"]
     few = [f"--collector.{name}" for name in ("disable-defaults", "cpu", "filesystem", "meminfo", "netdev")]
     processes.start(
-        f"node-exporter-{number}", "prometheus-node-exporter", *([] if all_collectors else few),
+        f"node-exporter-{number}", "prometheus-node-exporter", *(usual if all_collectors else few),
         "--collector.filesystem.fs-types-exclude=^$",
         f"--web.listen-address=127.0.0.1:{node_exporter}")
     processes.callback(Load(web, 100 * (number + 1), fail_every=20).close)

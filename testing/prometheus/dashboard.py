@@ -2,15 +2,15 @@
 """Sends a Grafana dashboard's requests to Leeway's Prometheus API and to a real Prometheus.
 
 Both read the same exporters. A query agrees if both give series with the same labels, and each of
-Leeway's values is within 2% of what Prometheus gives within two seconds of it. The test passes if all
-agree in one of three refreshes. It uses only loopback, takes about a minute, and leaves nothing running.
+Leeway's values is within 2% of what Prometheus gives within two seconds of it. The test passes
+if each agrees in one of three refreshes. It uses only loopback, takes about a minute, and
+leaves nothing running.
 """
 
 from __future__ import annotations
 
 import argparse
 import json
-import math
 import re
 import time
 from collections.abc import Iterator
@@ -27,8 +27,8 @@ from leeway import Client
 from processes import Cluster, Processes, run_in_temporary_folder
 
 WINDOW_S = 20
-VARIABLES = {"node": "web-0", "instance": "web-0", "job": "node", "region": ".*", "diskdevices": ".+",
-             "__rate_interval": f"{WINDOW_S}s"}
+VARIABLES = {"node": "web-0", "instance": "web-0", "job": "node", "region": ".*",
+             "diskdevices": ".+", "__rate_interval": f"{WINDOW_S}s"}
 LABEL_VALUES = re.compile(r"label_values\((?:(.+),)?\s*(\w+)\)")
 REFRESHES = 3
 PANELS_IN_VIEW = 40
@@ -47,7 +47,7 @@ def call(server: str, path: str, parameters: dict[str, object]) -> Any:
 def requests_in(part: object) -> Iterator[str]:
     if isinstance(part, dict):
         for name, value in part.items():
-            if isinstance(value, str) and (name == "expr" or name == "query" and LABEL_VALUES.match(value)):
+            if name == "expr" or (name == "query" and LABEL_VALUES.match(str(value))):
                 yield Template(value).safe_substitute(VARIABLES)
             yield from requests_in(value)
     elif isinstance(part, list):
@@ -72,7 +72,8 @@ class Pair(NamedTuple):
             return None if ours == theirs else f"{ours} is not {theirs}"
         for path in ("query_range", "query", "query_range"):
             now_s = int(time.time())
-            ours = call(self.leeway, path, {"query": request, "start": now_s - 3, "end": now_s, "step": 1})
+            span = {"query": request, "start": now_s - 3, "end": now_s, "step": 1}
+            ours = call(self.leeway, path, span)
             is_new = path == "query_range" and "first asked" in str(ours.get("warnings"))
             if not is_new and (problem := self.difference_of_series(request, ours)):
                 return problem
@@ -87,13 +88,14 @@ class Pair(NamedTuple):
             return NO_DATA if not theirs and "no_series" in reply["error"] else str(reply["error"])
         ours = series_of(reply)
         if ours.keys() != theirs.keys():
-            return f"only one has {sorted(ours.keys() ^ theirs.keys())[:3]}: {reply.get('warnings')}"
+            unmatched = sorted(ours.keys() ^ theirs.keys())
+            return f"only one has {unmatched[:3]}: {reply.get('warnings')}"
         for labels, values in ours.items():
             for at_s, value in values:
                 near = [one for one_s, one in theirs[labels] if abs(one_s - at_s) <= MARGIN_S]
                 margin = MARGIN * abs(value)
-                if not min(near, default=math.inf) - margin <= value <= max(near, default=0) + margin:
-                    return f"the values differ: {dict(labels)} is {value}, and not near {sorted(set(near))}"
+                if not (near and min(near) - margin <= value <= max(near) + margin):
+                    return f"the values differ: {dict(labels)} is {value}, and not near {near}"
         return None
 
 
@@ -104,8 +106,8 @@ def compare(processes: Processes, requests: list[str], all_collectors: bool) -> 
     client = Client([cluster.url], timeout_s=120)
     client.put_query("filled", f"sum(min_over_time(up[{WINDOW_S + 5}s])) == 9")
     deadline_s = time.monotonic() + 180
-    while client.answer("filled").alert != "firing":
-        assert time.monotonic() < deadline_s, "the exporters did not all start"
+    while (answer := client.answer("filled")).alert != "firing":
+        assert time.monotonic() < deadline_s, f"the exporters did not all start: {answer}"
         time.sleep(1)
     problems = dict.fromkeys(requests, "")
     with ThreadPoolExecutor(PANELS_IN_VIEW) as panels:
@@ -117,19 +119,21 @@ def compare(processes: Processes, requests: list[str], all_collectors: bool) -> 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("dashboard", nargs="?", type=Path, default=ROOT / "examples/fleet-dashboard.json")
-    # Another's dashboard needs more of the node exporter's collectors. They are off by default because
-    # some fail on some hosts. See journal/questions.md.
+    own = ROOT / "examples/fleet-dashboard.json"
+    parser.add_argument("dashboard", nargs="?", type=Path, default=own)
+    # Another's dashboard needs more of the node exporter's collectors. They are off by default
+    # because some fail on some hosts. See journal/questions.md.
     parser.add_argument("--all-collectors", action="store_true")
     options = parser.parse_args()
     requests = list(dict.fromkeys(requests_in(json.loads(options.dashboard.read_text()))))
     problems: dict[str, str] = {}
-    run_in_temporary_folder(lambda started: problems.update(compare(started, requests, options.all_collectors)))
+    run_in_temporary_folder(
+        lambda started: problems.update(compare(started, requests, options.all_collectors)))
     differing = {request: problem for request, problem in problems.items() if problem != NO_DATA}
     for request, problem in differing.items():
         print(f"{request}\n  {problem}")
-    print(f"Of {len(requests)} requests, {len(requests) - len(problems)} agreed, {len(differing)} differed,"
-          f" and {len(problems) - len(differing)} had no series in either.")
+    print(f"Of {len(requests)} requests, {len(requests) - len(problems)} agreed,"
+          f" {len(differing)} differed, and {len(problems) - len(differing)} had no series.")
     raise SystemExit(bool(problems))
 
 

@@ -19,7 +19,7 @@ from leeway import (
     Watch,
 )
 
-from .fake_coordinator import FakeCoordinator, answer
+from .fake_coordinator import FakeCoordinator, answer, now_us
 
 logging.getLogger("leeway").setLevel(logging.ERROR)
 
@@ -114,6 +114,13 @@ class RequestsTest(WithTwoCoordinators):
             statuses.append(self.client.answer("q").status)
 
         self.assertEqual(statuses, ["widened", "bounded", "bounded"])
+
+    def test_an_answer_to_a_question_expires_by_when_the_question_was_received(self) -> None:
+        for life_s, status in (600, "bounded"), (0, "unavailable"):
+            given = answer("q", 100, life_s=life_s)
+            self.first.reply = 200, {"answer": given, "received_us": now_us()}
+
+            self.assertEqual(self.client.ask("sum(load)").status, status)
 
     def test_a_read_that_has_expired_by_the_coordinators_clock_is_unavailable(self) -> None:
         self.first.reply = 200, answer("q", 100, life_s=0)

@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
     name = "ask",
     description = "Answer some PromQL about the fleet once, and register nothing.",
     footer = {
-      "%nUnless it ends with others, its bound is 'within 1%%' and its tolerance 'tolerate 5%% or 1 missing'. A window or an offset may reach back 15 minutes. It exits with 6 if the answer is not usable.",
+      "%nUnless it ends with others, its bound is 'within 1%%' (25%% with irate) and its tolerance 'tolerate 5%% or 1 missing'. A window or an offset may reach back 15 minutes. It exits with 6 if the answer is not usable.",
       "%nExamples:",
       "  leeway ask 'sum by (code) (rate(http_requests_total[5m]))'",
       "  leeway ask 'topk(5, node_load1 offset 10m) within 5%%'"

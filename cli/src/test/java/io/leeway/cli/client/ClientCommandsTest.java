@@ -1,5 +1,7 @@
 package io.leeway.cli.client;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.cli.client.StubCoordinator.Run;
@@ -280,6 +282,24 @@ class ClientCommandsTest {
         1       a       [9, 9]        site="ams"
         2 to 5  b       [7.00, 8.00]  site="ams"
         """);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900, 0, 'usable over the rest [10.00, 12.00]'", "5000, 6, expired"})
+  void aQuestionShowsItsIntervalAndWhoIsMissing(long receivedS, int exit, String shown) {
+    coordinator.reply(
+        "POST /v1/ask",
+        200,
+        """
+        {"question":"sum(x) within 1","warnings":[],"received_us":%d,"answer":{"query":"q",
+         "status":"widened","timestamp_us":1000,"expires_us":%d,"lo":10,"hi":99,"act_on":"reported",
+         "reported":{"lo":10,"hi":12},"members":3,"missing":1,"missing_sources":["s2"]}}"""
+            .formatted(receivedS * 1_000_000, 4_000_000_000L));
+
+    Run run = coordinator.leeway("ask", "sum(x)");
+
+    assertThat(run).isEqualTo(new Run(exit, run.out(), ""));
+    assertThat(run.out()).contains("sum(x) within 1", shown, "missing 1 of 3: s2");
   }
 
   @Test

@@ -137,6 +137,13 @@ class AccessTest {
   }
 
   @Test
+  void aReaderMayAskAQuestion() throws Exception {
+    LeewayClient reader = cluster.client(issue("curious", Access.READ));
+
+    assertThat(reader.ask("sum(irate(load[1m]))").question()).contains("within 25%");
+  }
+
+  @Test
   void aWritersQueryIsChargedToItsTokenAndAnAdministratorsToNone() throws Exception {
     LeewayClient writer = cluster.client(issue("dashboards", Access.WRITE));
 

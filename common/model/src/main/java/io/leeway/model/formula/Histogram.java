@@ -1,5 +1,6 @@
 package io.leeway.model.formula;
 
+import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayDeque;
@@ -91,7 +92,7 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
   private static NavigableMap<Double, List<Sample>> byEdge(Map<String, Sample> counts) {
     NavigableMap<Double, List<Sample>> byEdge = new TreeMap<>();
     counts.forEach(
-        (edge, count) -> byEdge.computeIfAbsent(parse(edge), it -> new ArrayList<>()).add(count));
+        (edge, count) -> byEdge.computeIfAbsent(NumericLabels.parse(edge), it -> new ArrayList<>()).add(count));
     byEdge.remove(Double.NaN);
     byEdge.putIfAbsent(INFINITY, List.of(Sample.possible(null)));
     return byEdge;
@@ -321,17 +322,8 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
   /** Observations in a bucket with any other label may be anywhere. */
   private static Range parseSpan(String text) {
     String[] edges = text.split(",", -1);
-    Range span = edges.length == 2 ? new Range(parse(edges[0]), parse(edges[1])) : Range.ALL;
+    Range span = edges.length == 2 ? new Range(NumericLabels.parse(edges[0]), NumericLabels.parse(edges[1])) : Range.ALL;
     return span.lo() <= span.hi() ? span : Range.ALL;
   }
 
-  /** Returns NaN if the text is not a number. */
-  static double parse(String edge) {
-    try {
-      // Adding zero turns -0.0 into 0.0.
-      return Double.parseDouble(edge.endsWith("Inf") ? edge + "inity" : edge) + 0.0;
-    } catch (NumberFormatException e) {
-      return Double.NaN;
-    }
-  }
 }

@@ -43,7 +43,7 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
     }
     // Spellings of one edge, as 1 and 1.0, are one bucket.
     UnaryOperator<Key> bucketOf =
-        key -> key.with(edge, Double.toString(Histogram.parse(key.values().get(edge))));
+        key -> key.with(edge, Double.toString(NumericLabels.parse(key.values().get(edge))));
     Map<Key, Integer> surely = new HashMap<>();
     Map<Key, Integer> possibly = new HashMap<>();
     for (KeyedValue bucket : listed) {

@@ -18,7 +18,7 @@ import java.util.Objects;
  * aggregate lists its labels. What agents will evaluate is left as it is.
  */
 final class Normalizer {
-  private static final String BUCKETS = "_bucket";
+  static final String BUCKETS = "_bucket";
 
   private final Schema schema;
 

@@ -26,7 +26,7 @@ public final class Pick {
 
   /** The result of each of these depends on other series than one, or on there being none. */
   private static final Set<Call.Function> ACROSS_SERIES =
-      Set.of(Call.Function.SCALAR, Call.Function.VECTOR, Call.Function.ABSENT, Call.Function.ABOVE);
+      Set.of(Call.Function.SCALAR, Call.Function.VECTOR, Call.Function.ABSENT, Call.Function.ABOVE, Call.Function.HISTOGRAM_QUANTILE);
 
   private final Term shared;
   private final Matcher test;

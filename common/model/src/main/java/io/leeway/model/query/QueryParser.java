@@ -35,7 +35,10 @@ final class QueryParser {
   private static final Bound QUESTION_BOUND = new Bound(0, 0.01);
   private static final Tolerance QUESTION_TOLERANCE = new Tolerance(1, BigDecimal.valueOf(5));
 
-  private final Cursor cursor;
+  /** An irate is of samples a second apart, each of which may take a tenth of that to read. */
+private static final Bound IRATE_BOUND = new Bound(0, 0.25);
+
+private final Cursor cursor;
   private final ExpressionParser expressions;
 
   /** A text that was accepted before is not refused for what its patterns cost. */
@@ -76,7 +79,8 @@ final class QueryParser {
   /** Reads the whole text as a question: {@code expression [bound] [tolerance]}. */
   Query question() {
     Syntax syntax = ZeroCounts.markCompared(expressions.expression());
-    Bound bound = bound(syntax, QUESTION_BOUND);
+    boolean hasIrate = syntax.parts().anyMatch(part -> Shapes.isCallOf(part, "irate"));
+Bound bound = bound(syntax, hasIrate ? IRATE_BOUND : QUESTION_BOUND);
     Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : QUESTION_TOLERANCE;
     int column = cursor.column();
     if (cursor.takeKeyword("for") || cursor.takeKeyword("every")) {

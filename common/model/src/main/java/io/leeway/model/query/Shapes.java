@@ -44,10 +44,37 @@ final class Shapes {
           && reduce.zero() != Syntax.Zero.KEPT
           && schema.keepsServersApart(reduce.by());
     } else if (syntax instanceof Infix infix) {
-      return schema.keepsServersApart(infix.matching().on());
+      return schema.keepsServersApart(infix.matching().on()) || joinsSeriesOfOneServer(infix);
+    } else if (isCallOf(syntax, "histogram_quantile")) {
+      return isOfEachClassicHistogram(syntax);
     }
     return !replaces(syntax, Schema.INSTANCE)
         && !(syntax instanceof Apply call && FLEET_WIDE.contains(call.function()));
+  }
+
+  /** Returns true if every selector names the same server, and the result keeps that name. */
+  private static boolean joinsSeriesOfOneServer(Infix infix) {
+    boolean keepsInstance =
+        infix.operator().kind() == Operator.Kind.SET || infix.matching().cardinality() != Matching.Cardinality.ONE_TO_ONE;
+    if (!keepsInstance || labelsOf(infix.left()) != null || labelsOf(infix.right()) != null) {
+      return false;
+    }
+    List<String> servers = infix.parts().filter(Series.class::isInstance).map(part -> serverOf((Series) part)).distinct().toList();
+    return servers.size() == 1 && !servers.contains("");
+  }
+
+  private static String serverOf(Series series) {
+    return series.selector().matchers().stream()
+        .filter(test -> test.label().equals(Schema.INSTANCE))
+        .flatMap(test -> Stream.ofNullable(test.onlyValue()))
+        .findFirst()
+        .orElse("");
+  }
+
+  private static boolean isOfEachClassicHistogram(Syntax quantile) {
+    return quantile.operands().size() == 2
+        && labelsOf(quantile.operands().get(1)) == null
+        && quantile.parts().allMatch(part -> !(part instanceof Series series) || series.metric().endsWith(Normalizer.BUCKETS));
   }
 
   /** Whether it asks if something holds, which makes a query an alert. */
@@ -101,6 +128,7 @@ final class Shapes {
       return origin != null && keepsServerLabel(origin, label);
     }
     return !replaces(syntax, label)
+&& !(isCallOf(syntax, "histogram_quantile") && label.equals(HistogramQuantile.EDGE))
         && syntax.operands().stream().allMatch(operand -> keepsServerLabel(operand, label));
   }
 

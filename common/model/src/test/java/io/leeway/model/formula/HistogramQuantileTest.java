@@ -1,5 +1,6 @@
 package io.leeway.model.formula;
 
+import io.leeway.protocol.expression.NumericLabels;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -249,7 +250,7 @@ class HistogramQuantileTest {
       total += exact.containsKey(span) ? exact.get(span).orZero().lo() : 0;
       if (total > peak) {
         peak = total;
-        greatest = Histogram.parse(span.split(",", -1)[1]);
+        greatest = NumericLabels.parse(span.split(",", -1)[1]);
       }
     }
     if (peak > 0 && (isSure || sum.isDefined() == Truth.TRUE)) {

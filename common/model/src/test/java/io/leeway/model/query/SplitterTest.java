@@ -147,7 +147,7 @@ class SplitterTest {
       topk(3, m) * 8                              | move the rest inside it
       quantile by (disk) (0.5, m)                 | only by labels of servers
       quantile(0.5, sum by (disk) (m))            | use min, max or avg
-      histogram_quantile(0.9, rate(m_bucket[1m])) | add up the buckets first
+      histogram_quantile(0.9, rate(m[1m])) | add up the buckets first
       sum by (a, b) (m) / sum by (a) (m)          | group_left
       sum(m < Inf)                                | a finite number
       sum(m != nan)                               | a finite number

@@ -26,6 +26,17 @@ public final class NumericLabels {
 
   private NumericLabels() {}
 
+/** Returns the number that a label spells, or NaN if it spells none. */
+public  static double parse(String edge) {
+    try {
+      // Adding zero turns -0.0 into 0.0.
+      return Double.parseDouble(edge.endsWith("Inf") ? edge + "inity" : edge) + 0.0;
+    } catch (NumberFormatException e) {
+      return Double.NaN;
+    }
+  }
+
+
   /** Returns the number as Prometheus 3 spells it. Text that is no number is left as it is. */
   public static String normalize(String text) {
     if (INFINITE.matcher(text).matches()) {
