@@ -189,6 +189,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             wallClock,
             replica,
             peers,
+            health,
             rounds,
             sharing,
             estimator,
@@ -298,7 +299,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
   private void updateSubscription(TimeFix now) {
     BitSet added =
-        sharing.update(rounds.rosterInFocus(now), replica.catalog().placement(), now.monotonicUs());
+        sharing.update(
+            rounds.rosterInFocus(now),
+            replica.catalog().placement(),
+            timetable().beatAtOrBefore(now.time().earliestUs()),
+            now.monotonicUs());
     if (!added.isEmpty()) {
       rounds.onSubscribed(added);
     }

@@ -7,7 +7,9 @@ import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 
 /**
@@ -22,6 +24,11 @@ final class PendingReads {
   /** The first answers to all the queries taken on so far are due by then. */
   private long dueAtUs = Long.MIN_VALUE;
 
+  /**
+   * By query, the timestamp of the answer that is left from before the query was taken on again.
+   */
+  private final Map<String, Long> leftOverUs = new HashMap<>();
+
   private long closedBeatUs = Long.MIN_VALUE;
 
   PendingReads(LatestAnswers latestAnswers) {
@@ -31,6 +38,17 @@ final class PendingReads {
   /** Reads now wait for this beat's answers, even if an earlier one has not expired. */
   void onBeatClosed(long beatUs) {
     closedBeatUs = beatUs;
+    leftOverUs.clear();
+  }
+
+  /**
+   * Its peers may have answered the present beat, so reads do not settle for what it had before.
+   */
+  void onTakenOn(StandingQuery query, long beatUs) {
+    Answer last = latestAnswers.current(query, beatUs);
+    if (last != null && last.timestampUs() < beatUs) {
+      leftOverUs.put(query.id(), last.timestampUs());
+    }
   }
 
   void expectAnswersBy(long atUs) {
@@ -72,6 +90,8 @@ final class PendingReads {
 
   private boolean hasAnswer(StandingQuery query, TimeFix now) {
     Answer answer = latestAnswers.current(query, now.time().latestUs());
-    return answer != null && answer.timestampUs() >= closedBeatUs;
+    return answer != null
+        && answer.timestampUs() >= closedBeatUs
+        && answer.timestampUs() > leftOverUs.getOrDefault(query.id(), Long.MIN_VALUE);
   }
 }

@@ -9,7 +9,7 @@ import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
@@ -99,7 +99,7 @@ class SettingsChangeTest {
         .map(Told::answer)
         .filteredOn(answer -> answer.timestampUs() == beatUs && answer.query().equals("all"))
         .isNotEmpty()
-        .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED && answer.missing() == 0);
+        .allMatch(answer -> answer.status() == Status.BOUNDED && answer.missing() == 0);
   }
 
   private void setLease(long seconds) {
