@@ -129,6 +129,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [client-expiry](client-expiry.md) | A client judges expiry by an upper bound on the coordinator's clock. |
 | [near-clients](near-clients.md) | Clients prefer the nearest coordinator, and wait by its round trip. |
 | [client-memory](client-memory.md) | Clients forget old notices and TLS sessions. |
+| [questions](questions.md) | A one-off question is a hidden query that its coordinator puts and deletes, and Prometheus's API is served by such questions. |
 | [console](console.md) | The console redraws from its data five times a second, so it cannot show an expired answer. |
 | [lost-redundancy](lost-redundancy.md) | The status surveys the cluster when it is asked, and the catalog remembers each zone's pair of relays. |
 | [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which was the only memory of what is firing until [episodes](bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |

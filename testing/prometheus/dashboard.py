@@ -33,6 +33,8 @@ LABEL_VALUES = re.compile(r"label_values\((?:(.+),)?\s*(\w+)\)")
 REFRESHES = 3
 PANELS_IN_VIEW = 40
 MARGIN, MARGIN_S = 0.02, 2
+# This is the default bound of a question with irate.
+IRATE_MARGIN = 0.25
 NO_DATA = "neither has any series"
 
 
@@ -93,7 +95,7 @@ class Pair(NamedTuple):
         for labels, values in ours.items():
             for at_s, value in values:
                 near = [one for one_s, one in theirs[labels] if abs(one_s - at_s) <= MARGIN_S]
-                margin = MARGIN * abs(value)
+                margin = (IRATE_MARGIN if "irate(" in promql else MARGIN) * abs(value)
                 if not (near and min(near) - margin <= value <= max(near) + margin):
                     return f"the values differ: {dict(labels)} is {value}, and not near {near}"
         return None
