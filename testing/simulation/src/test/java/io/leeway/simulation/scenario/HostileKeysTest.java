@@ -11,6 +11,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.EncodedReadings;
@@ -137,7 +138,7 @@ class HostileKeysTest {
                 ? update
                 : new Update(
                     update.number(),
-                    Update.Kind.WHOLE,
+                    Updates.Kind.WHOLE,
                     forged,
                     update.unknown(),
                     update.peak(),
