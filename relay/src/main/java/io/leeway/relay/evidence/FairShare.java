@@ -53,7 +53,9 @@ final class FairShare {
     Int2IntMap limits = new Int2IntOpenHashMap();
     if (ofQuestions != null) {
       long left = total - grouped.values().stream().mapToLong(FairShare::sumOf).sum();
-      limits.put(ExpressionOrder.TOKEN_OF_QUESTIONS, of(ofQuestions.toIntArray(), (int) Math.max(0, left)));
+      limits.put(
+          ExpressionOrder.TOKEN_OF_QUESTIONS,
+          of(ofQuestions.toIntArray(), (int) Math.max(0, left)));
     }
     for (int token : grouped.keySet().toIntArray()) {
       limits.put(token, part == UNLIMITED ? UNLIMITED : of(grouped.get(token).toIntArray(), part));

@@ -23,7 +23,7 @@ final class Functions {
       case SCALAR -> new NumberNode(() -> onlyValue(operands.get(0)), operands);
       case ABSENT -> new NumberNode(() -> absence(operands.get(0)), operands);
       case ABOVE -> new AboveNode(operands.get(0));
-case HISTOGRAM_QUANTILE -> new QuantileNode(operands.get(0), operands.get(1));
+      case HISTOGRAM_QUANTILE -> new QuantileNode(operands.get(0), operands.get(1));
       case VECTOR -> new MapNode(operands.get(0), value -> value, operands);
       case ABS, CEIL, FLOOR, SGN, SQRT, EXP, LN, LOG2, LOG10, ROUND, CLAMP_MIN, CLAMP_MAX, CLAMP ->
           new MapNode(operands.get(0), it -> apply(function, it, parameters(operands)), operands);

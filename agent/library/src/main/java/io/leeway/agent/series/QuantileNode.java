@@ -1,16 +1,17 @@
 package io.leeway.agent.series;
 
-import java.util.ArrayList;
-import io.leeway.protocol.expression.NumericLabels;
-import io.leeway.protocol.number.Range;
-import java.util.Comparator;
-import java.util.function.IntToDoubleFunction;
-import io.leeway.protocol.expression.Operator;
-import io.leeway.protocol.expression.LabelChoice;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Arrays;
 import static io.leeway.protocol.expression.NumericLabels.EDGE;
+
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.NumericLabels;
+import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * PromQL's {@code histogram_quantile} of each classic histogram by itself. It works from each
@@ -48,7 +49,8 @@ final class QuantileNode extends Node {
   @Override
   void compute() {
     for (int i = 0; i < series.length; i++) {
-      List<Bucket> present = histograms.get(i).stream().filter(it -> counts.values.isPresent(it.index())).toList();
+      List<Bucket> present =
+          histograms.get(i).stream().filter(it -> counts.values.isPresent(it.index())).toList();
       values.set(i, present.isEmpty() ? null : quantileOf(present));
     }
   }
@@ -61,7 +63,8 @@ final class QuantileNode extends Node {
       return Arithmetic.UNKNOWN;
     } else if (buckets.size() < 2
         || all.edge() != Double.POSITIVE_INFINITY
-        || buckets.stream().allMatch(it -> Arithmetic.ZERO.contains(counts.values.get(it.index())))) {
+        || buckets.stream()
+            .allMatch(it -> Arithmetic.ZERO.contains(counts.values.get(it.index())))) {
       return Arithmetic.NAN;
     } else if (total.lo() <= 0 || q.values.get(0).lo() <= 0) {
       return Arithmetic.UNKNOWN;
@@ -70,7 +73,14 @@ final class QuantileNode extends Node {
     // As in Prometheus, a count that falls is raised to the highest before it, and so is the total.
     Range whole = Arithmetic.ONE;
     for (int i = 0; i < shares.size(); i++) {
-      Operators.apply(Operator.DIVIDE, counts.values, buckets.get(i).index(), counts.values, all.index(), shares, i);
+      Operators.apply(
+          Operator.DIVIDE,
+          counts.values,
+          buckets.get(i).index(),
+          counts.values,
+          all.index(),
+          shares,
+          i);
       if (!Arithmetic.isFinite(shares.get(i))) {
         return Arithmetic.UNKNOWN;
       }
@@ -83,7 +93,8 @@ final class QuantileNode extends Node {
   }
 
   /** The first bucket begins at zero, and the last stands for its lower edge. */
-  private static Range interpolate(List<Bucket> buckets, double rank, IntToDoubleFunction shareUpTo) {
+  private static Range interpolate(
+      List<Bucket> buckets, double rank, IntToDoubleFunction shareUpTo) {
     double below = 0;
     for (int i = 0; i < buckets.size() - 1; i++) {
       double share = shareUpTo.applyAsDouble(i);

@@ -4,8 +4,8 @@ import static io.leeway.protocol.number.Range.productAtMost;
 import static io.leeway.protocol.number.Range.sumAtLeast;
 import static io.leeway.protocol.number.Range.sumAtMost;
 
-import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.model.formula.Bucket.Interpolation;
+import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.number.Range;
 import java.util.BitSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.leeway.model.formula;
 
-import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
@@ -280,5 +279,4 @@ final class Histogram {
     double whole = -Range.sumAtMost(-part, -Math.max(0, rest));
     return Math.max(0, Range.quotientAtMost(part, whole));
   }
-
 }

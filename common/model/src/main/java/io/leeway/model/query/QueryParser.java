@@ -36,9 +36,9 @@ final class QueryParser {
   private static final Tolerance QUESTION_TOLERANCE = new Tolerance(1, BigDecimal.valueOf(5));
 
   /** An irate is of samples a second apart, each of which may take a tenth of that to read. */
-private static final Bound IRATE_BOUND = new Bound(0, 0.25);
+  private static final Bound IRATE_BOUND = new Bound(0, 0.25);
 
-private final Cursor cursor;
+  private final Cursor cursor;
   private final ExpressionParser expressions;
 
   /** A text that was accepted before is not refused for what its patterns cost. */
@@ -80,7 +80,7 @@ private final Cursor cursor;
   Query question() {
     Syntax syntax = ZeroCounts.markCompared(expressions.expression());
     boolean hasIrate = syntax.parts().anyMatch(part -> Shapes.isCallOf(part, "irate"));
-Bound bound = bound(syntax, hasIrate ? IRATE_BOUND : QUESTION_BOUND);
+    Bound bound = bound(syntax, hasIrate ? IRATE_BOUND : QUESTION_BOUND);
     Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : QUESTION_TOLERANCE;
     int column = cursor.column();
     if (cursor.takeKeyword("for") || cursor.takeKeyword("every")) {

@@ -195,9 +195,12 @@ final class ServerPart {
           of(arguments.get(0)), texts.get(0), texts.get(1), texts.get(2), texts.get(3));
     }
     if (Shapes.isCallOf(call, "histogram_quantile")) {
-return Call.of(Call.Function.HISTOGRAM_QUANTILE, new Constant(Constants.checkQuantile(arguments.get(0))), of(arguments.get(1)));
-}
-return new Call(Functions.ofValues(call), arguments.stream().map(this::of).toList());
+      return Call.of(
+          Call.Function.HISTOGRAM_QUANTILE,
+          new Constant(Constants.checkQuantile(arguments.get(0))),
+          of(arguments.get(1)));
+    }
+    return new Call(Functions.ofValues(call), arguments.stream().map(this::of).toList());
   }
 
   private SeriesSelector selector(Series series) {

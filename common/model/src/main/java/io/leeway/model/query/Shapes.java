@@ -55,11 +55,18 @@ final class Shapes {
   /** Returns true if every selector names the same server, and the result keeps that name. */
   private static boolean joinsSeriesOfOneServer(Infix infix) {
     boolean keepsInstance =
-        infix.operator().kind() == Operator.Kind.SET || infix.matching().cardinality() != Matching.Cardinality.ONE_TO_ONE;
+        infix.operator().kind() == Operator.Kind.SET
+            || infix.matching().cardinality() != Matching.Cardinality.ONE_TO_ONE;
     if (!keepsInstance || labelsOf(infix.left()) != null || labelsOf(infix.right()) != null) {
       return false;
     }
-    List<String> servers = infix.parts().filter(Series.class::isInstance).map(part -> serverOf((Series) part)).distinct().toList();
+    List<String> servers =
+        infix
+            .parts()
+            .filter(Series.class::isInstance)
+            .map(part -> serverOf((Series) part))
+            .distinct()
+            .toList();
     return servers.size() == 1 && !servers.contains("");
   }
 
@@ -74,7 +81,12 @@ final class Shapes {
   private static boolean isOfEachClassicHistogram(Syntax quantile) {
     return quantile.operands().size() == 2
         && labelsOf(quantile.operands().get(1)) == null
-        && quantile.parts().allMatch(part -> !(part instanceof Series series) || series.metric().endsWith(Normalizer.BUCKETS));
+        && quantile
+            .parts()
+            .allMatch(
+                part ->
+                    !(part instanceof Series series)
+                        || series.metric().endsWith(Normalizer.BUCKETS));
   }
 
   /** Whether it asks if something holds, which makes a query an alert. */
@@ -128,7 +140,7 @@ final class Shapes {
       return origin != null && keepsServerLabel(origin, label);
     }
     return !replaces(syntax, label)
-&& !(isCallOf(syntax, "histogram_quantile") && label.equals(HistogramQuantile.EDGE))
+        && !(isCallOf(syntax, "histogram_quantile") && label.equals(HistogramQuantile.EDGE))
         && syntax.operands().stream().allMatch(operand -> keepsServerLabel(operand, label));
   }
 

@@ -1,12 +1,12 @@
 package io.leeway.model.formula;
 
-import io.leeway.protocol.expression.NumericLabels;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.leeway.model.formula.BucketCounts.Kind;
 import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.Rows;

@@ -13,8 +13,8 @@ import java.util.List;
  */
 public record ExpressionOrder(
     String source, long incarnation, List<Long> dropped, List<Addition> added) implements Datagram {
-/** Stands for the token of one-off questions, which get only the room that the others leave. */
-public static final int TOKEN_OF_QUESTIONS = (1 << 28) - 1;
+  /** Stands for the token of one-off questions, which get only the room that the others leave. */
+  public static final int TOKEN_OF_QUESTIONS = (1 << 28) - 1;
 
   /**
    * An expression to start on.

@@ -41,8 +41,8 @@ public record Call(Function function, List<ServerExpression> operands) implement
      * {@code histogram_quantile} asks for this, and no query can name it.
      */
     ABOVE(Parameter.SERIES),
-/** A quantile of each of the server's own classic histograms. */
-HISTOGRAM_QUANTILE(Parameter.NUMBER, Parameter.SERIES);
+    /** A quantile of each of the server's own classic histograms. */
+    HISTOGRAM_QUANTILE(Parameter.NUMBER, Parameter.SERIES);
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
     private final List<Parameter> parameters;

@@ -26,8 +26,8 @@ public final class NumericLabels {
 
   private NumericLabels() {}
 
-/** Returns the number that a label spells, or NaN if it spells none. */
-public  static double parse(String edge) {
+  /** Returns the number that a label spells, or NaN if it spells none. */
+  public static double parse(String edge) {
     try {
       // Adding zero turns -0.0 into 0.0.
       return Double.parseDouble(edge.endsWith("Inf") ? edge + "inity" : edge) + 0.0;
@@ -35,7 +35,6 @@ public  static double parse(String edge) {
       return Double.NaN;
     }
   }
-
 
   /** Returns the number as Prometheus 3 spells it. Text that is no number is left as it is. */
   public static String normalize(String text) {

@@ -105,7 +105,8 @@ public final class ReadingsEncoder {
             .boxed()
             .sorted(Comparator.comparing(row -> sizes[row]))
             .toList();
-    Map<Integer, Integer> byToken = new HashMap<>(Map.of(ExpressionOrder.TOKEN_OF_QUESTIONS, IntStream.of(sizes).sum()));
+    Map<Integer, Integer> byToken =
+        new HashMap<>(Map.of(ExpressionOrder.TOKEN_OF_QUESTIONS, IntStream.of(sizes).sum()));
     int[] claims = new int[sizes.length];
     for (int row : smallestFirst) {
       claims[row] = byToken.merge(readings.token(row), sizes[row], Integer::sum);

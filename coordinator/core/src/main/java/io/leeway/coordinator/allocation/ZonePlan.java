@@ -1,10 +1,9 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.catalog.state.StandingQuery;
-import io.leeway.protocol.datagram.ExpressionOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -17,6 +16,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.seal.Sha256;
@@ -258,9 +258,9 @@ public final class ZonePlan {
 
   /** Every session gives a token the same number, since agents keep it through a failover. */
   private static int numberOfToken(String owner) {
-if (owner.equals(StandingQuery.QUESTION_OWNER)) {
-return ExpressionOrder.TOKEN_OF_QUESTIONS;
-}
+    if (owner.equals(StandingQuery.QUESTION_OWNER)) {
+      return ExpressionOrder.TOKEN_OF_QUESTIONS;
+    }
     return ByteBuffer.wrap(Sha256.of(owner.getBytes(UTF_8))).getInt() >>> 4;
   }
 

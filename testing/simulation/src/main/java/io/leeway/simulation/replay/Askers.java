@@ -1,10 +1,9 @@
 package io.leeway.simulation.replay;
 
-import java.util.stream.IntStream;
-import io.leeway.simulation.world.Host;
 import io.leeway.coordinator.question.QuestionResult;
 import io.leeway.model.query.Query;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.World;
 import io.leeway.workload.Operation;
 import io.leeway.workload.Selector;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,10 @@ public final class Askers {
     if (perSecond == 0) {
       return;
     }
-    IntStream.range(0, workload.fleet().size()).mapToObj(deployment::source).filter(Host::isAlive).forEach(host -> host.source().series().recordGauges());
+    IntStream.range(0, workload.fleet().size())
+        .mapToObj(deployment::source)
+        .filter(Host::isAlive)
+        .forEach(host -> host.source().series().recordGauges());
     List<Operation.Put> standing =
         workload.operations().stream()
             .filter(Operation.Put.class::isInstance)

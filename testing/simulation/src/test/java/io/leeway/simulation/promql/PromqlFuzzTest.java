@@ -198,9 +198,11 @@ class PromqlFuzzTest {
       comparison.compareWith(
           result.get(),
           ranked == null ? Map.of() : prometheus.query(fleet, ranked, second).orElseThrow());
-      if (ranked == null && question.text().contains(RandomFleet.HISTOGRAM) && !question.text().contains(", " + RandomFleet.HISTOGRAM)) {
+      if (ranked == null
+          && question.text().contains(RandomFleet.HISTOGRAM)
+          && !question.text().contains(", " + RandomFleet.HISTOGRAM)) {
         // A bucket must hold the real quantile, which finer buckets come closer to.
-// The quantile of a histogram that is not added up is an agent's, and has no bucket.
+        // The quantile of a histogram that is not added up is an agent's, and has no bucket.
         prometheus
             .query(
                 fleet, question.text().replace(RandomFleet.HISTOGRAM, RandomFleet.FINE_HISTOGRAM))

@@ -149,7 +149,12 @@ final class RandomPromql {
 
   private String histogramQuantile(List<String> labels) {
     if (random.of(0.2)) {
-      return "max%s (histogram_quantile(%s, %s%s))".formatted(list(" by", labels), pick("0.1", "0.5", "0.99", "1"), RandomFleet.HISTOGRAM, matchers());
+      return "max%s (histogram_quantile(%s, %s%s))"
+          .formatted(
+              list(" by", labels),
+              pick("0.1", "0.5", "0.99", "1"),
+              RandomFleet.HISTOGRAM,
+              matchers());
     }
     String buckets =
         buckets(random.count(0, 2), with(labels, "le"), pick("sum", "sum", "sum", "avg", "max"));
