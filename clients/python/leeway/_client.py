@@ -175,7 +175,8 @@ class Client:
                 if limit_s <= 0:
                     break
                 try:
-                    return self._attempt_until_current(address, method, path, body, limit_s, headers)
+                    return self._attempt_until_current(
+                        address, method, path, body, limit_s, headers)
                 except FAILURES as failure:
                     failures[address] = str(failure)
                     self._coordinators.failed(address)

@@ -5,6 +5,7 @@ import static io.leeway.protocol.number.Range.sumAtLeast;
 import static io.leeway.protocol.number.Range.sumAtMost;
 
 import io.leeway.model.formula.Bucket.Interpolation;
+import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.number.Range;
 import java.util.BitSet;
 import java.util.List;
@@ -39,12 +40,12 @@ final class BucketCounts {
      */
     Range spanOf(String label) {
       if (this != EXPONENTIAL) {
-        return Range.exactly(Histogram.parse(label));
+        return Range.exactly(NumericLabels.parse(label));
       }
       String[] edges = label.split(",", -1);
       Range span =
           edges.length == 2
-              ? new Range(Histogram.parse(edges[0]), Histogram.parse(edges[1]))
+              ? new Range(NumericLabels.parse(edges[0]), NumericLabels.parse(edges[1]))
               : Range.ALL;
       return span.lo() <= span.hi() ? span : Range.ALL;
     }

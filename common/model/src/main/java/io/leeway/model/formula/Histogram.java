@@ -279,14 +279,4 @@ final class Histogram {
     double whole = -Range.sumAtMost(-part, -Math.max(0, rest));
     return Math.max(0, Range.quotientAtMost(part, whole));
   }
-
-  /** Returns NaN if the text is not a number. */
-  static double parse(String edge) {
-    try {
-      // Adding zero turns -0.0 into 0.0.
-      return Double.parseDouble(edge.endsWith("Inf") ? edge + "inity" : edge) + 0.0;
-    } catch (NumberFormatException e) {
-      return Double.NaN;
-    }
-  }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.leeway.model.formula.BucketCounts.Kind;
 import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.Rows;
@@ -261,7 +262,7 @@ class HistogramQuantileTest {
       total += exact.containsKey(span) ? exact.get(span).orZero().lo() : 0;
       if (total > peak) {
         peak = total;
-        greatest = Histogram.parse(span.split(",", -1)[1]);
+        greatest = NumericLabels.parse(span.split(",", -1)[1]);
       }
     }
     if (peak > 0 && (isSure || sum.isDefined() == Truth.TRUE)) {
