@@ -426,8 +426,8 @@ final class SelectedSeries {
   }
 
   private void sample(Family family, ScrapeContext scrape, SampleNotes notes) {
-    values.clear();
-    for (int i = 0; i < indexes.length; i++) {
+    values.setSamples(family.values(), indexes);
+for (int i = 0; family.upperValues() != family.values() && i < indexes.length; i++) {
       family.copyValue(indexes[i], values, i);
     }
     problem = null;

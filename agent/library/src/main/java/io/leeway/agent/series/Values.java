@@ -25,7 +25,13 @@ final class Values {
 
   private static final double ABSENT = Double.longBitsToDouble(ABSENT_BITS);
 
-  private final int size;
+  /** This is more than the relative error of a division and a product together. */
+private static final double ROUNDING = 0x1p-50;
+
+/** No span makes an amount within this factor of 1 overflow, or underflow. */
+private static final double ORDINARY = 0x1p500;
+
+private final int size;
 
   /** Each value has one number here until some value is inexact, which most counts never are. */
   private double[] ends;
@@ -261,7 +267,64 @@ final class Values {
     }
   }
 
-  /** Adds each value of another array to the value of its group, and counts those. */
+  /** Sets its first values to some samples, and makes the others absent. */
+void setSamples(double[] samples, int[] indexes) {
+for (int i = 0; i < size; i++) {
+double sample = i < indexes.length ? samples[indexes[i]] : ABSENT;
+sample = Double.isNaN(sample) && i < indexes.length ? Double.NaN : sample;
+ends[(i << shift) + shift] = sample;
+ends[i << shift] = sample;
+}
+if (spans != null) {
+Arrays.fill(spans, null);
+}
+}
+
+/** Adds to a value if all the values are exact and stay so, and returns whether it did. */
+boolean addExactly(int index, double amount) {
+boolean isExact = shift == 0 && isExactSum(ends[index], amount);
+if (isExact) {
+ends[index] += amount;
+}
+return isExact;
+}
+
+/**
+* Sets values, from an index on, to the sums of two arrays over a span. It stops at the first sum
+* that is not zero or an exact and ordinary positive number, and returns its index.
+*
+* @param offset where the values of the second array begin
+*/
+int setRates(int index, Values first, Values second, int offset, Span span) {
+if (first.shift + second.shift > 0 || shift == 0 || span.divisor().isExact()) {
+return index;
+}
+// The span is in doubt anyway, so a few more units in the last place save each division.
+double least = (1 - ROUNDING) / span.divisor().hi();
+double most = (1 + ROUNDING) / span.divisor().lo();
+for (int i = index; i < size; i++) {
+double amount = first.ends[i] + second.ends[offset + i];
+boolean isOrdinary = amount == 0 || (amount > 1 / ORDINARY && amount < ORDINARY);
+if (!isOrdinary || !isExactSum(first.ends[i], second.ends[offset + i])) {
+return i;
+}
+ends[2 * i] = amount * least;
+ends[2 * i + 1] = amount * most;
+if (spans != null) {
+amounts().setNumber(i, amount, amount);
+spans[i] = span;
+}
+}
+return size;
+}
+
+/** Taking the larger number from a rounded sum is exact, so one of these tests shows any error. */
+private static boolean isExactSum(double first, double second) {
+double sum = first + second;
+return sum - first == second && sum - second == first;
+}
+
+/** Adds each value of another array to the value of its group, and counts those. */
   void addByGroup(Values other, int[] groupOf, int[] counts) {
     for (int i = 0; i < groupOf.length; i++) {
       if (!other.isPresent(i)) {

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.number.Range;
@@ -43,4 +44,27 @@ class ValuesTest {
 
     assertThat(values.find(0)).isEqualTo(Range.exactly(7));
   }
+
+@Test
+void aRateThatSavesItsDivisionsStillHoldsTheExactQuotients() {
+Random random = new Random(1);
+Feed feed = new SeriesProbe().store.addFeed(StoreFixture.EXPORTER);
+for (int i = 0; i < 100_000; i++) {
+double seconds = 0.001 + 1_000 * random.nextDouble();
+Span span = new Span(feed, 0, 1, new Range(seconds, Math.nextUp(seconds)));
+Values totals = new Values(2);
+totals.set(0, Range.exactly(random.nextInt(1 << 30)));
+totals.set(1, Range.exactly(1e17));
+Values starts = new Values(2);
+starts.set(0, Range.exactly(0.25));
+starts.set(1, Range.exactly(0.25));
+Values rates = new Values(2);
+rates.set(0, INEXACT);
+
+assertThat(rates.setRates(0, totals, starts, 0, span)).as("the inexact sum").isEqualTo(1);
+Range exact = Arithmetic.dividedBy(Range.exactly(totals.lo(0) + 0.25), span.divisor());
+assertThat(rates.get(0).contains(exact)).isTrue();
+assertThat(rates.get(0).width()).isLessThan(1e-14 * exact.hi());
+}
+}
 }
