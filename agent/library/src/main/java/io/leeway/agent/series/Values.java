@@ -25,7 +25,7 @@ final class Values {
 
   private static final double ABSENT = Double.longBitsToDouble(ABSENT_BITS);
 
-  /** This is more than the relative error of a division and a product together. */
+  /** This is more than the relative error of a sum, a division and a product together. */
 private static final double ROUNDING = 0x1p-50;
 
 /** No span makes an amount within this factor of 1 overflow, or underflow. */
@@ -127,7 +127,9 @@ private final int size;
     double[] single = ends;
     ends = new double[2 * size];
     shift = 1;
-    Arrays.setAll(ends, i -> single[i / 2]);
+    for (int i = 0; i < ends.length; i++) {
+ends[i] = single[i / 2];
+}
   }
 
   void clear() {
@@ -291,31 +293,35 @@ return isExact;
 
 /**
 * Sets values, from an index on, to the sums of two arrays over a span. It stops at the first sum
-* that is not zero or an exact and ordinary positive number, and returns its index.
+* that is not an ordinary amount, and returns its index.
 *
 * @param offset where the values of the second array begin
 */
 int setRates(int index, Values first, Values second, int offset, Span span) {
-if (first.shift + second.shift > 0 || shift == 0 || span.divisor().isExact()) {
+if (shift == 0 || span.divisor().isExact()) {
 return index;
 }
 // The span is in doubt anyway, so a few more units in the last place save each division.
 double least = (1 - ROUNDING) / span.divisor().hi();
 double most = (1 + ROUNDING) / span.divisor().lo();
 for (int i = index; i < size; i++) {
-double amount = first.ends[i] + second.ends[offset + i];
-boolean isOrdinary = amount == 0 || (amount > 1 / ORDINARY && amount < ORDINARY);
-if (!isOrdinary || !isExactSum(first.ends[i], second.ends[offset + i])) {
+double lo = first.lo(i) + second.lo(offset + i);
+double hi = first.hi(i) + second.hi(offset + i);
+if (!isOrdinaryAmount(lo) || !isOrdinaryAmount(hi)) {
 return i;
 }
-ends[2 * i] = amount * least;
-ends[2 * i + 1] = amount * most;
+ends[2 * i] = lo * least;
+ends[2 * i + 1] = hi * most;
 if (spans != null) {
-amounts().setNumber(i, amount, amount);
+amounts().setSum(i, first, second, offset + i);
 spans[i] = span;
 }
 }
 return size;
+}
+
+private static boolean isOrdinaryAmount(double amount) {
+return amount < ORDINARY && (amount > 1 / ORDINARY || amount == 0);
 }
 
 /** Taking the larger number from a rounded sum is exact, so one of these tests shows any error. */
@@ -355,7 +361,12 @@ return sum - first == second && sum - second == first;
 
   /** Sets a value to the one that is present at its index in an array, plus one of another. */
   void setSum(int index, Values first, Values second, int from) {
-    double lo = Range.sumAtMost(first.lo(index), second.lo(from));
+    if (first.shift + second.shift == 0 && isExactSum(first.ends[index], second.ends[from])) {
+double sum = first.ends[index] + second.ends[from];
+store(index, sum, sum);
+return;
+}
+double lo = Range.sumAtMost(first.lo(index), second.lo(from));
     if (!setIfFinite(index, lo, 0 - Range.sumAtMost(-first.hi(index), -second.hi(from)))) {
       set(index, first.get(index));
       add(index, second, from);
