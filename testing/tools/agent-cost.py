@@ -130,7 +130,8 @@ def peak_megabytes(pid: int) -> float:
 def measure(processes: Processes, options: argparse.Namespace) -> None:
     cluster = Cluster(processes)
     config = processes.folder / "agent.toml"
-    config.write_text(f'id = "s1"\nrelays = ["127.0.0.1:{cluster.relay_port}"]\n{start_input(options)}\n')
+    config.write_text(f'id = "s1"\nrelays = ["127.0.0.1:{cluster.relay_port}"]\nstate_dir = "state"\n'
+                      f"{start_input(options)}\n")
     agent = processes.start("agent", LEEWAY, "agent", "--config", config)
     client = Client([cluster.url], timeout_s=60)
     queries = [(shape.format(name), value) for name in names() for shape, value in SHAPES]

@@ -298,7 +298,7 @@ return isExact;
 * @param offset where the values of the second array begin
 */
 int setRates(int index, Values first, Values second, int offset, Span span) {
-if (shift == 0 || span.divisor().isExact()) {
+if (shift == 0 || isRound(span.divisor().lo()) || isRound(span.divisor().hi())) {
 return index;
 }
 // The span is in doubt anyway, so a few more units in the last place save each division.
@@ -318,6 +318,11 @@ spans[i] = span;
 }
 }
 return size;
+}
+
+/** A quotient by such a number of seconds is often exact, and must then stay so. */
+private static boolean isRound(double seconds) {
+return (float) seconds == seconds;
 }
 
 private static boolean isOrdinaryAmount(double amount) {
