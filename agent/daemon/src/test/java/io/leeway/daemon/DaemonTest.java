@@ -101,30 +101,34 @@ class DaemonTest {
   }
 
   @Test
-void aWindowHoldsWhatTheRunBeforeReadThoughNoQueryThenNeededIt() throws IOException {
-String config = "state_dir = '%s'\n[[prometheus]]\nurl = '%s'".formatted(folder.resolve("state"), first.url());
-config += "\ninterval = '30s'";
-first.serve("x 7\ny 1\n");
-try (Daemon ignored = start(config)) {
-relay.awaitReading(SeriesSelector.of("y"), "1.0");
-}
-first.serve("x 10\n");
-try (Daemon ignored = start(config)) {
-relay.awaitReading(WindowCall.of(WindowCall.Function.IDELTA, SeriesSelector.of("x"), Duration.ofMinutes(5)), "3.0");
-}
-}
+  void aWindowHoldsWhatTheRunBeforeReadThoughNoQueryThenNeededIt() throws IOException {
+    String config =
+        "state_dir = '%s'\n[[prometheus]]\nurl = '%s'"
+            .formatted(folder.resolve("state"), first.url());
+    config += "\ninterval = '30s'";
+    first.serve("x 7\ny 1\n");
+    try (Daemon ignored = start(config)) {
+      relay.awaitReading(SeriesSelector.of("y"), "1.0");
+    }
+    first.serve("x 10\n");
+    try (Daemon ignored = start(config)) {
+      relay.awaitReading(
+          WindowCall.of(WindowCall.Function.IDELTA, SeriesSelector.of("x"), Duration.ofMinutes(5)),
+          "3.0");
+    }
+  }
 
-@Test
-void aStateFolderThatCannotBeWrittenCostsNoValue() throws IOException {
-Path file = Files.createFile(folder.resolve("file"));
-first.serve("x 1");
-try (Daemon ignored = start("state_dir = '%s'\n".formatted(file) + scrape(first, "a"))) {
-relay.await(report -> value(report, 0) == 1);
-}
-}
+  @Test
+  void aStateFolderThatCannotBeWrittenCostsNoValue() throws IOException {
+    Path file = Files.createFile(folder.resolve("file"));
+    first.serve("x 1");
+    try (Daemon ignored = start("state_dir = '%s'\n".formatted(file) + scrape(first, "a"))) {
+      relay.await(report -> value(report, 0) == 1);
+    }
+  }
 
-@Test
-void statsdArrivesOverUdp() throws IOException {
+  @Test
+  void statsdArrivesOverUdp() throws IOException {
     InetSocketAddress address = freeAddress();
     try (Daemon ignored = start(statsd(address));
         DatagramSocket sender = new DatagramSocket()) {

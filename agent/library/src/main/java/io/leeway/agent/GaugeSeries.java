@@ -105,7 +105,8 @@ final class GaugeSeries {
   private boolean isNeeded() {
     return store.recordsGauges()
         || (store.hasExpressions()
-            && (store.feedCount() == 1 || (!gauges.isEmpty() && config.gauges().stream().anyMatch(feed::wants))));
+            && (store.feedCount() == 1
+                || (!gauges.isEmpty() && config.gauges().stream().anyMatch(feed::wants))));
   }
 
   private Scrape sample(long nowUs) {

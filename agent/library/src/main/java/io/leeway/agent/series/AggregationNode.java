@@ -63,11 +63,11 @@ final class AggregationNode extends Node {
   @Override
   void compute() {
     if (function == Aggregation.Function.SUM && series.length == grouped.length) {
-// Each series is a group of its own, and groups are numbered in the order of their series.
-values.copy(0, operand.values, 0, series.length);
-return;
-}
-Arrays.fill(counts, 0);
+      // Each series is a group of its own, and groups are numbered in the order of their series.
+      values.copy(0, operand.values, 0, series.length);
+      return;
+    }
+    Arrays.fill(counts, 0);
     values.clear();
     switch (function) {
       case SUM, AVG, STDDEV, STDVAR -> values.addByGroup(operand.values, groupOf, counts);

@@ -427,7 +427,7 @@ final class SelectedSeries {
 
   private void sample(Family family, ScrapeContext scrape, SampleNotes notes) {
     values.setSamples(family.values(), indexes);
-for (int i = 0; family.upperValues() != family.values() && i < indexes.length; i++) {
+    for (int i = 0; family.upperValues() != family.values() && i < indexes.length; i++) {
       family.copyValue(indexes[i], values, i);
     }
     problem = null;

@@ -185,8 +185,8 @@ final class StepWindow implements Stage {
             && value < Arithmetic.WHOLE_NUMBERS_END;
     if (isUsual) {
       if (!totals.addExactly(series, value - last)) {
-add(series, value - last, value - last);
-}
+        add(series, value - last, value - last);
+      }
       lastValues[series] = value;
     }
     return isUsual;
@@ -317,17 +317,17 @@ add(series, value - last, value - last);
     long startUs = past.timeUs(0);
     Span ofReadings = spanOf(scrape, past.ageUs(0), true);
     boolean areRates = scale == Scale.PER_SECOND && isOfCounters && leads == null;
-int written = 0;
-for (int i = 0; i < results.size(); i++) {
-if (lastSeenUs[i] <= startUs) {
-results.set(i, null);
-continue;
-} else if (areRates && written <= i) {
-written = results.setRates(i, totals, past.cells(), past.indexOf(0, 0), ofReadings);
-}
-if (i < written) {
-continue;
-} else if (leads == null) {
+    int written = 0;
+    for (int i = 0; i < results.size(); i++) {
+      if (lastSeenUs[i] <= startUs) {
+        results.set(i, null);
+        continue;
+      } else if (areRates && written <= i) {
+        written = results.setRates(i, totals, past.cells(), past.indexOf(0, 0), ofReadings);
+      }
+      if (i < written) {
+        continue;
+      } else if (leads == null) {
         write(results, i, ofReadings, scrape.doubtUs());
       } else {
         writeByStamps(results, i, !leads.isStampedSince(i, startUs), scrape);
@@ -393,7 +393,10 @@ continue;
     long shortestUs = Math.max(1, coveredUs - (hasDoubt ? past.doubtUs(0) : 0));
     long longestUs = coveredUs + (hasDoubt ? scrape.doubtUs() : 0);
     double unitUs = scale == Scale.PER_WINDOW ? (double) lengthUs : 1e6;
-Range divisor = new Range(Range.quotientAtMost((double) shortestUs, unitUs), 0 - Range.quotientAtMost((double) -longestUs, unitUs));
+    Range divisor =
+        new Range(
+            Range.quotientAtMost((double) shortestUs, unitUs),
+            0 - Range.quotientAtMost((double) -longestUs, unitUs));
     return new Span(
         scrape.feed(),
         past.timeUs(0),

@@ -26,12 +26,12 @@ final class Values {
   private static final double ABSENT = Double.longBitsToDouble(ABSENT_BITS);
 
   /** This is more than the relative error of a sum, a division and a product together. */
-private static final double ROUNDING = 0x1p-50;
+  private static final double ROUNDING = 0x1p-50;
 
-/** No span makes an amount within this factor of 1 overflow, or underflow. */
-private static final double ORDINARY = 0x1p500;
+  /** No span makes an amount within this factor of 1 overflow, or underflow. */
+  private static final double ORDINARY = 0x1p500;
 
-private final int size;
+  private final int size;
 
   /** Each value has one number here until some value is inexact, which most counts never are. */
   private double[] ends;
@@ -128,8 +128,8 @@ private final int size;
     ends = new double[2 * size];
     shift = 1;
     for (int i = 0; i < ends.length; i++) {
-ends[i] = single[i / 2];
-}
+      ends[i] = single[i / 2];
+    }
   }
 
   void clear() {
@@ -270,72 +270,74 @@ ends[i] = single[i / 2];
   }
 
   /** Sets its first values to some samples, and makes the others absent. */
-void setSamples(double[] samples, int[] indexes) {
-for (int i = 0; i < size; i++) {
-double sample = i < indexes.length ? samples[indexes[i]] : ABSENT;
-sample = Double.isNaN(sample) && i < indexes.length ? Double.NaN : sample;
-ends[(i << shift) + shift] = sample;
-ends[i << shift] = sample;
-}
-if (spans != null) {
-Arrays.fill(spans, null);
-}
-}
+  void setSamples(double[] samples, int[] indexes) {
+    for (int i = 0; i < size; i++) {
+      double sample = i < indexes.length ? samples[indexes[i]] : ABSENT;
+      sample = Double.isNaN(sample) && i < indexes.length ? Double.NaN : sample;
+      ends[(i << shift) + shift] = sample;
+      ends[i << shift] = sample;
+    }
+    if (spans != null) {
+      Arrays.fill(spans, null);
+    }
+  }
 
-/** Adds to a value if all the values are exact and stay so, and returns whether it did. */
-boolean addExactly(int index, double amount) {
-boolean isExact = shift == 0 && isExactSum(ends[index], amount);
-if (isExact) {
-ends[index] += amount;
-}
-return isExact;
-}
+  /** Adds to a value if all the values are exact and stay so, and returns whether it did. */
+  boolean addExactly(int index, double amount) {
+    boolean isExact = shift == 0 && isExactSum(ends[index], amount);
+    if (isExact) {
+      ends[index] += amount;
+    }
+    return isExact;
+  }
 
-/**
-* Sets values, from an index on, to the sums of two arrays over a span. It stops at the first sum
-* that is not an ordinary amount, and returns its index.
-*
-* @param offset where the values of the second array begin
-*/
-int setRates(int index, Values first, Values second, int offset, Span span) {
-if (shift == 0 || isRound(span.divisor().lo()) || isRound(span.divisor().hi())) {
-return index;
-}
-// The span is in doubt anyway, so a few more units in the last place save each division.
-double least = (1 - ROUNDING) / span.divisor().hi();
-double most = (1 + ROUNDING) / span.divisor().lo();
-for (int i = index; i < size; i++) {
-double lo = first.lo(i) + second.lo(offset + i);
-double hi = first.hi(i) + second.hi(offset + i);
-if (!isOrdinaryAmount(lo) || !isOrdinaryAmount(hi)) {
-return i;
-}
-ends[2 * i] = lo * least;
-ends[2 * i + 1] = hi * most;
-if (spans != null) {
-amounts().setSum(i, first, second, offset + i);
-spans[i] = span;
-}
-}
-return size;
-}
+  /**
+   * Sets values, from an index on, to the sums of two arrays over a span. It stops at the first sum
+   * that is not an ordinary amount, and returns its index.
+   *
+   * @param offset where the values of the second array begin
+   */
+  int setRates(int index, Values first, Values second, int offset, Span span) {
+    if (shift == 0 || isRound(span.divisor().lo()) || isRound(span.divisor().hi())) {
+      return index;
+    }
+    // The span is in doubt anyway, so a few more units in the last place save each division.
+    double least = (1 - ROUNDING) / span.divisor().hi();
+    double most = (1 + ROUNDING) / span.divisor().lo();
+    for (int i = index; i < size; i++) {
+      double lo = first.lo(i) + second.lo(offset + i);
+      double hi = first.hi(i) + second.hi(offset + i);
+      if (!isOrdinaryAmount(lo) || !isOrdinaryAmount(hi)) {
+        return i;
+      }
+      ends[2 * i] = lo * least;
+      ends[2 * i + 1] = hi * most;
+      if (spans != null) {
+        amounts().setSum(i, first, second, offset + i);
+        spans[i] = span;
+      }
+    }
+    return size;
+  }
 
-/** A quotient by such a number of seconds is often exact, and must then stay so. */
-private static boolean isRound(double seconds) {
-return (float) seconds == seconds;
-}
+  /** A quotient by such a number of seconds is often exact, and must then stay so. */
+  private static boolean isRound(double seconds) {
+    return (float) seconds == seconds;
+  }
 
-private static boolean isOrdinaryAmount(double amount) {
-return amount < ORDINARY && (amount > 1 / ORDINARY || amount == 0);
-}
+  private static boolean isOrdinaryAmount(double amount) {
+    return amount < ORDINARY && (amount > 1 / ORDINARY || amount == 0);
+  }
 
-/** Taking the larger number from a rounded sum is exact, so one of these tests shows any error. */
-private static boolean isExactSum(double first, double second) {
-double sum = first + second;
-return sum - first == second && sum - second == first;
-}
+  /**
+   * Taking the larger number from a rounded sum is exact, so one of these tests shows any error.
+   */
+  private static boolean isExactSum(double first, double second) {
+    double sum = first + second;
+    return sum - first == second && sum - second == first;
+  }
 
-/** Adds each value of another array to the value of its group, and counts those. */
+  /** Adds each value of another array to the value of its group, and counts those. */
   void addByGroup(Values other, int[] groupOf, int[] counts) {
     for (int i = 0; i < groupOf.length; i++) {
       if (!other.isPresent(i)) {
@@ -367,11 +369,11 @@ return sum - first == second && sum - second == first;
   /** Sets a value to the one that is present at its index in an array, plus one of another. */
   void setSum(int index, Values first, Values second, int from) {
     if (first.shift + second.shift == 0 && isExactSum(first.ends[index], second.ends[from])) {
-double sum = first.ends[index] + second.ends[from];
-store(index, sum, sum);
-return;
-}
-double lo = Range.sumAtMost(first.lo(index), second.lo(from));
+      double sum = first.ends[index] + second.ends[from];
+      store(index, sum, sum);
+      return;
+    }
+    double lo = Range.sumAtMost(first.lo(index), second.lo(from));
     if (!setIfFinite(index, lo, 0 - Range.sumAtMost(-first.hi(index), -second.hi(from)))) {
       set(index, first.get(index));
       add(index, second, from);
