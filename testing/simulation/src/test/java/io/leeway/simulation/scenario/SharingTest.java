@@ -168,10 +168,12 @@ class SharingTest {
     List<Host> both = answerers(scene.run(BEAT_US), "high");
     assertThat(both).hasSize(2);
 
+    long killedAtUs = scene.nowUs();
     both.get(0).kill();
 
     assertThat(
             answersTo("high", scene.run(4 * BEAT_US)).stream().map(Answer::timestampUs).distinct())
+        .filteredOn(timestampUs -> timestampUs > killedAtUs)
         .hasSize(4);
     assertThat(answerers(scene.run(BEAT_US), "high")).hasSize(2);
   }
