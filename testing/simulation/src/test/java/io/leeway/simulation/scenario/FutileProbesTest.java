@@ -12,7 +12,6 @@ import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A value that jumps at the very beat is reported as both values, and no probe can narrow that. */
 class FutileProbesTest {
@@ -25,7 +24,6 @@ class FutileProbesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 606: a formula that cannot be narrowed is still probed")
   void aRatioThatOneReadingKeepsTooWideIsNotProbed() {
     cluster.put("ratio", "sum(load) / sum(load{site=\"b\"}) within 5%");
     cluster.run(8 * BEAT_US);
