@@ -40,7 +40,9 @@ An entry with no command was decided by argument, or measured with a temporary p
 | --- | --- |
 | [who-counts](who-counts.md) | A record names one run of an agent, and each digest lists the runs that the roster does not describe. |
 | [trusted-code](trusted-code.md) | Policy code only proposes, and one small class at each tier makes the claim. *Cells keeps the rule, with other classes.* |
-| [lapsed-leases](lapsed-leases.md) | A report that comes after its lease does not count, and a change of the lease pauses answers. |
+| [lapsed-leases](lapsed-leases.md) | A report that comes after its lease does not count, and a change of the lease pauses answers. *The first half is replaced by late-is-not-lost.* |
+| [late-is-not-lost](late-is-not-lost.md) | A late report is evidence, and its answers stay widened. A region that is cut off is told of its own servers. |
+| [three-seeds](three-seeds.md) | Seeds that had failed are traced at the commits where they did. |
 | [missing-members](missing-members.md) | A missing server costs only its own range, and a query may tolerate some. |
 | [planned-absence](planned-absence.md) | Maintenance ends at a stated beat, automatic retirement is capped, and an inventory can only add members. |
 | [absent-metrics](absent-metrics.md) | A source is a member only for the metrics that it has had. |
@@ -75,6 +77,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [planet-traffic](planet-traffic.md) | Small frames on good paths have no parity, and empty amendments and old filter rules are not sent. *Cells replaced the filter rules with plans.* |
 | [spread](spread.md) | The operator can spread a fleet's reports over up to 350 ms. |
 | [time-is-proved](time-is-proved.md) | A digest counts only once a frame's arrival proves that its readings began before the instant. |
+| [covers-and-clocks](covers-and-clocks.md) | A report says how much lag it covers, and one relay's chronyd serves its site unasked. |
 
 ## Failover
 

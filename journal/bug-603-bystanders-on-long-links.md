@@ -44,3 +44,9 @@ Nor does the test show that case, since it holds up one coordinator's link while
 
 The ranking's seed, 9110020, passes or fails with unrelated changes, so it cannot serve as a test. `CostOfPrecisionTest.aRankingIsBoundedOverLongLinksWhenAnUnwatchedKeyJumpsCloseToItsLeaders` arranges such a key by script, and is expected to fail.
 Of eight such jumps, six cost one beat at round trips of 300 or 340 ms, and none did on short links.
+
+## A peer lends its confirmation
+
+That first remedy is now built. A coordinator that has confirmed the catalog after a beat sends its peers the revision that it saw. One that has the same history and has read that far knows every change that was acknowledged before the beat, which is all that its own confirmation would show.
+It takes the loan only while it is healthy, so one that is cut off from the catalog still says so from the next beat on. It costs at most one frame a beat between each two coordinators. The test in `LostPacketsTest` passes.
+It does not help a coordinator that has yet to read a new entry. The audit has not been run on lossy links since.

@@ -61,3 +61,9 @@ other work on the machine, took 14.6 s. We did not measure the change and the qu
 - That putting the queries during enrolment would hide their time. Both slowed down, and the whole took 20.2 s against 19.5.
 - That doing without the optimising compiler would help. Enrolment took 10.6 s, but the beats were then too slow: 21.5 s.
 - That new agents should say hello less often. We saw no gain, and took it out.
+
+## Claims that waited for their repeat
+
+Once enrolment had been limited to 1,000 runs in flight at each coordinator, a cold start took 27 s, and 10 s of that lay between healthy coordinators and an enrolled fleet. Claims beyond the limit were dropped, and a relay repeats its claims twice a beat.
+Relays that start together repeat together, so four coordinators enrolled 4,000 servers in each 0.9 s, however idle they were. Claims now wait for their turn, one batch for each zone, and the log still has only 1,000 at a time.
+In `ColdStartTest`, where computing is free, three coordinators enrol all of 12,000 servers in 0.9 s, against 3,000 before.

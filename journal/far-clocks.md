@@ -71,6 +71,8 @@ need a new rule of expiry, since it would otherwise expire with the previous bea
 
 ## A measured error
 
+*Relays and agents [now use it by default](covers-and-clocks.md#chrony-without-being-told).*
+
 With `clock_error = "chrony"` a host reads its error from chronyd. One such relay narrows the interval for its whole site. The
 protocol is one datagram each way, so the agent library needs no dependency. We tested the decoding on replies captured from
 chronyd 4.3, and have not run a cluster on it.

@@ -1,5 +1,7 @@
 # A report that is too late does not count
 
+*Replaced in part: [a late report is now evidence](late-is-not-lost.md), and its answers stay widened.*
+
 ## The problem
 
 A lease that runs out must yield a widened answer, even if a late report would have filled the gap. But a pause of a

@@ -21,7 +21,7 @@ record CollectionDeadlines(long firstDigestAtUs, long giveUpAtUs) {
       long startAtUs, long expectedAtUs, long slotsEndAtUs, long roundTripUs) {
     long giveUpAtUs =
         Math.max(
-            startAtUs + ReportTimes.giveUpUs(roundTripUs),
+            startAtUs + ReportTimes.giveUpUs(slotsEndAtUs - startAtUs, roundTripUs),
             slotsEndAtUs + ReportTimes.SHORTEST_ASKING_US);
     long firstDigestAtUs = Math.max(startAtUs, expectedAtUs) + ReportTimes.FIRST_DIGEST_US;
     return new CollectionDeadlines(

@@ -333,8 +333,8 @@ final class ReportCollector {
       boolean isLast = askedAtUs < deadlines.giveUpAtUs() && deadlines.giveUpAtUs() < nextAtUs;
       askAtUs = isLast ? deadlines.giveUpAtUs() : nextAtUs;
     } else {
-      askAtUs =
-          givenUp.isEmpty() || nextAtUs > atUs + ReportTimes.LAST_REQUEST_US ? NEVER : nextAtUs;
+      long lastAtUs = slotsEndAtUs + (givenUp.intersects(setAside) ? ReportTimes.LAST_DATING_US : ReportTimes.LAST_REQUEST_US);
+      askAtUs = givenUp.isEmpty() || nextAtUs > lastAtUs ? NEVER : nextAtUs;
     }
   }
 

@@ -141,7 +141,7 @@ final class Round {
     if (isBeat()) {
       BitSet all = relaySession.zone().occupied();
       context.sendToRelay(relaySession, new Poll(all, new Probe(instantUs, List.of())));
-      await(relaySession, nowUs, nowUs);
+      await(relaySession, nowUs);
     } else {
       poll(queries.asking(), Map.of(zone, relaySession), nowUs);
     }
@@ -342,18 +342,18 @@ final class Round {
       }
       RelaySession relaySession = context.relaySessions().get(zone.number());
       if (relaySession != null && accepts(relaySession)) {
-        await(relaySession, fromUs, nowUs);
+        await(relaySession, fromUs);
       } else {
         zoneTimeouts.await(zone.number(), 0, nowUs);
       }
     }
   }
 
-  private void await(RelaySession relaySession, long fromUs, long nowUs) {
+  private void await(RelaySession relaySession, long fromUs) {
     int zone = relaySession.zone().number();
     long roundTripUs = context.roundTripUs(relaySession);
     own.await(zone, roundTripUs, fromUs);
-    zoneTimeouts.await(zone, roundTripUs, nowUs);
+    zoneTimeouts.await(zone, roundTripUs, fromUs);
   }
 
   private void begin(TimeFix now) {

@@ -16,8 +16,8 @@ final class ZoneTimeouts {
   private long checkAtUs = Long.MAX_VALUE;
 
   /** Starts the wait for a zone, or starts it again for a new session. */
-  void await(int zone, long roundTripUs, long nowUs) {
-    long atUs = nowUs + AnswerTimes.zoneOverdueUs(roundTripUs);
+  void await(int zone, long roundTripUs, long fromUs) {
+    long atUs = fromUs + AnswerTimes.zoneOverdueUs(roundTripUs);
     overdueAtUs.put(zone, atUs);
     checkAtUs = Math.min(checkAtUs, atUs);
   }

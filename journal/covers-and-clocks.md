@@ -1,0 +1,39 @@
+# A report says how much lag it covers
+
+## The problem
+
+Noisy data over long links had become much less usable since `bbc28c73`. The cause was the fix of [bug 210](bug-210-slewed-and-paused-clocks.md): every reading covered the 15 ms before its instant, in case its agent's clock lagged by as much.
+A gauge that changes five times a second then spans a change on one server in thirteen, and on white noise that is too wide for most sums. A good clock on the relay did not remove it.
+
+## The rule
+
+The 15 ms were a promise of the protocol, and are now a field of the report. A report says for how long before its instant its readings held, and counts if it seems late by no more than that. Any cover is then safe, and its length is only a matter of cost.
+
+- A gauge that has not changed covers that time for nothing, up to 255 ms. So a busy relay accepts most of the reports that it reads late.
+- Across a change, an agent covers 1 ms. If that costs it a second report it covers four times as much, and the cover then shrinks by 3% a beat (`LagCover`).
+- An agent whose gauge steps within 1 ms of its readings asks the time, since drift of up to 8 ms would otherwise span the step.
+
+These are replays of `--planet --profile white_noise` with 6,000 sources for 60 s, seed 21, and `--clock-error 1ms`. Each is one run, and none had an offence. The last two steps above were measured only together.
+
+| | bounded | reports | sources send | with `--relay-clock-error 1ms`: bounded | reports |
+| --- | --- | --- | --- | --- | --- |
+| `bbc28c73`, which a paused host could deceive | 85.5% | 5.65 | 12.24 | | |
+| a cover of 15 ms | 59.8% | 5.89 | 12.41 | 76.2% | 5.59 |
+| a stated cover | 78.4% | 5.50 | 12.35 | 99.2% | 4.92 |
+
+By reading, the rest of the gap is the [proof of time](time-is-proved.md), whose margin of 5 ms widens the readings of a zone that has no clock. We kept it, and it now grows with the path's jitter, up to 20 ms.
+The unused part of the 15 ms used to be a margin too. In its place an owner asks up to 24 times for a digest that proves the time, where it asked eight times.
+
+An agent that believes its own wall clock still covers 15 ms, since its lag can hide in the drift since its last round trip. Readings of series also do, and claim no more.
+
+## chrony without being told
+
+Relays and agents ask chronyd wherever its config file exists. We first meant to believe any error that it gave. But chronyd knows nothing of a pause of its virtual machine until its next poll, and a believed clock is checked only to within the trip to the owner.
+That would have given up, by default, what the proof of time had won. So a measured error is used only where it narrows the time by over 30 ms, and not for 1,024 s after a heartbeat seems to come 5 ms faster than any before.
+`MeasuredClockTest` pauses such a relay for 12 to 120 ms. What stays assumed is a shorter pause, or one that a slower path hides from the same moment on. No cluster has run on a real chronyd.
+
+A zone's owner makes a standby active, once, if only that one has a clock. **An agent's clock does not serve its site,** since one server could then misplace all the others' readings.
+
+## A ceiling on traffic: not built
+
+A zone sends at most one report a beat for each of its groups, and probes beside them. With series a zone has about 0.75 groups for each source, so a ceiling under 10% would have to withhold groups that have left their filters, and their answers would be unusable.

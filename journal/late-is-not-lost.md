@@ -1,0 +1,46 @@
+# A late report is evidence
+
+This replaces the choice in [lapsed-leases](lapsed-leases.md). Its rules for a change of the lease still hold.
+
+## The problem
+
+On `restless`, where nothing fails and processes only stall for 0.4 or 0.6 s, 92% of answers were within their bound. A source whose report came 0.2 s late was barred for the whole beat, so every sum over it was opened to its declared range.
+Overload also fed itself. A report that a busy relay read 15 ms late cost three more datagrams, and the short sum that lacked it was given a new centre, which its return left again.
+
+## The rule
+
+Two things had been one: whether a value is known, and whether a lease held. They are now apart. A digest has a second bitmap, of the sources that are present but late. It travels in the partial with the zone, beside the summaries that it qualifies.
+`Certifier` turns a bounded result that has such a member into a widened one, with the reason `source_late`, and changes nothing else. So no client can miss the lapse, which is what ruled out "widen, then upgrade" before: no answer of that beat is ever bounded.
+
+## The steps
+
+These are replays of `restless` with 6,000 sources, seed 11, one run each. None had an offence.
+
+| change | within the bound | reports | sources send | orders |
+| --- | --- | --- | --- | --- |
+| none (`f152507e`) | 93.95% | 1.62 | 12.29 | 1.80 |
+| A late report counts, and a digest waits for it until 525 ms. A stalled relay echoes no time. | 99.05% | 1.59 | 12.24 | 0.60 |
+| A missing report is asked for until about 1 s. This run also has the flat data path and [stated covers](covers-and-clocks.md). | 99.90% | 1.57 | 12.29 | 0.57 |
+
+All that the second row lost was two beats at which a cut outlasted the 525 ms, after which nobody asked again.
+
+- **Waiting until 750 ms** would have mended those too, with less code. But the news of a dead server would then come at 750 ms, and tests hold it to 550. It came at 250 ms before, so that is a cost of this change.
+- **Asking for longer** would have spent a zone's budget of requests in five rounds. So after a round that nobody answers only eight sources are asked, and half as often once their leases have ended.
+- **A stalled relay** used to answer each waiting report with the time. The echo included the wait, so an agent with no clock of its own was then unsure of the time by the whole stall, at that beat and the next. Now the relay first only asks again.
+- **Amendments** are followed by a rest of three times what they took, up to 130 ms. A replay charges nothing for computing, and we did not measure this by itself.
+
+## What it uncovered
+
+Seed 7041 of the simulation, with frozen clocks, gave a wrong answer. An agent had stood still across an instant before it first knew the time, and placed the instant before its pause. That could always happen within 200 ms of a beat, and a second of asking made it likely.
+A reading now reaches up to the moment from which its agent has known the time (`BusyRelayTest`).
+
+## A region that is cut off
+
+A coordinator that heard neither the catalog, a peer nor half the fleet gave nothing, so as not to contradict the others. But `reported` of an unconfirmed answer promises nothing of the true value, and contradicts nobody.
+It now gives nothing only if it hears no relay at all. With three regions 80 ms apart and real processes, a client in the region had `reported` for 97% of a cut of 70 s, which is all of it after the last bounded answer.
+A zone whose owner is in another region stays silent, since no zone can move without the catalog.
+
+## Not built
+
+- **The kernel's time of arrival** would spare a stopped relay its second round of reports. Java 17 needs native code for it.
+- **A small reply in place of a second report** would prove the first one's time, and save an agent of series its work. It is one message all the same.

@@ -1,0 +1,12 @@
+# Three seeds that had failed untraced
+
+A seed gives another run once the code changes, so a pass proves nothing. Each of these was run again at the commit where it failed.
+
+| seed | commit | cause | outcome |
+| --- | --- | --- | --- |
+| 100171 | `f152507e` | A joining server made a new group of a ratio, whose divisor had no members there. The group was unavailable, which was true, but it named no member, and so nothing explained it. | Such a group now names the members that its other terms miss (`ApplicantsTest`). |
+| 100210 | `b74c8bdf` | A list that stayed in force still called a server's id taken after its zone had been given it. The server both reported and was missing. | `d30de361` had mended it. With that commit alone applied, the same answer is right (`StaleListTest`). |
+| 3129, without churn | `3a066aa1` | An alert's answer waited in a queue for its page to be recorded, while the lease changed, and left the queue 54 ms after it had expired. | The queue went with the [redesign of pages](pages.md). An answer is now given in the poll that checks its expiry (`LeaseChangeTest`). |
+
+A fourth, 2100623 with `--large` at `f152507e`, kept a departed server missing between beats for good. A zone's list between beats adds to the one before it. When it overtook its beat's own list at every beat, it handed the old run on for ever.
+A list now adds only what was given since the last whole one (`StaleListTest`).
