@@ -333,7 +333,11 @@ final class ReportCollector {
       boolean isLast = askedAtUs < deadlines.giveUpAtUs() && deadlines.giveUpAtUs() < nextAtUs;
       askAtUs = isLast ? deadlines.giveUpAtUs() : nextAtUs;
     } else {
-      long lastAtUs = slotsEndAtUs + (givenUp.intersects(setAside) ? ReportTimes.LAST_DATING_US : ReportTimes.LAST_REQUEST_US);
+      long lastAtUs =
+          slotsEndAtUs
+              + (givenUp.intersects(setAside)
+                  ? ReportTimes.LAST_DATING_US
+                  : ReportTimes.LAST_REQUEST_US);
       askAtUs = givenUp.isEmpty() || nextAtUs > lastAtUs ? NEVER : nextAtUs;
     }
   }

@@ -38,7 +38,9 @@ public final class ReportTimes {
   /** The farthest relay stops asking then, for the news of a missing source to arrive when due. */
   public static final long GIVE_UP_US = AnswerTimes.LOCAL_DUE_US - LONGEST_ONE_WAY_US;
 
-  /** A missing report is asked for until this long after the slots, to narrow the beat's answers. */
+  /**
+   * A missing report is asked for until this long after the slots, to narrow the beat's answers.
+   */
   public static final long LAST_REQUEST_US = Timetable.FLAG_WITHIN_US - SPREAD_US - RETRY_US;
 
   /** One that came and must be dated again is asked for longer, since its source is alive. */
@@ -77,14 +79,12 @@ public final class ReportTimes {
 
   /**
    * Returns how long a digest waits for a report. A late report is still evidence, so that is for
-   * as long as the news of its absence can be in the answers when they are due. A wide spread of the
-   * slots puts that off.
+   * as long as the news of its absence can be in the answers when they are due. A wide spread of
+   * the slots puts that off.
    */
   public static long giveUpUs(long slotsEndUs, long roundTripToOwnerUs) {
     long dueUs = AnswerTimes.LOCAL_DUE_US + Math.max(0, slotsEndUs - SPREAD_US);
-    return Math.max(
-        GIVE_UP_US,
-        Math.min(dueUs - RETRY_US, giveUpDatingUs(roundTripToOwnerUs)));
+    return Math.max(GIVE_UP_US, Math.min(dueUs - RETRY_US, giveUpDatingUs(roundTripToOwnerUs)));
   }
 
   /**
