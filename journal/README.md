@@ -26,6 +26,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [histogram-quantiles](histogram-quantiles.md) | A histogram's quantile is Prometheus's number, and relays filter the rank that remains at each edge near it. |
 | [sharing-between-coordinators](sharing-between-coordinators.md) | In a small cluster every coordinator gets every partial. They share a sum's width by their noise. |
 | [sharing-the-queries](sharing-the-queries.md) | In a large cluster a coordinator answers its share and what its clients want, with no extra hop. |
+| [cost-of-answers](cost-of-answers.md) | Many queries are shared at any size, an alert has two answerers, and rankings work in arrays. |
 | [many-queries](many-queries.md) | Enrolment and confirmations no longer flood the catalog, and members are listed only when asked for. 240,000 sources with 50,000 queries still do not fit. |
 | [estimates](estimates.md) | Estimates follow the truth between beats, within a budget of messages. *They were off by default until one-budget.* |
 | [series-through-the-cluster](series-through-the-cluster.md) | Relays combine server expressions for each group at every beat, with no filters, and list only the keys that may lead a ranking. *Superseded by cells, which filters them.* |
@@ -133,6 +134,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [client-expiry](client-expiry.md) | A client judges expiry by an upper bound on the coordinator's clock. |
 | [near-clients](near-clients.md) | Clients prefer the nearest coordinator, and wait by its round trip. |
 | [client-memory](client-memory.md) | Clients forget old notices and TLS sessions. |
+| [questions](questions.md) | A one-off question is a hidden query that its coordinator puts and deletes, and Prometheus's API is served by such questions. |
 | [console](console.md) | The console redraws from its data five times a second, so it cannot show an expired answer. |
 | [lost-redundancy](lost-redundancy.md) | The status surveys the cluster when it is asked, and the catalog remembers each zone's pair of relays. |
 | [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which was the only memory of what is firing until [episodes](bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |
