@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Takes real daemons through a rolling restart, and then through a bad deploy beside a real Prometheus.
+"""Takes real daemons through a rolling restart, and a bad deploy beside a real Prometheus.
 
-Every other daemon is killed, and the rest are stopped. The test passes if a tolerant rate is 99% usable
-meanwhile and always holds the true rate, and if the deploy's alert fires within 10 s of Prometheus's.
-It uses only loopback, takes about two windows, and leaves nothing running.
+Every other daemon is killed, and the rest are stopped. The test passes if a tolerant rate is 99%
+usable meanwhile and always holds the true rate, and if the deploy's alert fires within 10 s of
+Prometheus's. It uses only loopback, takes about two windows, and leaves nothing running.
 """
 
 from __future__ import annotations
@@ -79,7 +79,7 @@ class Server:
 def await_usable(client: Client, query: str, patience_s: float) -> float:
     began_s = time.monotonic()
     while client.answer(query).usable is None:
-        assert time.monotonic() - began_s < patience_s, f"{query} is not usable: {client.answer(query)}"
+        assert time.monotonic() - began_s < patience_s, client.answer(query)
         time.sleep(0.1)
     return time.monotonic() - began_s
 
@@ -95,11 +95,13 @@ def restart_in_turn(client: Client, servers: list[Server], pause_s: float) -> fl
     truth = REQUESTS_PER_S * len(servers)
     for answer in answers:
         # The margin is for the pages' rounding to whole requests.
-        assert answer.interval is None or answer.interval.lo - 1 <= truth <= answer.interval.hi + 1, answer
+        interval = answer.interval
+        assert interval is None or interval.lo - 1 <= truth <= interval.hi + 1, answer
     return sum(answer.usable is not None for answer in answers) / len(answers)
 
 
-def deploy(client: Client, servers: list[Server], query_url: str, patience_s: float) -> dict[str, float]:
+def deploy(client: Client, servers: list[Server], query_url: str,
+           patience_s: float) -> dict[str, float]:
     """Returns after how many seconds each system's alert fired."""
     began_s = time.monotonic()
     for server in servers:
@@ -134,7 +136,8 @@ def run(processes: Processes, options: argparse.Namespace) -> None:
     assert share >= 0.99
     fired = deploy(client, servers, f"{prometheus}/api/v1/query?{urlencode({'query': errors})}",
                    2 * options.window)
-    print("The alert fired", ", and ".join(f"in {name} after {s:.1f} s" for name, s in fired.items()))
+    for name, after_s in fired.items():
+        print(f"The alert fired in {name} after {after_s:.1f} s.")
     assert fired["Leeway"] <= fired["Prometheus"] + 10
 
 
@@ -143,7 +146,7 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=20)
     parser.add_argument("--window", type=int, default=300, help="in seconds")
     parser.add_argument("--pause", type=float, default=8, help="seconds between restarts")
-    parser.add_argument("--no-state", action="store_true", help="show what happens without state_dir")
+    parser.add_argument("--no-state", action="store_true", help="do without state_dir")
     options = parser.parse_args()
     run_in_temporary_folder(lambda processes: run(processes, options))
 
