@@ -43,7 +43,7 @@ Taking a page's usual lines from their bytes cut parsing from 3.9 ms to 2.2 in t
 ## Traps that we met
 
 - **An input that has closed** was invisible to a new expression, which was harmless while that had to wait a whole window. Closed feeds are now remembered, and are in the checkpoint.
-- **Playing just one window's worth was not enough.** The exact fuzzer, given a new question at each step, found a series that was away at the window's start and so passed for a new one. Playing now begins at its last sample.
+- **Playing just one window's worth was not enough.** The exact fuzzer, given a new question at each step, found a series that was away at the window's start and so passed for a new one. Playing now begins at its last sample. Our first mend did so only if it had already come back, and new seeds found one that came back a scrape later.
 - **A crash loses samples that the agent had read,** and one may have been the spike that an alert is firing for. So only offsets and sums of rises bridge a crash.
 
 Partial windows for a new server are not built. An agent cannot tell a new id from a lost history, so its relay would have to tell it.

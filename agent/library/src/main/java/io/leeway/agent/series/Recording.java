@@ -173,17 +173,17 @@ final class Recording {
 
   /**
    * Returns the scrape with which a window must begin if it is to look back so far, and to know
-   * each series that has come back after so long an absence.
+   * each series that may come back after so long an absence.
    */
   long startFor(String metric, long reachUs, long absenceUs, Feed feed, WorkBudget budget) {
     long start = startFor(metric, reachUs, feed);
     Track track = byMetric.get(metric);
-    if (reachUs == 0 || track == null || !track.hasChangedSince(start)) {
-      return start;
-    }
-    long earliest = startFor(metric, reachUs + absenceUs, feed);
-    budget.spendOnFilling((next() - earliest) * track.series().size() / SKIMMED_PER_SAMPLE);
-    return track.startBeforeAbsences(earliest, start, next());
+    long earliest = reachUs == 0 ? start : startFor(metric, reachUs + absenceUs, feed);
+if (earliest == start || track == null || !track.hasChangedSince(earliest)) {
+return start;
+}
+    budget.spendOnFilling((start - earliest) * track.series().size() / SKIMMED_PER_SAMPLE);
+    return track.startBeforeAbsences(earliest, start);
   }
 
   private long startFor(String metric, long reachUs, Feed feed) {
