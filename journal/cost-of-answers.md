@@ -18,6 +18,26 @@ Each of up to five coordinators answered every query, and any number answered ev
 | The history finds a track by its place in the last answer. | Spelling each point's labels for Prometheus, and four lookups. |
 | Only new queries, and those that a coordinator answers away from their homes, are reviewed. | Two lookups by id for every query, at each beat and up to four times a second during puts. |
 
+## Measured
+
+Replays of `bench generate --series --living --sources 3000 --queries 1500 --seconds 50 --seed 73`, one run each, with counters around `QueryEvaluator.advance`. That includes merging and tuning.
+Each figure is for one beat, as the mean of eight. The counts are exact, but the machine was overloaded, and the times are good only to some 20%.
+
+| who answers | coordinators | groups drafted | by the busiest | processor time | of the busiest | allocated |
+| --- | --- | --- | --- | --- | --- | --- |
+| all answer everything | 4 | 12,752 | 3,280 | 577 ms | 153 ms | 270 MB |
+| queries are shared, and all answer alerts | 4 | 6,870 | 1,774 | 341 ms | 93 ms | 132 MB |
+| and an alert has two answerers | 4 | 6,250 | 1,723 | 372 ms | 106 ms | 137 MB |
+| queries are shared, and all answer alerts | 8 | 10,359 | 1,480 | 485 ms | 82 ms | 244 MB |
+| and an alert has two answerers | 8 | 7,903 | 1,115 | 417 ms | 72 ms | 223 MB |
+
+**Twice the coordinators leave the busiest with 65% of its groups, and not half.** A client is then less often at its query's home, and the queries that pick from one shared term all have one home.
+
+In another replay, of 2,000 servers, the drafts of four successive beats took 2,060 ms before the changes to drafts and vectors, and 824 ms after. Flat merging of partials came between those two runs, so the gain is not theirs alone.
+A group still costs some 50 us and 20 KB, most of it in the rankings' keys, so this is far from the floor of a few microseconds.
+
+The changes to the history and to reviews have not been timed. In a profile of real processes with 20,000 servers, reviews had been 8% of a coordinator's samples, the history 1.4% and JSON under 1%, so JSON was left alone.
+
 ## Options
 
 **Which coordinators answer an alert.** Two are enough for a page, but a client that turned to a third would find a `for` unknown for its whole length. The rows of [pages](pages.md) already say which alerts are waiting or firing,
