@@ -34,6 +34,7 @@ public final class Key implements Comparable<Key> {
   private static final int OBJECT_BYTES = 48;
 
   private static final int MAX_EDGES = 4;
+  private static final int BITS_OF_A_COARSE_EDGE = 34;
   private static final int LENGTH_OF_AN_EDGE = 4;
 
   private final List<String> values;
@@ -155,8 +156,7 @@ public final class Key implements Comparable<Key> {
     out.list(values, (value, to) -> to.frontCoded(value));
     out.unsigned(edges.length);
     for (double edge : edges) {
-      // The bits are reversed, so that the zeros at the end of a coarse edge take no room.
-      out.shared(edge, (first, to) -> to.signed(Long.reverse(Double.doubleToLongBits(first))));
+      writeEdge(edge, out);
     }
   }
 
@@ -170,10 +170,29 @@ public final class Key implements Comparable<Key> {
     WireReader.require(count <= MAX_EDGES, "a key has too many edges");
     double[] edges = count == 0 ? NO_EDGES : new double[count];
     for (int index = 0; index < count; index++) {
-      edges[index] =
-          in.shared(Double.class, from -> Double.longBitsToDouble(Long.reverse(from.signed())));
+      edges[index] = readEdge(in);
     }
-    return labels.withEdges(edges);
+    return count == 0 ? labels : new Key(labels, edges);
+  }
+
+  /**
+   * A coarse edge is written with its bits reversed, so that the zeros at its end take no room. Any
+   * other is spelt once in a message.
+   */
+  private static void writeEdge(double edge, WireWriter out) {
+    long reversed = Long.reverse(Double.doubleToLongBits(edge));
+    if (reversed >>> BITS_OF_A_COARSE_EDGE == 0) {
+      out.unsigned(reversed + 1);
+    } else {
+      out.unsigned(0).shared(edge, (first, to) -> to.float64(first));
+    }
+  }
+
+  private static double readEdge(WireReader in) {
+    long head = in.unsigned();
+    return head == 0
+        ? in.shared(Double.class, WireReader::float64)
+        : Double.longBitsToDouble(Long.reverse(head - 1));
   }
 
   private static Key checked(List<String> values) {

@@ -115,6 +115,16 @@ class RowsTest {
     assertThat(read).isEqualTo(values);
   }
 
+  @Property
+  void edgesAreReadAsTheyWereWritten(@ForAll double edge) {
+    Key key = Key.of("a").withEdges(edge, edge, Double.NEGATIVE_INFINITY, Double.NaN);
+    WireWriter out = new WireWriter();
+    key.writeFrontCoded(out);
+
+    Key read = Bytes.of(out.toBytes()).decode(Key::readFrontCoded);
+ assertThat(read).isEqualTo(key);
+  }
+
   @Example
   void aKeyHasOneNumberHoweverItIsMade() {
     KeyTable keys = new KeyTable();
