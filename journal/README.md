@@ -26,6 +26,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [histogram-quantiles](histogram-quantiles.md) | A histogram's quantile is Prometheus's number, and relays filter the rank that remains at each edge near it. |
 | [sharing-between-coordinators](sharing-between-coordinators.md) | In a small cluster every coordinator gets every partial. They share a sum's width by their noise. |
 | [sharing-the-queries](sharing-the-queries.md) | In a large cluster a coordinator answers its share and what its clients want, with no extra hop. |
+| [cost-of-answers](cost-of-answers.md) | Many queries are shared at any size, an alert has two answerers, and rankings work in arrays. |
 | [many-queries](many-queries.md) | Enrolment and confirmations no longer flood the catalog, and members are listed only when asked for. 240,000 sources with 50,000 queries still do not fit. |
 | [estimates](estimates.md) | Estimates follow the truth between beats, within a budget of messages. *They were off by default until one-budget.* |
 | [series-through-the-cluster](series-through-the-cluster.md) | Relays combine server expressions for each group at every beat, with no filters, and list only the keys that may lead a ranking. *Superseded by cells, which filters them.* |
@@ -40,7 +41,9 @@ An entry with no command was decided by argument, or measured with a temporary p
 | --- | --- |
 | [who-counts](who-counts.md) | A record names one run of an agent, and each digest lists the runs that the roster does not describe. |
 | [trusted-code](trusted-code.md) | Policy code only proposes, and one small class at each tier makes the claim. *Cells keeps the rule, with other classes.* |
-| [lapsed-leases](lapsed-leases.md) | A report that comes after its lease does not count, and a change of the lease pauses answers. |
+| [lapsed-leases](lapsed-leases.md) | A report that comes after its lease does not count, and a change of the lease pauses answers. *The first half is replaced by late-is-not-lost.* |
+| [late-is-not-lost](late-is-not-lost.md) | A late report is evidence, and its answers stay widened. A region that is cut off is told of its own servers. |
+| [three-seeds](three-seeds.md) | Seeds that had failed are traced at the commits where they did. |
 | [missing-members](missing-members.md) | A missing server costs only its own range, and a query may tolerate some. |
 | [planned-absence](planned-absence.md) | Maintenance ends at a stated beat, automatic retirement is capped, and an inventory can only add members. |
 | [absent-metrics](absent-metrics.md) | A source is a member only for the metrics that it has had. |
@@ -48,6 +51,8 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [exact-agent](exact-agent.md) | The agent calculates in intervals, a wild sample leaves no trace in its windows, and one fuzzer holds it to an exact reference. |
 | [agent-memory](agent-memory.md) | Exact arithmetic cost the fleet its time through the collector, so series share their server's labels and exact values keep one end. |
 | [split-collections](split-collections.md) | An OTLP collection is used once its requests have stopped, and a series that it leaves out is awaited. *Superseded by otlp-without-guesses.* |
+| [agents-remember](agents-remember.md) | An agent records its scrapes without loss and plays them to a new window. A checkpoint is that recording, and a restart is a gap in it. |
+| [flat-agent](flat-agent.md) | An agent's results go to the wire as rows, and a window with matchers borrows from the one over its whole metric. What is left is cache misses. |
 | [agent-budgets](agent-budgets.md) | An agent suspends the expression that takes too much memory or work, and not the selector that it shares. |
 | [values-outside-the-range](values-outside-the-range.md) | A reported value counts as it is, even outside its declared range. *Since cells, only an infinite one opens an interval.* |
 | [binary-ticks](binary-ticks.md) | A tick is a power of two, so whole numbers are exact. *Superseded by cells, whose values are doubles.* |
@@ -75,6 +80,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [planet-traffic](planet-traffic.md) | Small frames on good paths have no parity, and empty amendments and old filter rules are not sent. *Cells replaced the filter rules with plans.* |
 | [spread](spread.md) | The operator can spread a fleet's reports over up to 350 ms. |
 | [time-is-proved](time-is-proved.md) | A digest counts only once a frame's arrival proves that its readings began before the instant. |
+| [covers-and-clocks](covers-and-clocks.md) | A report says how much lag it covers, and one relay's chronyd serves its site unasked. |
 
 ## Failover
 
@@ -130,6 +136,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [client-expiry](client-expiry.md) | A client judges expiry by an upper bound on the coordinator's clock. |
 | [near-clients](near-clients.md) | Clients prefer the nearest coordinator, and wait by its round trip. |
 | [client-memory](client-memory.md) | Clients forget old notices and TLS sessions. |
+| [questions](questions.md) | A one-off question is a hidden query that its coordinator puts and deletes, and Prometheus's API is served by such questions. |
 | [console](console.md) | The console redraws from its data five times a second, so it cannot show an expired answer. |
 | [lost-redundancy](lost-redundancy.md) | The status surveys the cluster when it is asked, and the catalog remembers each zone's pair of relays. |
 | [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which was the only memory of what is firing until [episodes](bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |

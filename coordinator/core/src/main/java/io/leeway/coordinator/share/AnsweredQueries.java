@@ -58,6 +58,9 @@ public final class AnsweredQueries {
   /** Clients have asked for these since the last poll, and they are not answered yet. */
   private final BitSet requested = new BitSet();
 
+  /** The queries that may be wanted here although nobody has asked, since they are new. */
+  private final BitSet unreviewed = new BitSet();
+
   private boolean reviewDue = true;
   private boolean placementChanged;
   private long homesRegistryVersion = -1;
@@ -152,10 +155,14 @@ public final class AnsweredQueries {
     registry.setShared(!isSmall);
     if (nowUs >= mayReviewAtUs && areHomesStale(roster)) {
       mayReviewAtUs = nowUs + SharingTimes.reviewGapUs(registry.queries().size());
+      if (placementChanged) {
+        // The whole catalog may have been replaced, and its pages with it.
+        unreviewed.or(registry.numbers());
+      }
       placementChanged = false;
       homesRegistryVersion = registry.version();
       homesRosterVersion = roster.version();
-      homes.update(roster, placement);
+      unreviewed.or(homes.update(roster, placement));
       reviewDue = true;
     }
     boolean wantsAll = isSmall || interest.includesAll(nowUs);
@@ -169,7 +176,7 @@ public final class AnsweredQueries {
     if (wantsAll) {
       subscription.changeToAll();
     } else if (reviewDue || areAll()) {
-      share = findShare();
+      share = findShare(before);
       if (!times.get().hasTimeForFeedback()) {
         share.or(findWithMembersHere(roster, placement));
       }
@@ -205,13 +212,19 @@ public final class AnsweredQueries {
         || roster.version() != homesRosterVersion;
   }
 
-  private BitSet findShare() {
+  /** Any other query comes to be wanted only by being requested. */
+  private BitSet findShare(BitSet before) {
     BitSet found = homes.numbers();
-    for (LiveQuery query : registry.queries()) {
-      if (interest.includes(query.standing().id()) || pages.mustFollow(query.standing())) {
-        found.set(query.number());
-      }
-    }
+    unreviewed.or(before);
+    unreviewed.or(requested);
+    unreviewed.andNot(found);
+    unreviewed.stream()
+        .mapToObj(registry::withNumber)
+        .filter(Objects::nonNull)
+        .filter(
+            query -> interest.includes(query.standing().id()) || pages.mustFollow(query.standing()))
+        .forEach(query -> found.set(query.number()));
+    unreviewed.clear();
     return found;
   }
 
