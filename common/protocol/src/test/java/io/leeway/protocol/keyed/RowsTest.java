@@ -122,7 +122,7 @@ class RowsTest {
     key.writeFrontCoded(out);
 
     Key read = Bytes.of(out.toBytes()).decode(Key::readFrontCoded);
- assertThat(read).isEqualTo(key);
+    assertThat(read).isEqualTo(key);
   }
 
   @Example
