@@ -38,6 +38,9 @@ under `RelaySession.apply`, `LocalAggregator`, `Partial`, `Summaries`, `PartialM
 | of which searching for subjects | 133 | 16 |
 | merging and completing terms | 691 | 470 |
 
+With series (`--series --living --sources 3000 --queries 1000 --seconds 80 --seed 12`), the two builds ran side by side on a machine that was very busy.
+The stage went from 1,388 samples and 11.8 GB at f152507e to 748 samples and 2.2 GB at 152b9227. No replay of 60,000 servers was made.
+
 Each change answered a line of a profile:
 
 | change | what it had cost |
