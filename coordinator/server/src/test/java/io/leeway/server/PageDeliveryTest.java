@@ -140,9 +140,11 @@ class PageDeliveryTest {
 
   @Test
   void aPostThatStallsStartsNoPageFromAnAnswerThatHasExpired() throws Exception {
-Incident incident = fire(cluster);
-// A page is rightly posted again when its servers are named, even while it is closing.
-await(() -> alertmanager.active(HOT), active -> active.stream().anyMatch(page -> page.get("annotations").has("servers")));
+    Incident incident = fire(cluster);
+    // A page is rightly posted again when its servers are named, even while it is closing.
+    await(
+        () -> alertmanager.active(HOT),
+        active -> active.stream().anyMatch(page -> page.get("annotations").has("servers")));
     alertmanager.postsResume = new CompletableFuture<>();
     incident.client().putQuery("Other", "max(load) > 1");
     await(() -> alertmanager.isStalled, stalled -> stalled);
