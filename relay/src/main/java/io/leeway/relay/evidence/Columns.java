@@ -1,5 +1,8 @@
 package io.leeway.relay.evidence;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -120,7 +123,7 @@ public final class Columns {
   private final Map<Integer, Set<Key>> pickedKeys = new HashMap<>();
 
   /** By the id of such a column's expression, the sources that have too many keys for it. */
-  private final Map<Long, BitSet> overflowing = new TreeMap<>();
+  private final Long2ObjectMap<BitSet> overflowing = new Long2ObjectOpenHashMap<>();
 
   /** By column, its shards, once any source has needed them. */
   private final Map<Integer, List<Shard>> shards = new HashMap<>();
@@ -181,10 +184,7 @@ public final class Columns {
 
   /** Notes whether a source has too many keys for an expression, so that it needs its shards. */
   void noteOverflow(int source, long expression, boolean overflows) {
-    BitSet known =
-        overflows || !overflowing.isEmpty()
-            ? overflowing.computeIfAbsent(expression, first -> new BitSet())
-            : null;
+    BitSet known = overflows ? overflowing.computeIfAbsent(expression, (long first) -> new BitSet()) : overflowing.get(expression);
     if (known != null && known.get(source) != overflows && isOrderedOf(source, expression)) {
       known.set(source, overflows);
       hasNewOverflow |= overflows;

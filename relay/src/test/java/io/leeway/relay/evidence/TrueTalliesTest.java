@@ -1,5 +1,9 @@
 package io.leeway.relay.evidence;
 
+import java.util.stream.Collectors;
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,7 +66,7 @@ class TrueTalliesTest {
   private final DigestChecker checker =
       new DigestChecker(
           new Assignment(1, true, Timetable.DEFAULT, ReportTimes.SPREAD_US, List.of(LOAD), roster));
-  private final InstantReports reports = new InstantReports(0, roster, List.of(LOAD));
+  private InstantReports reports = new InstantReports(0, roster, List.of(LOAD));
   private final List<Plan.Addition> subjects = new ArrayList<>();
 
   @Test
@@ -181,6 +185,45 @@ class TrueTalliesTest {
         .isEqualTo(Range.exactly(TERMS + 1));
   }
 
+  @Test
+  void aLastValueOutlastsItsReportAndEachLaterOneThatLacksIt() {
+    List<Question> asked = IntStream.range(0, 4).mapToObj(n -> questionOf("topk(1, sum by (k) (m" + n + "))")).toList();
+    asked.forEach(question -> addSubject(question, 0, 1));
+    tally();
+    for (int n = 0; n < asked.size(); n++) {
+      reports = new InstantReports(n + 1, roster, List.of(LOAD));
+      ExpressionReading reading = ExpressionReading.of(List.of(KeyedValue.of(Key.of("k" + n), n, n)));
+      report(0, member(0), Reading.UNKNOWN, Map.of(asked.get(n).expression().id(), reading));
+      checker.tally(reports, Collections.nCopies(asked.size(), Listing.ALL).toArray(Listing[]::new));
+    }
+
+    List<Recall.Item> items = asked.stream().map(question -> new Recall.Item("s0", question.key())).toList();
+
+    assertThat(checker.recall(new Recall("c", 0, 9, items)).values())
+        .flatExtracting(Recalled.LastValue::values)
+        .isEqualTo(IntStream.range(0, 4).mapToObj(n -> KeyedValue.of(Key.of("k" + n), n, n)).toList());
+  }
+
+  @Test
+  void readingsThatAreTooManyToKeepDecodedStillAddUpExactly() {
+    List<Question> asked = IntStream.range(0, 5).mapToObj(n -> questionOf("topk(1, sum by (k) (m" + n + "))")).toList();
+    asked.forEach(question -> addSubjectOfAll(question, 0));
+    for (int source = 0; source < roster.size(); source++) {
+      double value = source;
+      ExpressionReading reading = ExpressionReading.of(IntStream.range(0, KEYS).mapToObj(key -> KeyedValue.of(Key.of("" + key), value, value)).toList());
+      report(source, member(source), Reading.UNKNOWN, asked.stream().collect(Collectors.toMap(question -> question.expression().id(), question -> reading)));
+    }
+    assertThat(asked.size() * KEYS * roster.size()).isGreaterThan(ZoneBudget.ofHeap(ZoneBudget.USUAL_HEAP_BYTES).cells());
+
+    TrueTallies truth = tally();
+
+    for (int number = 0; number < asked.size(); number++) {
+      assertThat(KeyedSummary.of(truth.all().values(), number).listed())
+          .hasSize(KEYS)
+          .allMatch(sum -> sum.range().equals(Range.exactly(TERMS * (TERMS + 1) / 2.0)));
+    }
+  }
+
   /** The subject has every source, or all but one if that is not the first. */
   private void addSubjectOfAll(Question question, int except) {
     BitSet sources = new BitSet();
@@ -221,7 +264,7 @@ class TrueTalliesTest {
     reports.add(
         source,
         new SourceReport(
-            new Report(declared.id(), 1, 0, 0, 0, false, false, List.of(gauge)),
+            new Report(declared.id(), 1, 0, reports.instantUs(), 0, false, false, List.of(gauge)),
             declared,
             declared.fingerprint(),
             List.of(LOAD.name()),
