@@ -201,7 +201,15 @@ while (layout.plans() < digest.changes().plans()) {
             "space.claims.contains(number, truth.all(), space.index)",
             "true")),
     A_KEY_THAT_IS_LISTED_TWICE_PASSES_THE_CHECK(
-        "AnyProposal", new Patch("protocol.keyed.RowIndex", "return areDistinct;", "return true;")),
+        "AnyProposal", new Patch("protocol.keyed.RowIndex", "int rest = claim.rest(row);",
+            """
+            index(claim, row);
+            Rows once = new Rows(claim.keys());
+            for (int cell = start; cell < end; cell++) if (find(claim.key(cell)) == cell) once.add(claim, cell);
+            once.close(row, claim.lo(claim.rest(row)), claim.hi(claim.rest(row)), claim.possibly(claim.rest(row)));
+            claim = once;
+            int rest = claim.rest(row);
+            """)),
     ONLY_THE_RELAY_APPLIES_A_SCALE_FACTOR(
         "AnyProposal",
         new Patch(
