@@ -33,6 +33,7 @@
     <dependency>
       <groupId>io.leeway</groupId>
       <artifactId>leeway-protocol</artifactId>
+      <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
