@@ -1,8 +1,5 @@
 package io.leeway.relay.evidence;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -20,6 +17,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -184,7 +183,10 @@ public final class Columns {
 
   /** Notes whether a source has too many keys for an expression, so that it needs its shards. */
   void noteOverflow(int source, long expression, boolean overflows) {
-    BitSet known = overflows ? overflowing.computeIfAbsent(expression, (long first) -> new BitSet()) : overflowing.get(expression);
+    BitSet known =
+        overflows
+            ? overflowing.computeIfAbsent(expression, (long first) -> new BitSet())
+            : overflowing.get(expression);
     if (known != null && known.get(source) != overflows && isOrderedOf(source, expression)) {
       known.set(source, overflows);
       hasNewOverflow |= overflows;

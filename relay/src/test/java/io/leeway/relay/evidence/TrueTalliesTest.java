@@ -1,15 +1,13 @@
 package io.leeway.relay.evidence;
 
-import java.util.stream.Collectors;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.RangeCheck;
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.UnknownSources;
 import io.leeway.model.keyed.Combination;
@@ -45,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -187,33 +186,54 @@ class TrueTalliesTest {
 
   @Test
   void aLastValueOutlastsItsReportAndEachLaterOneThatLacksIt() {
-    List<Question> asked = IntStream.range(0, 4).mapToObj(n -> questionOf("topk(1, sum by (k) (m" + n + "))")).toList();
+    List<Question> asked =
+        IntStream.range(0, 4)
+            .mapToObj(n -> questionOf("topk(1, sum by (k) (m" + n + "))"))
+            .toList();
     asked.forEach(question -> addSubject(question, 0, 1));
     tally();
     for (int n = 0; n < asked.size(); n++) {
       reports = new InstantReports(n + 1, roster, List.of(LOAD));
-      ExpressionReading reading = ExpressionReading.of(List.of(KeyedValue.of(Key.of("k" + n), n, n)));
+      ExpressionReading reading =
+          ExpressionReading.of(List.of(KeyedValue.of(Key.of("k" + n), n, n)));
       report(0, member(0), Reading.UNKNOWN, Map.of(asked.get(n).expression().id(), reading));
-      checker.tally(reports, Collections.nCopies(asked.size(), Listing.ALL).toArray(Listing[]::new));
+      checker.tally(
+          reports, Collections.nCopies(asked.size(), Listing.ALL).toArray(Listing[]::new));
     }
 
-    List<Recall.Item> items = asked.stream().map(question -> new Recall.Item("s0", question.key())).toList();
+    List<Recall.Item> items =
+        asked.stream().map(question -> new Recall.Item("s0", question.key())).toList();
 
     assertThat(checker.recall(new Recall("c", 0, 9, items)).values())
         .flatExtracting(Recalled.LastValue::values)
-        .isEqualTo(IntStream.range(0, 4).mapToObj(n -> KeyedValue.of(Key.of("k" + n), n, n)).toList());
+        .isEqualTo(
+            IntStream.range(0, 4).mapToObj(n -> KeyedValue.of(Key.of("k" + n), n, n)).toList());
   }
 
   @Test
   void readingsThatAreTooManyToKeepDecodedStillAddUpExactly() {
-    List<Question> asked = IntStream.range(0, 5).mapToObj(n -> questionOf("topk(1, sum by (k) (m" + n + "))")).toList();
+    List<Question> asked =
+        IntStream.range(0, 5)
+            .mapToObj(n -> questionOf("topk(1, sum by (k) (m" + n + "))"))
+            .toList();
     asked.forEach(question -> addSubjectOfAll(question, 0));
     for (int source = 0; source < roster.size(); source++) {
       double value = source;
-      ExpressionReading reading = ExpressionReading.of(IntStream.range(0, KEYS).mapToObj(key -> KeyedValue.of(Key.of("" + key), value, value)).toList());
-      report(source, member(source), Reading.UNKNOWN, asked.stream().collect(Collectors.toMap(question -> question.expression().id(), question -> reading)));
+      ExpressionReading reading =
+          ExpressionReading.of(
+              IntStream.range(0, KEYS)
+                  .mapToObj(key -> KeyedValue.of(Key.of("" + key), value, value))
+                  .toList());
+      report(
+          source,
+          member(source),
+          Reading.UNKNOWN,
+          asked.stream()
+              .collect(
+                  Collectors.toMap(question -> question.expression().id(), question -> reading)));
     }
-    assertThat(asked.size() * KEYS * roster.size()).isGreaterThan(ZoneBudget.ofHeap(ZoneBudget.USUAL_HEAP_BYTES).cells());
+    assertThat(asked.size() * KEYS * roster.size())
+        .isGreaterThan(ZoneBudget.ofHeap(ZoneBudget.USUAL_HEAP_BYTES).cells());
 
     TrueTallies truth = tally();
 

@@ -1,15 +1,15 @@
 package io.leeway.model.keyed;
 
-import java.math.BigDecimal;
-import net.jqwik.api.ForAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
+import java.math.BigDecimal;
 import java.util.List;
-import net.jqwik.api.Property;
 import java.util.Random;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 
 class PlainSumsTest {
   private final Combiner combiner = new Combiner();

@@ -201,7 +201,10 @@ while (layout.plans() < digest.changes().plans()) {
             "space.claims.contains(number, truth.all(), space.index)",
             "true")),
     A_KEY_THAT_IS_LISTED_TWICE_PASSES_THE_CHECK(
-        "AnyProposal", new Patch("protocol.keyed.RowIndex", "int rest = claim.rest(row);",
+        "AnyProposal",
+        new Patch(
+            "protocol.keyed.RowIndex",
+            "int rest = claim.rest(row);",
             """
             index(claim, row);
             Rows once = new Rows(claim.keys());
