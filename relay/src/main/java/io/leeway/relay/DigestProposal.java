@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.keyed.FloatGrid;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -229,7 +230,7 @@ final class DigestProposal implements DigestChecker.Proposal {
       if (!filters.contains(own < 0 ? filters.rest(number) : own, values, cell)
           || ((own < 0 || isProbed) && rule.named().containsKey(values.keyOf(cell)))
           || (own >= 0 && isWorthRecentring(cell, filters.hi(own), rule))) {
-        changes.add(values, cell);
+        addChange(number, cell, changes);
       }
     }
     for (int cell = filters.start(number); cell < filters.end(number); cell++) {
@@ -248,6 +249,15 @@ final class DigestProposal implements DigestChecker.Proposal {
           .forEach(key -> changes.add(changes.keys().numberOf(key), 0, 0, 0, 0));
     }
     changes.close(number);
+  }
+
+  /** A listing that rounds its values also leaves open how many servers have each key. */
+  private void addChange(int number, int cell, Rows changes) {
+    if (layout.rule(number).listing().valueBits() == FloatGrid.BITS_OF_A_DOUBLE || values.possibly(cell) == 0) {
+      changes.add(values, cell);
+    } else {
+      changes.add(values.key(cell), values.lo(cell), values.hi(cell), Math.min(1, values.surely(cell)), subject(number).sources().size());
+    }
   }
 
   /**

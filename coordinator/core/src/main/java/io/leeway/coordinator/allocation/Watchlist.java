@@ -148,7 +148,7 @@ final class Watchlist {
   }
 
   private static int bitsFor(List<KeyedValue> leaders, Allowance allowance) {
-    int bits = RowCodec.COARSEST_BITS;
+    int bits = SPARE_BITS;
     for (KeyedValue leader : leaders) {
       bits =
           Math.max(

@@ -148,10 +148,13 @@ public final class LiveTerm extends ResolvedTerm {
         && differ(leadersOf(last.overReported()), leadersOf(result.overReported()))) {
       statistics.onMoved();
     }
+    boolean isLarge = result.overReported().size() > TermSummary.ORDINARY_KEYS;
+    statistics.remember(isLarge ? trimmed(result) : result, pivotOf(result.overReported()));
+  }
+
+  private TermResult trimmed(TermResult result) {
     TermSummary kept = trim(result.summary());
-    statistics.remember(
-        kept.values() == result.summary().values() ? result : result.withOnly(kept),
-        pivotOf(result.overReported()));
+    return kept.values() == result.summary().values() ? result : result.withOnly(kept);
   }
 
   /**
@@ -185,7 +188,7 @@ public final class LiveTerm extends ResolvedTerm {
    */
   public TermSummary trim(TermSummary summary) {
     int k = leadersNeeded();
-    Set<Key> watched = listing().wanted();
+    Set<Key> watched = isPickedFrom() ? Set.of() : listing().wanted();
     int leaders = k == 0 ? KEYS_PLANNED : Math.max(k, 4 * k - watched.size());
     if (summary.values().size() <= leaders
         || reduction() instanceof Quantile
@@ -279,6 +282,10 @@ public final class LiveTerm extends ResolvedTerm {
 
   /** Works out its allowance anew, for a plan that is about to be made. */
   public void beginPlan(long beatUs) {
+    TermResult latest = statistics.latest();
+    if (latest != null) {
+      statistics.onTrimmed(trimmed(latest));
+    }
     statistics.setAllowance(findAllowance());
     statistics.onPlanned(beatUs);
   }

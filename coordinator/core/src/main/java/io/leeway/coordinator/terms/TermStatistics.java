@@ -126,6 +126,11 @@ public final class TermStatistics {
     latest = result;
   }
 
+  /** Replaces the latest result with one that has fewer keys. */
+  void onTrimmed(TermResult trimmed) {
+    latest = trimmed;
+  }
+
   /** Returns how closely it is followed between beats, or null if it is not. */
   public @Nullable Target target() {
     return target;
