@@ -82,10 +82,18 @@ public record Listing(
     return new Listing(
         Math.max(leaders, other.leaders),
         Collections.unmodifiableSet(both),
-        window.hull(other.window),
+        windowWith(other),
         limits.hull(other.limits),
         Math.max(bits, other.bits),
         Math.max(valueBits, other.valueBits));
+  }
+
+  /** A listing without leaders needs no key for being in its window. */
+  private Range windowWith(Listing other) {
+    if (leaders == 0 || other.leaders == 0) {
+      return leaders == 0 ? other.window : window;
+    }
+    return window.hull(other.window);
   }
 
   boolean reaches(double lo, double hi) {

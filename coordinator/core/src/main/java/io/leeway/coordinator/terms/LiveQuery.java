@@ -114,14 +114,18 @@ public final class LiveQuery {
       return;
     }
     byRoster.keySet().retainAll(rosters.stream().map(Roster::version).toList());
-    Set<LiveGroup> vanished = new LinkedHashSet<>(groups.values());
+    int before = groups.size();
+    int most = 0;
     for (Roster roster : rosters) {
-      byRoster
-          .computeIfAbsent(roster.version(), version -> expand(roster))
-          .ifPresent(present -> present.forEach(vanished::remove));
+      Optional<List<LiveGroup>> present = byRoster.computeIfAbsent(roster.version(), version -> expand(roster));
+      most = Math.max(most, present.orElse(List.of()).size());
     }
-    vanished.forEach(this::drop);
-    listTerms();
+    if (groups.size() != before || groups.size() != most) {
+      Set<LiveGroup> vanished = new LinkedHashSet<>(groups.values());
+      byRoster.values().forEach(present -> present.orElse(List.of()).forEach(vanished::remove));
+      vanished.forEach(this::drop);
+      listTerms();
+    }
   }
 
   void resume(Collection<Roster> rosters) {

@@ -1,5 +1,9 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.protocol.time.PlanningTimes;
+import io.leeway.coordinator.frame.Feedback;
+import io.leeway.protocol.wire.MessageCodec.Message;
+import java.util.HashSet;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -149,6 +153,23 @@ class SharingTest {
     assertThat(answersTo("all", scene.run(BEAT_US)))
         .isNotEmpty()
         .allMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 9);
+  }
+
+  @Test
+  void peersAreToldASteadySumOnlyOnceForEachFullPlan() {
+    Set<Long> instants = new HashSet<>();
+    scene.world.network().tap(new Wiretap() {
+      @Override
+      public void onSent(Host from, Host to, Message message) {
+        if (message instanceof Feedback feedback) {
+          instants.add(feedback.instantUs());
+        }
+      }
+    });
+
+    scene.run(3 * PlanningTimes.BEATS_PER_FULL_PLAN * BEAT_US);
+
+    assertThat(instants).hasSize(3);
   }
 
   @Test
