@@ -15,10 +15,11 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,10 @@ public final class TrueTallies {
   /** By token, how much each of its subjects may list, or null if there is room for all. */
   private final @Nullable Int2IntMap mostWeights;
 
-  /** Combines the subjects that have a listing, which is null for the others. */
+  /**
+   * Combines the subjects that have a listing, which is null for the others. It takes over the
+   * array.
+   */
   TrueTallies(
       ZoneReadings.Inputs inputs,
       Layout layout,
@@ -58,10 +62,8 @@ public final class TrueTallies {
     this.budget = inputs.budget();
     this.reports = inputs.reports();
     this.present = reports.present();
-    this.listings = listings.clone();
-    IntArrayList asked = IntArrayList.wrap(layout.numbers());
-    asked.removeIf((int number) -> listings[number] == null);
-    this.oldestFirst = asked.toIntArray();
+    this.listings = listings;
+    this.oldestFirst = layout.numbers(number -> listings[number] != null);
     this.weights = new int[oldestFirst.length];
 
     space.truth.clear(inputs.keys());
@@ -75,7 +77,7 @@ public final class TrueTallies {
       folder.demand(number, subject(number));
     }
     space.readings.shareOut(present.cardinality());
-    foldAll(folder);
+    foldAll(folder, agesByColumn(inputs.columns()));
 
     boolean hasRoom = FairShare.of(weights, MAX_WEIGHT) == FairShare.UNLIMITED;
     this.mostWeights = hasRoom ? null : FairShare.byToken(weights, tokens(), MAX_WEIGHT);
@@ -135,9 +137,9 @@ public final class TrueTallies {
   /**
    * Once the keys fill their budget, each further subject may add an equal share of half as much.
    */
-  private void foldAll(Folder folder) {
+  private void foldAll(Folder folder, int[] ages) {
     int mostCells = budget.cells();
-    for (int age = 0; age < oldestFirst.length; age++) {
+    for (int age : ages) {
       int number = oldestFirst[age];
       Subject subject = subject(number);
       long ownShare = layout.keys().footprint() + budget.keyBytes() / 2 / oldestFirst.length;
@@ -197,6 +199,17 @@ public final class TrueTallies {
     space.combiner.begin(values.keys(), subject(number).combination(), Listing.ALL);
     space.combiner.add(values, number);
     return space.combiner;
+  }
+
+  /**
+   * The subjects of one column are folded together, while its readings are in the processor's
+   * cache.
+   */
+  private int[] agesByColumn(Columns columns) {
+    int[] ages = IntStream.range(0, oldestFirst.length).toArray();
+    IntArrays.radixSortIndirect(
+        ages, Arrays.stream(oldestFirst).map(columns::columnOf).toArray(), true);
+    return ages;
   }
 
   private int mostWeight(int number) {

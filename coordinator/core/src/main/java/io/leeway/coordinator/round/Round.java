@@ -41,6 +41,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,8 +117,8 @@ final class Round {
     return merger.silentByZone();
   }
 
-  @Nullable Partial ownPartial() {
-    return own.whole();
+  @Nullable Partial ownPartial(LongPredicate terms) {
+    return own.whole(terms);
   }
 
   /** Asks for a query to be answered at this instant between beats. */
