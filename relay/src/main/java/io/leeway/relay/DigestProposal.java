@@ -1,6 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.keyed.FloatGrid;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -15,6 +14,7 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
+import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowCodec;
@@ -254,10 +254,16 @@ final class DigestProposal implements DigestChecker.Proposal {
 
   /** A listing that rounds its values also leaves open how many servers have each key. */
   private void addChange(int number, int cell, Rows changes) {
-    if (layout.rule(number).listing().valueBits() == FloatGrid.BITS_OF_A_DOUBLE || values.possibly(cell) == 0) {
+    if (layout.rule(number).listing().valueBits() == FloatGrid.BITS_OF_A_DOUBLE
+        || values.possibly(cell) == 0) {
       changes.add(values, cell);
     } else {
-      changes.add(values.key(cell), values.lo(cell), values.hi(cell), Math.min(1, values.surely(cell)), subject(number).sources().size());
+      changes.add(
+          values.key(cell),
+          values.lo(cell),
+          values.hi(cell),
+          Math.min(1, values.surely(cell)),
+          subject(number).sources().size());
     }
   }
 

@@ -11,7 +11,6 @@ import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.number.Range;
 import java.util.Collections;
 import java.util.Comparator;

@@ -117,7 +117,8 @@ public final class LiveQuery {
     int before = groups.size();
     int most = 0;
     for (Roster roster : rosters) {
-      Optional<List<LiveGroup>> present = byRoster.computeIfAbsent(roster.version(), version -> expand(roster));
+      Optional<List<LiveGroup>> present =
+          byRoster.computeIfAbsent(roster.version(), version -> expand(roster));
       most = Math.max(most, present.orElse(List.of()).size());
     }
     if (groups.size() != before || groups.size() != most) {

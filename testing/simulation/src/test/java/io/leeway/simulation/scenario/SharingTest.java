@@ -1,9 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.protocol.time.PlanningTimes;
-import io.leeway.coordinator.frame.Feedback;
-import io.leeway.protocol.wire.MessageCodec.Message;
-import java.util.HashSet;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -14,17 +10,21 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.coordinator.share.AnsweredQueries;
+import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.SharingTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.protocol.wire.MessageCodec.Message;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -158,14 +158,18 @@ class SharingTest {
   @Test
   void peersAreToldASteadySumOnlyOnceForEachFullPlan() {
     Set<Long> instants = new HashSet<>();
-    scene.world.network().tap(new Wiretap() {
-      @Override
-      public void onSent(Host from, Host to, Message message) {
-        if (message instanceof Feedback feedback) {
-          instants.add(feedback.instantUs());
-        }
-      }
-    });
+    scene
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, Message message) {
+                if (message instanceof Feedback feedback) {
+                  instants.add(feedback.instantUs());
+                }
+              }
+            });
 
     scene.run(3 * PlanningTimes.BEATS_PER_FULL_PLAN * BEAT_US);
 
