@@ -86,7 +86,7 @@ public final class LiveQuery {
     return groups.values();
   }
 
-  /** Of all its groups. */
+  /** Returns those of all its groups, in the same list until they change. */
   public List<LiveTerm> terms() {
     return terms;
   }
@@ -115,16 +115,20 @@ public final class LiveQuery {
     }
     byRoster.keySet().retainAll(rosters.stream().map(Roster::version).toList());
     int before = groups.size();
-    int most = 0;
+    int mostInOne = 0;
     for (Roster roster : rosters) {
       Optional<List<LiveGroup>> present =
           byRoster.computeIfAbsent(roster.version(), version -> expand(roster));
-      most = Math.max(most, present.orElse(List.of()).size());
+      mostInOne = Math.max(mostInOne, present.orElse(List.of()).size());
     }
-    if (groups.size() != before || groups.size() != most) {
+    boolean hasChanged = groups.size() > before;
+    if (mostInOne < groups.size()) {
       Set<LiveGroup> vanished = new LinkedHashSet<>(groups.values());
       byRoster.values().forEach(present -> present.orElse(List.of()).forEach(vanished::remove));
       vanished.forEach(this::drop);
+      hasChanged |= !vanished.isEmpty();
+    }
+    if (hasChanged) {
       listTerms();
     }
   }
