@@ -43,7 +43,9 @@ An entry with no command was decided by argument, or measured with a temporary p
 | --- | --- |
 | [who-counts](who-counts.md) | A record names one run of an agent, and each digest lists the runs that the roster does not describe. |
 | [trusted-code](trusted-code.md) | Policy code only proposes, and one small class at each tier makes the claim. *Cells keeps the rule, with other classes.* |
-| [lapsed-leases](lapsed-leases.md) | A report that comes after its lease does not count, and a change of the lease pauses answers. |
+| [lapsed-leases](lapsed-leases.md) | A report that comes after its lease does not count, and a change of the lease pauses answers. *The first half is replaced by late-is-not-lost.* |
+| [late-is-not-lost](late-is-not-lost.md) | A late report is evidence, and its answers stay widened. A region that is cut off is told of its own servers. |
+| [three-seeds](three-seeds.md) | Seeds that had failed are traced at the commits where they did. |
 | [missing-members](missing-members.md) | A missing server costs only its own range, and a query may tolerate some. |
 | [planned-absence](planned-absence.md) | Maintenance ends at a stated beat, automatic retirement is capped, and an inventory can only add members. |
 | [absent-metrics](absent-metrics.md) | A source is a member only for the metrics that it has had. |
@@ -51,6 +53,8 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [exact-agent](exact-agent.md) | The agent calculates in intervals, a wild sample leaves no trace in its windows, and one fuzzer holds it to an exact reference. |
 | [agent-memory](agent-memory.md) | Exact arithmetic cost the fleet its time through the collector, so series share their server's labels and exact values keep one end. |
 | [split-collections](split-collections.md) | An OTLP collection is used once its requests have stopped, and a series that it leaves out is awaited. *Superseded by otlp-without-guesses.* |
+| [agents-remember](agents-remember.md) | An agent records its scrapes without loss and plays them to a new window. A checkpoint is that recording, and a restart is a gap in it. |
+| [flat-agent](flat-agent.md) | An agent's results go to the wire as rows, and a window with matchers borrows from the one over its whole metric. What is left is cache misses. |
 | [agent-budgets](agent-budgets.md) | An agent suspends the expression that takes too much memory or work, and not the selector that it shares. |
 | [values-outside-the-range](values-outside-the-range.md) | A reported value counts as it is, even outside its declared range. *Since cells, only an infinite one opens an interval.* |
 | [binary-ticks](binary-ticks.md) | A tick is a power of two, so whole numbers are exact. *Superseded by cells, whose values are doubles.* |
@@ -78,6 +82,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [planet-traffic](planet-traffic.md) | Small frames on good paths have no parity, and empty amendments and old filter rules are not sent. *Cells replaced the filter rules with plans.* |
 | [spread](spread.md) | The operator can spread a fleet's reports over up to 350 ms. |
 | [time-is-proved](time-is-proved.md) | A digest counts only once a frame's arrival proves that its readings began before the instant. |
+| [covers-and-clocks](covers-and-clocks.md) | A report says how much lag it covers, and one relay's chronyd serves its site unasked. |
 
 ## Failover
 
