@@ -31,7 +31,25 @@ The first guess was that questions could be one more token. Tokens get equal sha
 query refused, or cut from a full report. Questions now come last in each of those orders, and are all dropped when a standing query needs the room.
 What remains: a subject is charged to the token that first needed it, so a query that is put while an equal question is kept has that question's rank in reports.
 
-@SCALE
+One replay each of 60,000 servers and 5,000 queries of gauges, with and without 20 new questions a second for 16 s. Each question has a window of its own of about a minute, and one in twenty is of the whole fleet.
+**Computing is free in a replay,** so these show the protocol's waits and messages, and not processor time. Real processes have not been asked at this size.
+
+```sh
+./leeway bench generate w --sources 60000 --seconds 33 --warmup 64 --seed 8
+./leeway replay --workload w --questions 20
+```
+
+| | without | with |
+| --- | --- | --- |
+| questions with a usable answer | | 320 of 320 |
+| their wait: median, 99th percentile, longest | | 1.14, 1.92, 2.00 s |
+| standing answers: bounded, widened | 239,933, 52 | 239,932, 53 |
+| their age, 99th percentile | 0.050 s | 0.050 s |
+| reports into coordinators, of streaming | 2.83% | 3.03% |
+| messages from servers | 12.73% | 12.73% |
+| all messages | 15.4% | **46.0%** |
+
+The last row is the cost: relays order each agent to add or drop an expression 1.5 times a second. Those orders stay inside a zone, and are not yet batched.
 
 ## Names
 
@@ -42,7 +60,19 @@ which would be 900 MB from 60,000 servers. Up to 32 are, chosen to cover the val
 
 `testing/prometheus/dashboard.py` sends a dashboard's requests to both. All 19 of `examples/fleet-dashboard.json` agreed at the first run.
 
-@PUBLIC
+The public dashboard is Node Exporter Full (Grafana's number 1860, from rfmoz/grafana-dashboards). Its 244 distinct queries were taken from a published list of its panels, which cuts each at 80 characters.
+A model completed the cut ones, so those may differ from the original. None is kept here. The host was a busy virtual machine, and a query counts if it agreed in one of three refreshes.
+
+| | agreed | differed | no series in either |
+| --- | --- | --- | --- |
+| at first | 149 (76% of those left) | 48 | 47 |
+| with `irate` bounded by 25% and compared to within 25%, and with matching on one server | 179 (91%) | 18 | 47 |
+
+The guess had been that most of them needed more of PromQL. That was wrong: only five were refused, for matching `on (chip)`. The main loss was 35 that were too wide, all for `irate`.
+Its two samples are under a second apart, and the page may have been sampled at any time while it was read. Reading `irate` as a short `rate` would have been sharper, but would answer another question.
+So the gain is from a looser default, and not from better values.
+
+Of the 18, eight are unknown because their collectors (hwmon and schedstat) fail on that host. Six have the same series but jump between samples, three have a NaN, which is left out, and one is a counter beyond 2^53.
 
 ## Not built
 

@@ -40,10 +40,16 @@ function namesAt(path) {
   namesByPath.set(path, known);
   if (performance.now() >= known.untilMs) {
     known.untilMs = Infinity;
-    callFleet("GET", path).then(
-      ({ data }) => Object.assign(known, { names: data, untilMs: performance.now() + KEEP_MS }),
+    fetchNames(path).then(
+      (names) => Object.assign(known, { names, untilMs: performance.now() + KEEP_MS }),
       () => (known.untilMs = performance.now() + RETRY_MS),
     );
   }
   return known.names;
+}
+
+/** A metric that is unknown at present lists no series, so the whole fleet's names stand in. */
+async function fetchNames(path) {
+  const { data } = await callFleet("GET", path);
+  return data.length === 0 && path.includes("?") ? fetchNames(path.split("?")[0]) : data;
 }
