@@ -21,7 +21,12 @@ import java.util.function.Consumer;
 public final class Narrowing {
   /** The result of each of these depends on other series than one, or on there being none. */
   private static final Set<Call.Function> ACROSS_SERIES =
-      Set.of(Call.Function.SCALAR, Call.Function.VECTOR, Call.Function.ABSENT, Call.Function.ABOVE, Call.Function.HISTOGRAM_QUANTILE);
+      Set.of(
+          Call.Function.SCALAR,
+          Call.Function.VECTOR,
+          Call.Function.ABSENT,
+          Call.Function.ABOVE,
+          Call.Function.HISTOGRAM_QUANTILE);
 
   private Narrowing() {}
 
