@@ -179,9 +179,9 @@ final class Recording {
     long start = startFor(metric, reachUs, feed);
     Track track = byMetric.get(metric);
     long earliest = reachUs == 0 ? start : startFor(metric, reachUs + absenceUs, feed);
-if (earliest == start || track == null || !track.hasChangedSince(earliest)) {
-return start;
-}
+    if (earliest == start || track == null || !track.hasChangedSince(earliest)) {
+      return start;
+    }
     budget.spendOnFilling((start - earliest) * track.series().size() / SKIMMED_PER_SAMPLE);
     return track.startBeforeAbsences(earliest, start);
   }

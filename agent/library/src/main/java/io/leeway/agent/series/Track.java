@@ -99,22 +99,23 @@ final class Track {
   }
 
   /**
-   * Moves a window's first scrape back to the last sample of each series that was away then. One that comes back would otherwise pass for a new one.
+   * Moves a window's first scrape back to the last sample of each series that was away then. One
+   * that comes back would otherwise pass for a new one.
    */
   long startBeforeAbsences(long earliest, long start) {
     Cursor cursor = new Cursor();
     Map<Labels, Long> lastSeen = new HashMap<>();
     List<Labels> before = List.of();
     for (long number = earliest; number <= start; number++) {
-List<Labels> present = cursor.read(number).series();
-if (present != before) {
-Long previous = number - 1;
-before.forEach(labels -> lastSeen.put(labels, previous));
-present.forEach(lastSeen::remove);
-}
-before = present;
-}
-return lastSeen.values().stream().min(Long::compare).orElse(start);
+      List<Labels> present = cursor.read(number).series();
+      if (present != before) {
+        Long previous = number - 1;
+        before.forEach(labels -> lastSeen.put(labels, previous));
+        present.forEach(lastSeen::remove);
+      }
+      before = present;
+    }
+    return lastSeen.values().stream().min(Long::compare).orElse(start);
   }
 
   /** Frees the chunks that end before a scrape, and returns whether nothing of use is left. */

@@ -86,18 +86,18 @@ class RememberedWindowsTest extends StoreFixture {
   }
 
   @Test
-void aSeriesThatIsAwayWhenAWindowIsFilledIsNotNewWhenItComesBack() {
-scrape("x 100");
-IntStream.range(0, 100).forEach(second -> scrape("y 1"));
-want(over(INCREASE, 10));
-scrape("y 1");
-scrape("x 107");
+  void aSeriesThatIsAwayWhenAWindowIsFilledIsNotNewWhenItComesBack() {
+    scrape("x 100");
+    IntStream.range(0, 100).forEach(second -> scrape("y 1"));
+    want(over(INCREASE, 10));
+    scrape("y 1");
+    scrape("x 107");
 
-assertThat(read(over(INCREASE, 10))).isEqualTo("0.0..7.0");
-}
+    assertThat(read(over(INCREASE, 10))).isEqualTo("0.0..7.0");
+  }
 
-@Test
-void aNewExpressionDoesNotWaitForASlowInputsNextScrape() {
+  @Test
+  void aNewExpressionDoesNotWaitForASlowInputsNextScrape() {
     count(this, 0, 100);
     want(over(RATE, 60), X);
     store.addFeedOfGauges(EXPORTER).publish(Scrape.EMPTY, nowUs);
