@@ -26,6 +26,14 @@ The unused part of the 15 ms used to be a margin too. In its place an owner asks
 
 An agent that believes its own wall clock still covers 15 ms, since its lag can hide in the drift since its last round trip. Readings of series also do, and claim no more.
 
+## Two wrong answers on the way
+
+A hundred seeds with frozen agents and relays together found two, both in reports that had been dated again. By reading, each could happen before, and a longer claim of cover or a longer wait made it likelier.
+
+- **Seed 11046.** A relay stood still twice, and learned of part of the lag. A frame from between the pauses then proved a time that had been told after the second. If a relay has lately told a time that it now knows to lag,
+  only a frame sent after the report can prove it. Such a report also covers the whole 15 ms, and is credited with no more.
+- **Seed 11013.** An agent with a declared clock kept the latest end of a time that a lagging relay had told, since the right time overlapped it. It now drops what its relay no longer claims to know, as other agents did.
+
 ## chrony without being told
 
 Relays and agents ask chronyd wherever its config file exists. We first meant to believe any error that it gave. But chronyd knows nothing of a pause of its virtual machine until its next poll, and a believed clock is checked only to within the trip to the owner.

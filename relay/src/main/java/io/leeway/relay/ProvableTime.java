@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.link.evidence.Digest.Begun;
 import io.leeway.link.Stamp;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.ClockSync;
@@ -49,15 +50,22 @@ final class ProvableTime {
     told.add(now, timetable.answerLifetimeUs());
   }
 
-  /** Returns a reading of the monotonic clock by which a credible report's readings had begun. */
-  long begunAtUs(Report report, TimeFix now) {
+  /** Returns when a credible report's readings had begun. */
+  Begun begun(Report report, TimeFix now) {
     long atUs = now.monotonicBefore(report.instantUs());
+    // However steady the readings were, a pause after an earlier frame could hide the agent's lag.
+    long provableFromUs = atUs - ClockTimes.UNSEEN_LAG_US;
     Dating dating = report.dating();
     if (dating != null && dating.basis() == Dating.Basis.CONFIRMED) {
       // The agent went by a time that it was told after the instant, when this clock may have
       // lagged.
       long toldAtUs = told.latestBefore(report.instantUs(), atUs - ClockTimes.UNSEEN_LAG_US);
-      atUs = Math.max(atUs, toldAtUs) - dating.coveredUs();
+      atUs = Math.max(atUs, toldAtUs);
+      if (told.latestBefore(report.instantUs(), Long.MIN_VALUE) > atUs + ClockTimes.UNSEEN_LAG_US) {
+        // Its earlier time lagged, so only a frame sent since the new one rules out another pause.
+        provableFromUs = now.monotonicUs();
+      }
+      atUs -= Math.min(dating.coveredUs(), ClockTimes.UNSEEN_LAG_US);
     } else if (dating != null) {
       long latenessUs = Math.max(0, now.time().latestUs() - dating.sent().latestUs());
       atUs -= dating.coveredUs() - latenessUs;
@@ -65,7 +73,7 @@ final class ProvableTime {
     // No arrival can check a declared clock more finely than this, so the rest is assumed of it.
     long assumedUs =
         sync.believesWall() ? asProvable(now).time().latestUs() - now.time().latestUs() : 0;
-    return atUs - assumedUs;
+    return new Begun(atUs - assumedUs, Math.max(atUs, provableFromUs) - assumedUs);
   }
 
   /** Sends a stamp once the readings of each beat have begun, and returns when the next is due. */

@@ -99,7 +99,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.time = new ClockSync(clock, config.clockError());
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
     this.provable = new ProvableTime(time, uplink);
-    this.collectors = new ReportCollectors(clock, provable::begunAtUs, uplink::roundTripUs, port);
+    this.collectors = new ReportCollectors(clock, provable::begun, uplink::roundTripUs, port);
     this.standbyCheck = new StandbyCheck(port);
     this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);

@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.link.evidence.Digest.Begun;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Poll;
@@ -95,7 +96,7 @@ final class ReportCollector {
   private long digestAtUs = NEVER;
   private long nextBatchAtUs;
   private long giveUpDatingAtUs;
-  private long begunAtUs = Long.MIN_VALUE;
+  private @Nullable Begun begun;
 
   /**
    * Whether a digest is held back for the session's first plan, without which it could cover
@@ -121,9 +122,9 @@ final class ReportCollector {
     return atUs;
   }
 
-  /** Takes a reading of the monotonic clock by which the readings of a report had begun. */
-  void onReadingsBegun(long byAtUs) {
-    begunAtUs = Math.max(begunAtUs, byAtUs);
+  /** Takes when the readings of a report had begun. */
+  void onReadingsBegun(Begun ofReport) {
+    begun = begun == null ? ofReport : begun.and(ofReport);
   }
 
   /** How long after their slots most reports had arrived; zero if most never did. */
@@ -433,7 +434,7 @@ final class ReportCollector {
         session().runs().listAt(atUs, session().assignment().metrics(), nowUs);
     uplink.accept(
         digest
-            .withBegunAtUs(begunAtUs == Long.MIN_VALUE ? null : begunAtUs)
+            .withBegun(begun)
             .withUndescribed(undescribed));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;

@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.link.evidence.Digest.Begun;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
@@ -22,7 +23,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongBiFunction;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ final class ReportCollectors implements ReportCollector.Requester {
   private static final int MAX_BYTES_OF_NAMES = 4 * EncodedReadings.MAX_BYTES_OF_NAMES;
 
   private final Clock clock;
-  private final ToLongBiFunction<Report, TimeFix> begunAtUs;
+  private final BiFunction<Report, TimeFix, Begun> begun;
   private final LongSupplier roundTripUs;
   private final DatagramPort port;
   private final NavigableMap<Long, ReportCollector> byInstant = new TreeMap<>();
@@ -52,15 +53,15 @@ final class ReportCollectors implements ReportCollector.Requester {
 
   private long lagUs;
 
-  /** Takes {@link ProvableTime#begunAtUs}, and the round trip to the zone's owner. */
+  /** Takes {@link ProvableTime#begun}, and the round trip to the zone's owner. */
   ReportCollectors(
       Clock clock,
-      ToLongBiFunction<Report, TimeFix> begunAtUs,
+      BiFunction<Report, TimeFix, Begun> begun,
       LongSupplier roundTripUs,
       DatagramPort port) {
     this.roundTripUs = roundTripUs;
     this.clock = clock;
-    this.begunAtUs = begunAtUs;
+    this.begun = begun;
     this.port = port;
   }
 
@@ -107,7 +108,7 @@ final class ReportCollectors implements ReportCollector.Requester {
     }
     boolean isLate = !source.renew(report, now, stalledUs, timetable);
     if (!collector.hasReportFrom(source) && source.mayCount(report, now.time(), timetable)) {
-      collector.onReadingsBegun(begunAtUs.applyAsLong(report, now));
+      collector.onReadingsBegun(begun.apply(report, now));
       collector.onReport(source, sourceReport, isLate, clock.monotonicUs());
     }
     return true;

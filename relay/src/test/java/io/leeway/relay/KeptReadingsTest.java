@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.link.evidence.Digest.Begun;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,7 +43,7 @@ class KeptReadingsTest {
   private static final TimeFix NOW = new TimeFix(1_000, new TimeInterval(1_000, 1_000));
 
   private final ReportCollectors collectors =
-      new ReportCollectors(new Stopped(), (report, now) -> 0, () -> 0, (address, datagram) -> {});
+      new ReportCollectors(new Stopped(), (report, now) -> new Begun(0, 0), () -> 0, (address, datagram) -> {});
   private final SourceTable sourceTable = new SourceTable();
   private final ReadingsEncoder encoder = new ReadingsEncoder();
   private final List<Readings> kept = new ArrayList<>();

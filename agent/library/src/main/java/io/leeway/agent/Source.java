@@ -435,7 +435,8 @@ public final class Source implements StateMachine {
 
   private void report(TimeFix now, long instantUs, boolean wantsTime) {
     TimeFix then = time.forInstant(instantUs, now);
-    long coverUs = coverUs();
+    boolean isRedated = time.isConfirmedSince(instantUs, now);
+    long coverUs = isRedated ? ClockTimes.UNSEEN_LAG_US : coverUs();
     long beforeUs = time.beforeInstantUs(instantUs, now);
     long fromUs = beforeUs - coverUs;
     // If the host has slept or stood still since the instant, that was at a later reading than it

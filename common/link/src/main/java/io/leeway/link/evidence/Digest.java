@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param ranges one for each declared metric of which the relay knows anything
  * @param covered the numbers of the subjects that it speaks for. Each has the values that an update
  *     gives, or else is inside its filters
- * @param begunAtUs the relay's monotonic clock when every reading that it rests on had begun, or
+ * @param begun when every reading that it rests on had begun, or
  *     null if it rests on none. The digest counts once that is proved to be before the instant
  * @param undescribed the runs that the relay had heard by the instant, and its roster does not
  *     describe
@@ -34,7 +34,7 @@ public record Digest(
     List<RangeCheck> ranges,
     Changes changes,
     BitSet covered,
-    @Nullable Long begunAtUs,
+    @Nullable Begun begun,
     UndescribedRuns undescribed)
     implements Frame {
   /** Of reports whose time is not in doubt. */
@@ -58,6 +58,20 @@ public record Digest(
         covered,
         null,
         UndescribedRuns.NONE);
+  }
+
+  /**
+   * When some readings had begun, on their relay's monotonic clock.
+   *
+   * @param provableFromUs a frame that was sent before this proves nothing of them
+   */
+  public record Begun(long atUs, long provableFromUs) {
+    /** Returns when these readings and some others had all begun. */
+    public Begun and(Begun other) {
+      return other.atUs <= atUs && other.provableFromUs <= provableFromUs
+          ? this
+          : new Begun(Math.max(atUs, other.atUs), Math.max(provableFromUs, other.provableFromUs));
+    }
   }
 
   /**
@@ -97,7 +111,7 @@ public record Digest(
     }
   }
 
-  public Digest withBegunAtUs(@Nullable Long timeUs) {
+  public Digest withBegun(@Nullable Begun readings) {
     return new Digest(
         session,
         sentAtUs,
@@ -107,13 +121,13 @@ public record Digest(
         ranges,
         changes,
         covered,
-        timeUs,
+        readings,
         undescribed);
   }
 
   public Digest withUndescribed(UndescribedRuns heard) {
     return new Digest(
-        session, sentAtUs, instantUs, first, presence, ranges, changes, covered, begunAtUs, heard);
+        session, sentAtUs, instantUs, first, presence, ranges, changes, covered, begun, heard);
   }
 
   @Override
@@ -126,7 +140,7 @@ public record Digest(
     presence.write(out.unsigned(session).signed(sentAtUs).signed(instantUs).flag(first));
     changes.write(out.list(ranges, RangeCheck::write));
     Runs.write(covered, out);
-    out.optional(begunAtUs, (timeUs, o) -> o.signed(timeUs));
+    out.optional(begun, (given, o) -> o.signed(given.atUs).signed(given.provableFromUs));
     undescribed.write(out);
   }
 
@@ -140,7 +154,7 @@ public record Digest(
         in.list(Roster.MAX_METRICS, RangeCheck::read),
         Changes.read(in),
         Runs.read(in, Layout.MAX_SUBJECTS),
-        in.optional(WireReader::signed),
+        in.optional(i -> new Begun(i.signed(), i.signed())),
         UndescribedRuns.read(in));
   }
 }

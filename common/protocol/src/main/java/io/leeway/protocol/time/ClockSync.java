@@ -233,14 +233,14 @@ public final class ClockSync {
     }
     boolean knowsTooMuch =
         isOfRelay
-            && !believesWall()
             && Math.max(
                     known.earliestUs() - earliestOfTeller,
                     echo.time().latestUs() - known.latestUs())
                 > ReportTimes.SITE_ROUND_TRIP_US;
-    if (known.overlaps(fresh) && !knowsTooMuch) {
+    if (known.overlaps(fresh) && (!knowsTooMuch || believesWall())) {
       TimeInterval kept = isOfRelay ? known : allowForGain(known, fresh);
-      measured = new TimeFix(nowUs, kept.intersect(fresh));
+      // What a relay no longer claims to know, it may have told while its clocks lagged.
+      measured = new TimeFix(nowUs, knowsTooMuch ? fresh : kept.intersect(fresh));
       doubted =
           doubted
               && echo.askedAtUs() - corrections.getLast().fresh().monotonicUs()
@@ -301,6 +301,11 @@ public final class ClockSync {
     return fromUs;
   }
 
+  /** Returns whether the latest round trip began after an instant. */
+  public boolean isConfirmedSince(long instantUs, TimeFix now) {
+    return latestAskedAtUs >= now.monotonicAfter(instantUs);
+  }
+
   /**
    * Dates a report of an instant that is sent at this moment. The latest time is that of the latest
    * round trip, which includes the delay of a message to the relay, so a slow path is not taken for
@@ -317,7 +322,7 @@ public final class ClockSync {
     TimeInterval sent =
         new TimeInterval(
             Math.min(now.at(sentAtUs).earliestUs(), told.earliestUs()), told.latestUs());
-    if (latestAskedAtUs >= now.monotonicAfter(instantUs)) {
+    if (isConfirmedSince(instantUs, now)) {
       return new Dating(sent, Dating.Basis.CONFIRMED);
     }
     return new Dating(sent, doubted ? Dating.Basis.DOUBTED : Dating.Basis.EARLIER_ROUND_TRIPS);

@@ -22,6 +22,17 @@ class ClockSyncTest {
   private final DriftingClock clock = new DriftingClock();
 
   @Example
+  void anAgentWithADeclaredClockKeepsNoTimeThatALaggingRelayHasTakenBack() {
+    ClockSync sync = new ClockSync(clock, new ClockError.Declared(50_000));
+    for (long lagUs : new long[] {90_000, 0}) {
+      long toldUs = clock.trueUs() - lagUs;
+      sync.onEchoOfRelay(new Echo(clock.monotonicUs(), 0, new TimeInterval(toldUs - 50_000, toldUs + 50_000)));
+    }
+
+    assertThat(requireNonNull(sync.read()).time().latestUs()).isGreaterThanOrEqualTo(clock.trueUs());
+  }
+
+  @Example
   void aTimeThatWouldOverflowIsIgnored() {
     ClockSync misled = new ClockSync(clock, ClockError.UNKNOWN);
 

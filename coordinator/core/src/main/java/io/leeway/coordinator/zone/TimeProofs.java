@@ -48,7 +48,7 @@ final class TimeProofs {
 
   private boolean isProved(Claims claims) {
     Digest digest = claims.digest();
-    Long begunAtUs = digest.begunAtUs();
-    return begunAtUs == null || arrivals.latestBefore(digest.instantUs(), begunAtUs) >= begunAtUs;
+    Digest.Begun begun = digest.begun();
+    return begun == null || arrivals.latestBefore(digest.instantUs(), begun.provableFromUs()) >= begun.atUs();
   }
 }

@@ -41,6 +41,15 @@ class HardshipTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {11_013, 11_046})
+  void aRelayThatIsPausedTwiceMisplacesNoReportThatIsDatedAgain(long seed) {
+    Set<Hardship> hardships = Set.of(Hardship.FROZEN_CLOCKS, Hardship.FROZEN_RELAYS);
+
+    assertThat(Trial.run(seed, ClusterSize.SMALL, Inputs.GAUGES, hardships, null).failures())
+        .isEmpty();
+  }
+
   @Test
   void aMetricThatIsDeclaredAgainKeepsItsOwnUncheckedServers() {
     Set<Hardship> hardships =
