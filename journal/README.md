@@ -18,6 +18,8 @@ An entry with no command was decided by argument, or measured with a temporary p
 | entry | decision |
 | --- | --- |
 | [cells](cells.md) | Gauges and series share one pipeline, in which a relay filters one number for each key of each group. |
+| [one-stretch](one-stretch.md) | A sum's keys have weights that all zones share, and each subject buys one number. A formula's width goes to its noisier terms. |
+| [forecasts](forecasts.md) | A relay lays a sum's new filter where it expects the value to go. |
 | [readings-in-every-report](readings-in-every-report.md) | Every report carries the exact value, so probes and relays' filters need nothing more from agents. |
 | [pooled-slack](pooled-slack.md) | A relay checks a sum's members together, and not each in its own filter. *Superseded by cells, which keeps no centre for each source.* |
 | [group-reports](group-reports.md) | A relay can report a group's subtotal, max or min as one value. *Superseded by cells, in which it always does.* |
@@ -51,6 +53,8 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [exact-agent](exact-agent.md) | The agent calculates in intervals, a wild sample leaves no trace in its windows, and one fuzzer holds it to an exact reference. |
 | [agent-memory](agent-memory.md) | Exact arithmetic cost the fleet its time through the collector, so series share their server's labels and exact values keep one end. |
 | [split-collections](split-collections.md) | An OTLP collection is used once its requests have stopped, and a series that it leaves out is awaited. *Superseded by otlp-without-guesses.* |
+| [agents-remember](agents-remember.md) | An agent records its scrapes without loss and plays them to a new window. A checkpoint is that recording, and a restart is a gap in it. |
+| [flat-agent](flat-agent.md) | An agent's results go to the wire as rows, and a window with matchers borrows from the one over its whole metric. What is left is cache misses. |
 | [agent-budgets](agent-budgets.md) | An agent suspends the expression that takes too much memory or work, and not the selector that it shares. |
 | [values-outside-the-range](values-outside-the-range.md) | A reported value counts as it is, even outside its declared range. *Since cells, only an infinite one opens an interval.* |
 | [binary-ticks](binary-ticks.md) | A tick is a power of two, so whole numbers are exact. *Superseded by cells, whose values are doubles.* |
@@ -108,6 +112,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | entry | decision |
 | --- | --- |
 | [flat-data-path](flat-data-path.md) | Values are numbered keys and rows of primitive arrays, and a number is retired only with its whole table. |
+| [flat-relay](flat-relay.md) | A relay decodes reports into shared rows and folds them subject by subject. That ended its garbage, and about 60% of its time. |
 | [shared-terms](shared-terms.md) | A thousand customers' alerts read one keyed term, and keep their own members. |
 | [snapshots-off-the-thread](snapshots-off-the-thread.md) | A snapshot of a million servers no longer holds a coordinator's thread. |
 | [roster-changes](roster-changes.md) | A server keeps its slot, a session outlasts changes of the roster, and a change goes only to the selectors that it touches. |

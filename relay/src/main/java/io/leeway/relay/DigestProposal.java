@@ -14,6 +14,7 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
+import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowCodec;
@@ -231,7 +232,7 @@ final class DigestProposal implements DigestChecker.Proposal {
       if (!filters.contains(own < 0 ? filters.rest(number) : own, values, cell)
           || ((own < 0 || isProbed) && named.containsKey(values.key(cell)))
           || (own >= 0 && isWorthRecentring(cell, filters.hi(own), rule, named))) {
-        changes.add(values, cell);
+        addChange(number, cell, changes);
       }
     }
     for (int cell = filters.start(number); cell < filters.end(number); cell++) {
@@ -249,6 +250,21 @@ final class DigestProposal implements DigestChecker.Proposal {
           .forEach(key -> changes.add(changes.keys().numberOf(key), 0, 0, 0, 0));
     }
     changes.close(number);
+  }
+
+  /** A listing that rounds its values also leaves open how many servers have each key. */
+  private void addChange(int number, int cell, Rows changes) {
+    if (layout.rule(number).listing().valueBits() == FloatGrid.BITS_OF_A_DOUBLE
+        || values.possibly(cell) == 0) {
+      changes.add(values, cell);
+    } else {
+      changes.add(
+          values.key(cell),
+          values.lo(cell),
+          values.hi(cell),
+          Math.min(1, values.surely(cell)),
+          subject(number).sources().size());
+    }
   }
 
   /**
