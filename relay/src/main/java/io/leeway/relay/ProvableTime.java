@@ -1,7 +1,7 @@
 package io.leeway.relay;
 
-import io.leeway.link.evidence.Digest.Begun;
 import io.leeway.link.Stamp;
+import io.leeway.link.evidence.Digest.Begun;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.ClockTimes;

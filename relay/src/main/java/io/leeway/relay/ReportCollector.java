@@ -1,11 +1,11 @@
 package io.leeway.relay;
 
-import io.leeway.link.evidence.Digest.Begun;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Digest.Begun;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.model.membership.UndescribedRuns;
@@ -432,10 +432,7 @@ final class ReportCollector {
     Digest digest = digests().next(presence, likely, nowUs);
     UndescribedRuns undescribed =
         session().runs().listAt(atUs, session().assignment().metrics(), nowUs);
-    uplink.accept(
-        digest
-            .withBegun(begun)
-            .withUndescribed(undescribed));
+    uplink.accept(digest.withBegun(begun).withUndescribed(undescribed));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;
     if (complete && givenUp.isEmpty()) {

@@ -1,9 +1,9 @@
 package io.leeway.relay;
 
-import io.leeway.link.evidence.Digest.Begun;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Digest.Begun;
 import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Report;
@@ -21,9 +21,9 @@ import io.leeway.relay.evidence.SourceReport;
 import java.net.InetSocketAddress;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package io.leeway.relay;
 
-import io.leeway.link.evidence.Digest.Begun;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Assignment;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
+import io.leeway.link.evidence.Digest.Begun;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Report;
@@ -43,7 +43,8 @@ class KeptReadingsTest {
   private static final TimeFix NOW = new TimeFix(1_000, new TimeInterval(1_000, 1_000));
 
   private final ReportCollectors collectors =
-      new ReportCollectors(new Stopped(), (report, now) -> new Begun(0, 0), () -> 0, (address, datagram) -> {});
+      new ReportCollectors(
+          new Stopped(), (report, now) -> new Begun(0, 0), () -> 0, (address, datagram) -> {});
   private final SourceTable sourceTable = new SourceTable();
   private final ReadingsEncoder encoder = new ReadingsEncoder();
   private final List<Readings> kept = new ArrayList<>();

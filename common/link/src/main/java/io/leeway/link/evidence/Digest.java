@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param ranges one for each declared metric of which the relay knows anything
  * @param covered the numbers of the subjects that it speaks for. Each has the values that an update
  *     gives, or else is inside its filters
- * @param begun when every reading that it rests on had begun, or
- *     null if it rests on none. The digest counts once that is proved to be before the instant
+ * @param begun when every reading that it rests on had begun, or null if it rests on none. The
+ *     digest counts once that is proved to be before the instant
  * @param undescribed the runs that the relay had heard by the instant, and its roster does not
  *     describe
  */

@@ -26,10 +26,12 @@ class ClockSyncTest {
     ClockSync sync = new ClockSync(clock, new ClockError.Declared(50_000));
     for (long lagUs : new long[] {90_000, 0}) {
       long toldUs = clock.trueUs() - lagUs;
-      sync.onEchoOfRelay(new Echo(clock.monotonicUs(), 0, new TimeInterval(toldUs - 50_000, toldUs + 50_000)));
+      sync.onEchoOfRelay(
+          new Echo(clock.monotonicUs(), 0, new TimeInterval(toldUs - 50_000, toldUs + 50_000)));
     }
 
-    assertThat(requireNonNull(sync.read()).time().latestUs()).isGreaterThanOrEqualTo(clock.trueUs());
+    assertThat(requireNonNull(sync.read()).time().latestUs())
+        .isGreaterThanOrEqualTo(clock.trueUs());
   }
 
   @Example

@@ -49,6 +49,7 @@ final class TimeProofs {
   private boolean isProved(Claims claims) {
     Digest digest = claims.digest();
     Digest.Begun begun = digest.begun();
-    return begun == null || arrivals.latestBefore(digest.instantUs(), begun.provableFromUs()) >= begun.atUs();
+    return begun == null
+        || arrivals.latestBefore(digest.instantUs(), begun.provableFromUs()) >= begun.atUs();
   }
 }

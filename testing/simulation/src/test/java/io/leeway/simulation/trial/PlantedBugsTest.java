@@ -88,7 +88,8 @@ class PlantedBugsTest {
             "wall.isErrorKnown() ? own.time() : byRoundTrip")),
 
     A_DIGEST_COUNTS_WITHOUT_A_PROOF_OF_ITS_TIME(
-        "Containment", new Patch("coordinator.zone.TimeProofs", "return begun == null", "return true")),
+        "Containment",
+        new Patch("coordinator.zone.TimeProofs", "return begun == null", "return true")),
 
     /** A source that has said nothing is taken to be counted in its group's tally. */
     SILENCE_IS_TAKEN_AS_INSIDE_THE_FILTER(
