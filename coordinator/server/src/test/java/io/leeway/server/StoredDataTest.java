@@ -31,7 +31,7 @@ class StoredDataTest {
   @TempDir Path folder;
 
   static List<String> releases() {
-    return List.of("fa388a0", "bbc28c73", "5f83fb2f", "version-7");
+    return List.of("fa388a0", "bbc28c73", "5f83fb2f", "version-7", "version-8");
   }
 
   @ParameterizedTest
