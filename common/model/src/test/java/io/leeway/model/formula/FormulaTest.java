@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -178,10 +179,10 @@ class FormulaTest {
       delimiter = '|',
       textBlock =
           """
-      sum(m) * 8 - sum(n) * 8            | 1000 | 900 | 8   | 0.45 | 0.45
+      sum(m) * 8 - sum(n) * 8            | 1000 | 900 | 8   | 0.5  | 0.5
       sum(m) / sum(n) * 100              | 50   | 200 | 1   | 0.9  | 3.6
       sum(m) / sum(n)                    | 0    | 200 | 0.1 | 9    | 40
-      round(sum(m) + 2 * max(n))         | 5    | 5   | 4   | 1.8  | 0.9
+      round(sum(m) + 2 * max(n))         | 5    | 5   | 4   | 2    | 1
       sum(m) > 0 and sum(n) > 0          | 5    | 70  | 2   | 2    | 7
       """)
   void aWidthIsSharedBySensitivity(
@@ -196,6 +197,19 @@ class FormulaTest {
 
     assertThat(new double[] {shares.widthOf(0, Labels.NONE), shares.widthOf(1, Labels.NONE)})
         .containsExactly(new double[] {forFirst, forSecond}, within(1e-9));
+  }
+
+  @Test
+  void termsThatMeetShareAWidthByTheirClaims() {
+    Formula formula = Query.parse("sum(m) * 2 - sum(n) within 1").expression().formula();
+    Vector value = Vector.of(Sample.certain(Range.exactly(100)));
+    Sensitivity shares =
+        new Sensitivity(formula, new Formula.Inputs(List.of(value, value), 0), any -> 8);
+
+    shares.shareBy(term -> term == 0 ? 3 : 1);
+
+    assertThat(shares.widthOf(0, Labels.NONE)).isEqualTo(3);
+    assertThat(shares.widthOf(1, Labels.NONE)).isEqualTo(2);
   }
 
   /** The truth is known only to within rounding, which may leave a comparison open. */
