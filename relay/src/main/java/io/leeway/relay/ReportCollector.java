@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Digest.Begun;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.model.membership.UndescribedRuns;
@@ -95,7 +96,7 @@ final class ReportCollector {
   private long digestAtUs = NEVER;
   private long nextBatchAtUs;
   private long giveUpDatingAtUs;
-  private long begunAtUs = Long.MIN_VALUE;
+  private @Nullable Begun begun;
 
   /**
    * Whether a digest is held back for the session's first plan, without which it could cover
@@ -121,9 +122,9 @@ final class ReportCollector {
     return atUs;
   }
 
-  /** Takes a reading of the monotonic clock by which the readings of a report had begun. */
-  void onReadingsBegun(long byAtUs) {
-    begunAtUs = Math.max(begunAtUs, byAtUs);
+  /** Takes when the readings of a report had begun. */
+  void onReadingsBegun(Begun ofReport) {
+    begun = begun == null ? ofReport : begun.and(ofReport);
   }
 
   /** How long after their slots most reports had arrived; zero if most never did. */
@@ -431,10 +432,7 @@ final class ReportCollector {
     Digest digest = digests().next(presence, likely, nowUs);
     UndescribedRuns undescribed =
         session().runs().listAt(atUs, session().assignment().metrics(), nowUs);
-    uplink.accept(
-        digest
-            .withBegunAtUs(begunAtUs == Long.MIN_VALUE ? null : begunAtUs)
-            .withUndescribed(undescribed));
+    uplink.accept(digest.withBegun(begun).withUndescribed(undescribed));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;
     if (complete && givenUp.isEmpty()) {
