@@ -24,7 +24,7 @@ A new stretch is five bytes in a plan. The market holds buyers, budgets and stak
 ## What it measured
 
 A replay of 12,000 servers took 11 minutes, so these are *slices*: every 24th pool of `--series --sources 60000 --queries 5000 --seconds 100 --seed 11`, in its own zones, with the queries that select those pools.
-That is 1,975 servers and 98 queries. Pools make nine in ten of all groups. A slice's zones are too small for scale factors, and spell keys for few subjects, so compare slices only with slices.
+That is 1,975 servers and 98 queries. Pools make most of the groups. A slice's zones are too small for scale factors, and spell keys for few subjects, so compare slices only with slices.
 All figures are in percent of streaming, from one replay each, with counters that were not kept. This seed was tuned on. [allocation.md](../docs/allocation.md#what-it-saves) has another.
 
 | each row keeps those above it | groups reported | with bounds four times as loose | plans' bytes, in messages |
@@ -57,6 +57,8 @@ The last saves little in groups. It is kept because each probe also costs a fram
 ## Two more causes of bytes
 
 **Picked keys beside a ranking.** Alerts on single customers share a subject with the rankings of their zone. The two listings together asked for every key, at every beat.
-On a living fleet of 6,000 that was three in five of all the cells sent. A listing without leaders now adds only the keys that it names.
+On a living fleet of 6,000 that was three in five of all the cells sent. A listing without leaders now adds only the keys that it names. With that, and fewer bytes for a ranking's changes, its digests fell from 1.44% to 0.44%.
 
-**Feedback.** Once queries were shared, each sum's result went to every coordinator with members at each beat: 0.31% on that fleet. They plan it only at every sixth, so full plans now fall on the same beat everywhere, and the result goes once, a beat ahead.
+**Feedback.** Once queries were shared, each sum's result went to every coordinator with members at each beat: 0.31% on that fleet. They plan it only at every sixth, so full plans now fall on the same beat everywhere, and the result goes once, a beat ahead. That left 0.15%.
+
+In all, that fleet's `coordinator_reports` fell from 4.32 to 3.13 between these two changes' start and end, which includes a tenth off its partials from other work.

@@ -207,6 +207,19 @@ class OtlpSendersTest extends OtlpFixture {
     assertThat(problems()).contains("come in parts");
   }
 
+  /** A sender whose second parts are lost has sent the same, until one arrives. */
+  @Test
+  void aSeriesThatTwoCollectionsLackHasEndedUnlessAPartThenBringsIt() throws IOException {
+    probe.want(DEPTH);
+    begin(10, "a", gauge(100, "x", 5), gauge(100, "y", 20));
+    pushAfter(2, "a", gauge(102, "x", 5));
+    assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
+    pushAfter(2, "a", gauge(104, "x", 5));
+    assertThat(probe.read(DEPTH)).isEqualTo("5.0");
+    pushAfter(1, "a", gauge(104, "y", 20));
+    assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
+  }
+
   @Test
   void workersThatInheritTheirIdAndTheirStartTimeAreNotOneSender() throws IOException {
     probe.want(DEPTH);

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +30,14 @@ class FutileProbesTest {
     cluster.run(8 * BEAT_US);
 
     assertIsNotProbedAfterAJump("ratio");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 606: only arithmetic of sums is known to be beyond probes")
+  void aFunctionThatOneReadingKeepsTooWideIsNotProbed() {
+    cluster.put("root", "sqrt(sum(load)) within 2%");
+    cluster.run(8 * BEAT_US);
+    assertIsNotProbedAfterAJump("root");
   }
 
   @Test
