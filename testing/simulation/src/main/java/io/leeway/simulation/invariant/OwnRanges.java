@@ -117,7 +117,7 @@ final class OwnRanges implements Invariant {
                   ? instantUs
                   : truth.hearing().lastWholeListUs(part.zone().name(), instantUs);
       return assumed.hi()
-          <= declarationsOfLists(part, id, metric)
+          <= declarationsOfLists(part, id, metric, instantUs)
               .flatMap(declared -> limitsOfRuns(id, declared, listedUs))
               .reduce(limitOf(part.id(member), sum, instantUs), Math::max);
     } else if (limitsOfRuns(id, metric, instantUs)
@@ -134,8 +134,7 @@ final class OwnRanges implements Invariant {
       return true;
     }
     if (part.zone().isOfUnenrolled()
-        && truth.catalogHistory().enrolments().stream()
-            .anyMatch(enrolment -> wasRunHeardAbove(id, declaredIn(enrolment, metric)))) {
+        && declarationsOfLists(part, id, metric, instantUs).anyMatch(declared -> wasRunHeardAbove(id, declared))) {
       // The list that is in force may have been made under an earlier declaration.
       return true;
     }
@@ -145,13 +144,19 @@ final class OwnRanges implements Invariant {
             .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment, instantUs));
   }
 
-  /** A server with a run that no record describes may be listed under an earlier declaration. */
-  private Stream<Metric> declarationsOfLists(Part part, String id, Metric metric) {
-    boolean mayBeListed = part.zone().isOfUnenrolled() || truth.fleet().runsOf(id).size() > 1;
+  /** Returns the instant's declaration, and any under which a list in force may name a server. */
+  private Stream<Metric> declarationsOfLists(Part part, String id, Metric metric, long instantUs) {
+    long listedUs = truth.hearing().lastListedUs(id);
+    // An instant between beats also goes by the list of its beat.
+    long lastBeatUs = instantUs - truth.catalogHistory().slowestTimetableSince(instantUs).beatUs();
+    boolean mayBeListed =
+        part.zone().isOfUnenrolled()
+            || part.reason() == Reason.ZONE_SILENT
+            || listedUs >= truth.hearing().lastWholeListUs(part.zone().name(), lastBeatUs);
     return Stream.concat(
             Stream.of(metric),
             truth.catalogHistory().enrolments().stream()
-                .filter(enrolment -> mayBeListed)
+                .filter(enrolment -> mayBeListed && enrolment.committedUs() <= listedUs)
                 .map(enrolment -> declaredIn(enrolment, metric)))
         .distinct();
   }

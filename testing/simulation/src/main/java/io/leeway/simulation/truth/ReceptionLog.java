@@ -61,6 +61,9 @@ public final class ReceptionLog implements Wiretap {
   /** By zone, the instants of the lists that replaced all earlier ones. */
   private final Map<String, TreeSet<Long>> wholeListsUs = new HashMap<>();
 
+  /** By id, when a list last named one of its runs. */
+  private final Map<String, Long> lastListedUs = new HashMap<>();
+
   ReceptionLog(Timeline timeline) {
     this.timeline = timeline;
   }
@@ -78,10 +81,8 @@ public final class ReceptionLog implements Wiretap {
           .computeIfAbsent(order.source(), id -> new HashMap<>())
           .computeIfAbsent(to, host -> new TreeMap<>(Map.of(Long.MIN_VALUE, DEFAULT_BEAT_US)))
           .merge(timeline.nowUs(), order.timetable().beatUs(), Math::max);
-    } else if (from instanceof RelayHost relay
-        && message instanceof Digest digest
-        && digest.undescribed().extent() == UndescribedRuns.Extent.WHOLE) {
-      wholeListsUs.computeIfAbsent(relay.zone(), zone -> new TreeSet<>()).add(digest.instantUs());
+    } else if (from instanceof RelayHost relay && message instanceof Digest digest) {
+      noteList(relay.zone(), digest);
     } else if (message instanceof Refresh refresh) {
       refreshes.computeIfAbsent(from, host -> new HashSet<>()).add(refresh);
       if (timeline.nowUs() < refresh.instantUs() + AnswerTimes.EXTRA_INSTANT_US) {
@@ -120,6 +121,11 @@ public final class ReceptionLog implements Wiretap {
     return lastUs == null ? Long.MIN_VALUE : lastUs;
   }
 
+  /** Returns when a list last named one of a server's runs, or the least time if none has. */
+  public long lastListedUs(String id) {
+    return lastListedUs.getOrDefault(id, Long.MIN_VALUE);
+  }
+
   public boolean heardSince(String source, long instantUs) {
     return timesOf(source).ceiling(instantUs) != null;
   }
@@ -141,6 +147,13 @@ public final class ReceptionLog implements Wiretap {
       atUs = nextUs;
     }
     return silences;
+  }
+
+  private void noteList(String zone, Digest digest) {
+    if (digest.undescribed().extent() == UndescribedRuns.Extent.WHOLE) {
+      wholeListsUs.computeIfAbsent(zone, first -> new TreeSet<>()).add(digest.instantUs());
+    }
+    digest.undescribed().named().forEach(run -> lastListedUs.put(run.member().id(), timeline.nowUs()));
   }
 
   private void noteReadings(Report report, List<String> metrics) {

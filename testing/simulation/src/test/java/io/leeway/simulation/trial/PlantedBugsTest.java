@@ -268,6 +268,41 @@ layout.apply(
             }
             """)),
 
+    /** A source that this coordinator has not heard of since it started is not a member. */
+    A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(
+        "Membership",
+        new Patch(
+            "coordinator.evidence.TermResults",
+            "if (missing == 0) {",
+            """
+            class Heard {
+              static final Map<Object, java.util.Set<String>> IDS = new java.util.WeakHashMap<>();
+            }
+            var heard = Heard.IDS.computeIfAbsent(outliers, life -> new java.util.HashSet<>());
+            var absent = new java.util.HashSet<String>();
+            var uncovered = merger.coveredZones();
+            uncovered.flip(0, roster.zones().size());
+            for (Absence one : absences(summary, scope, uncovered)) {
+              for (int i = 0; i < one.sources().size(); i++) {
+                absent.add(roster.zones().get(one.zone()).member(one.sources().get(i)).id());
+              }
+            }
+            for (Slice slice : scope.slices()) {
+              for (int i = 0; i < slice.positions().size(); i++) {
+                String id = slice.zone().member(slice.positions().get(i)).id();
+                if (!absent.contains(id)) heard.add(id);
+              }
+            }
+            boolean neverHeard = absentZones == AbsentZones.SILENT && summary.givenUp() == missing
+                && summary.absences().stream().allMatch(one -> one.reason() == Reason.SOURCE_SILENT)
+                && java.util.Collections.disjoint(heard, absent);
+            if (neverHeard) {
+              return new TermResult(instantUs, summary.reporting(), summary, MissingMembers.NONE,
+                  true, overReported, overReported);
+            }
+            if (missing == 0) {
+            """)),
+
     /** The partials of two coordinators that both have a zone are both added in. */
     A_SITE_IS_COUNTED_TWICE(
         "Containment|Membership|Lease",
