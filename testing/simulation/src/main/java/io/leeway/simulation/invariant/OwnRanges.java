@@ -134,7 +134,8 @@ final class OwnRanges implements Invariant {
       return true;
     }
     if (part.zone().isOfUnenrolled()
-        && declarationsOfLists(part, id, metric, instantUs).anyMatch(declared -> wasRunHeardAbove(id, declared))) {
+        && declarationsOfLists(part, id, metric, instantUs)
+            .anyMatch(declared -> wasRunHeardAbove(id, declared))) {
       // The list that is in force may have been made under an earlier declaration.
       return true;
     }

@@ -153,7 +153,10 @@ public final class ReceptionLog implements Wiretap {
     if (digest.undescribed().extent() == UndescribedRuns.Extent.WHOLE) {
       wholeListsUs.computeIfAbsent(zone, first -> new TreeSet<>()).add(digest.instantUs());
     }
-    digest.undescribed().named().forEach(run -> lastListedUs.put(run.member().id(), timeline.nowUs()));
+    digest
+        .undescribed()
+        .named()
+        .forEach(run -> lastListedUs.put(run.member().id(), timeline.nowUs()));
   }
 
   private void noteReadings(Report report, List<String> metrics) {
