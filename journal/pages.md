@@ -59,6 +59,8 @@ It kept the page only on a post without `endsAt`, which ends nothing. Pages coul
 ## Wrong guesses
 
 - That a server which the latest roster lacks has never given a value. One that has just been retired still counts for a beat or two, and the simulation caught the alert clearing early.
+- That it was then enough to wait a beat for such a server, and for one that had just been enrolled. In a large fleet there is one at every beat, so a page never ended. A test that asserted the 10 s failed on a busy machine, where its joins came late in the beat.
+  A missing server is now looked up in the roster of the instant (`PagesInALivingFleetTest`).
 - That a fired alert may pause whoever is missing. With its only culprit retired and an excused server silent, that server's first bad beat fired at once (bug 1090 again). A beat now pauses only if someone who is not excused is missing.
 - That the model needed only one answer from each coordinator at a beat. It then found nothing wrong with ending on evidence from before the close. An instant is answered several times, and with that the search finds it.
 - That a row belongs to its query whatever that asks later. After `by (site, app)` became `by (site)`, an old row stood in for the new group, and made it clear. Such a row now just ends.

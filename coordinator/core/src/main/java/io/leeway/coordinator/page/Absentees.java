@@ -1,4 +1,6 @@
 package io.leeway.coordinator.page;
+import java.util.stream.Stream;
+import io.leeway.model.roster.Roster;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.answer.Answer;
@@ -64,9 +66,10 @@ final class Absentees {
    */
   Recalled.@Nullable LastValue valueOf(
       String server, Function<Zone, Question> question, Answer answer, Catalog catalog) {
-    Zone home = catalog.rosters().zoneOf(server);
-    if (home == null || home.isOfUnenrolled()) {
-      // One that has just been retired still counts at this instant.
+    Roster roster = catalog.rosters().at(answer.timestampUs());
+if (roster == null) { return null; }
+Zone home = zoneOf(server, roster, catalog);
+if (home == null || home.isOfUnenrolled()) {
       return lostIn == null || lostIn.containsKey(server) ? null : nothingOf(server);
     }
     int zone = home.number();
@@ -80,7 +83,12 @@ final class Absentees {
     return last == null || (last.count() == 0 && mayHaveMoved) ? null : last;
   }
 
-  static Recalled.LastValue nothingOf(String server) {
+  /** Returns a server's zone in an instant's roster, which lacks the latest joins and retirements. */
+private static @Nullable Zone zoneOf(String server, Roster roster, Catalog catalog) {
+Stream<Zone> likely = Stream.ofNullable(catalog.rosters().zoneOf(server)).map(roster::versionOf);
+return Stream.concat(likely, roster.zones().stream()).filter(zone -> zone.positionOf(server) >= 0).findFirst().orElse(null); }
+
+static Recalled.LastValue nothingOf(String server) {
     return Recalled.LastValue.nothingOf(new Recall.Item(server, 0));
   }
 }
