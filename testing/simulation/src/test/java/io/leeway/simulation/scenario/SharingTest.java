@@ -1,4 +1,6 @@
 package io.leeway.simulation.scenario;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
@@ -186,15 +188,16 @@ class SharingTest {
     assertThat(told).allMatch(one -> one.answer().status() == Status.BOUNDED);
   }
 
-  @Test
-  void twoCoordinatorsFollowAQuietAlertAndItMissesNoBeatWhenEitherDies() {
+  @ParameterizedTest
+@ValueSource(ints = {0, 1})
+void twoCoordinatorsFollowAQuietAlertAndItMissesNoBeatWhenEitherDies(int victim) {
     scene.put("high", "max(load) > 5000 for 4s within 1");
     scene.run(2 * BEAT_US);
     List<Host> both = answerers(scene.run(BEAT_US), "high");
     assertThat(both).hasSize(2);
 
     long killedUs = scene.nowUs();
-    both.get(0).kill();
+    both.get(victim).kill();
 
     assertThat(
             answersTo("high", scene.run(4 * BEAT_US)).stream()
