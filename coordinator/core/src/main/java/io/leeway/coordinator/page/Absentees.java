@@ -1,6 +1,4 @@
 package io.leeway.coordinator.page;
-import java.util.stream.Stream;
-import io.leeway.model.roster.Roster;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.answer.Answer;
@@ -8,10 +6,12 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.model.keyed.Question;
+import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,9 +67,11 @@ final class Absentees {
   Recalled.@Nullable LastValue valueOf(
       String server, Function<Zone, Question> question, Answer answer, Catalog catalog) {
     Roster roster = catalog.rosters().at(answer.timestampUs());
-if (roster == null) { return null; }
-Zone home = zoneOf(server, roster, catalog);
-if (home == null || home.isOfUnenrolled()) {
+    if (roster == null) {
+      return null;
+    }
+    Zone home = zoneOf(server, roster, catalog);
+    if (home == null || home.isOfUnenrolled()) {
       return lostIn == null || lostIn.containsKey(server) ? null : nothingOf(server);
     }
     int zone = home.number();
@@ -83,12 +85,19 @@ if (home == null || home.isOfUnenrolled()) {
     return last == null || (last.count() == 0 && mayHaveMoved) ? null : last;
   }
 
-  /** Returns a server's zone in an instant's roster, which lacks the latest joins and retirements. */
-private static @Nullable Zone zoneOf(String server, Roster roster, Catalog catalog) {
-Stream<Zone> likely = Stream.ofNullable(catalog.rosters().zoneOf(server)).map(roster::versionOf);
-return Stream.concat(likely, roster.zones().stream()).filter(zone -> zone.positionOf(server) >= 0).findFirst().orElse(null); }
+  /**
+   * Returns a server's zone in an instant's roster, which lacks the latest joins and retirements.
+   */
+  private static @Nullable Zone zoneOf(String server, Roster roster, Catalog catalog) {
+    Stream<Zone> likely =
+        Stream.ofNullable(catalog.rosters().zoneOf(server)).map(roster::versionOf);
+    return Stream.concat(likely, roster.zones().stream())
+        .filter(zone -> zone.positionOf(server) >= 0)
+        .findFirst()
+        .orElse(null);
+  }
 
-static Recalled.LastValue nothingOf(String server) {
+  static Recalled.LastValue nothingOf(String server) {
     return Recalled.LastValue.nothingOf(new Recall.Item(server, 0));
   }
 }

@@ -1,13 +1,15 @@
 package io.leeway.simulation.scenario;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Page;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import java.util.List;
-import io.leeway.catalog.state.Page;
-import io.leeway.catalog.state.Command;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** At every beat the catalog has a change of the roster that counts only from the next. */
 class PagesInALivingFleetTest {
@@ -44,7 +46,9 @@ class PagesInALivingFleetTest {
 
     live(/* joins= */ true, /* retires= */ true);
 
-    assertThat(scene.catalog().pages().of("high").values()).extracting(Page::phase).containsExactly(Page.Phase.OPEN);
+    assertThat(scene.catalog().pages().of("high").values())
+        .extracting(Page::phase)
+        .containsExactly(Page.Phase.OPEN);
   }
 
   private void live(boolean joins, boolean retires) {

@@ -1,6 +1,4 @@
 package io.leeway.simulation.scenario;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
@@ -33,6 +31,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Twelve coordinators, which share the queries. No client is watching any. */
 class SharingTest {
@@ -189,8 +189,8 @@ class SharingTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {0, 1})
-void twoCoordinatorsFollowAQuietAlertAndItMissesNoBeatWhenEitherDies(int victim) {
+  @ValueSource(ints = {0, 1})
+  void twoCoordinatorsFollowAQuietAlertAndItMissesNoBeatWhenEitherDies(int victim) {
     scene.put("high", "max(load) > 5000 for 4s within 1");
     scene.run(2 * BEAT_US);
     List<Host> both = answerers(scene.run(BEAT_US), "high");
