@@ -6,10 +6,12 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.model.keyed.Question;
+import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,9 +66,12 @@ final class Absentees {
    */
   Recalled.@Nullable LastValue valueOf(
       String server, Function<Zone, Question> question, Answer answer, Catalog catalog) {
-    Zone home = catalog.rosters().zoneOf(server);
+    Roster roster = catalog.rosters().at(answer.timestampUs());
+    if (roster == null) {
+      return null;
+    }
+    Zone home = zoneOf(server, roster, catalog);
     if (home == null || home.isOfUnenrolled()) {
-      // One that has just been retired still counts at this instant.
       return lostIn == null || lostIn.containsKey(server) ? null : nothingOf(server);
     }
     int zone = home.number();
@@ -78,6 +83,18 @@ final class Absentees {
             new Recall.Item(server, question.apply(home).key()));
     boolean mayHaveMoved = lostIn == null || lostIn.getOrDefault(server, UNKNOWN_ZONE) != zone;
     return last == null || (last.count() == 0 && mayHaveMoved) ? null : last;
+  }
+
+  /**
+   * Returns a server's zone in an instant's roster, which lacks the latest joins and retirements.
+   */
+  private static @Nullable Zone zoneOf(String server, Roster roster, Catalog catalog) {
+    Stream<Zone> likely =
+        Stream.ofNullable(catalog.rosters().zoneOf(server)).map(roster::versionOf);
+    return Stream.concat(likely, roster.zones().stream())
+        .filter(zone -> zone.positionOf(server) >= 0)
+        .findFirst()
+        .orElse(null);
   }
 
   static Recalled.LastValue nothingOf(String server) {
