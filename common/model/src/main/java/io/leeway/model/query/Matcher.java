@@ -111,6 +111,10 @@ public final class Matcher {
     return ifAbsent == IfAbsent.PASSES || ifAbsent == IfAbsent.PASSES_WITH_INPUTS;
   }
 
+  boolean isOfSharedTerm() {
+    return ifAbsent == IfAbsent.EMPTY_IN_SHARED;
+  }
+
   /** Returns whether a server without the label passes. */
   public boolean acceptsAbsent(boolean hasInputs) {
     return switch (ifAbsent) {

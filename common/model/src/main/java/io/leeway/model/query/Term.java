@@ -45,6 +45,11 @@ public record Term(
     return expression instanceof SeriesSelector;
   }
 
+  /** Returns whether it is the shared term of some {@linkplain Pick picks}. */
+  public boolean isShared() {
+    return selector.matchers().stream().anyMatch(Matcher::isOfSharedTerm);
+  }
+
   /** Returns whether its keys are the cells of a histogram, and not its buckets. */
   public boolean isOfHistogram() {
     return reduction instanceof HistogramSum;

@@ -64,6 +64,21 @@ class SharedTermsTest {
   }
 
   @Test
+  void aQueryOfEveryKeyDoesNotCostThemAServerThatHasTooMany() {
+    crowd();
+    fleet.show(first, "bytes", "customer", customers(0, 600));
+    put("q", "sum(bytes{customer='c99'}) within 1%");
+    fleet.runBeats(6);
+
+    put("every", "sum by (customer) (bytes) within 1%");
+
+    for (int beat = 0; beat < 6; beat++) {
+      fleet.runBeats(1);
+      assertBounded("q", 100);
+    }
+  }
+
+  @Test
   void aKeyThatLooksLikeAPatternIsAskedForAsItIs() {
     crowd();
     Map<String, Double> values = customers(0, 600);
