@@ -171,16 +171,18 @@ class RosterRequestFloodTest {
   @Test
   void aWholeFleetThatAppliesAtOnceIsEnrolledALittleAtATime() {
     IntStream.range(0, 50).forEach(zone -> open("z" + zone));
-    for (int zone = 0; zone < 50; zone++) {
-      propose("z" + zone, applications(zone + "-", 200, new TreeMap<>()), at(0));
-    }
     for (int round = 1; round <= 10; round++) {
+      for (int zone = 0; zone < 50; zone++) {
+        propose("z" + zone, applications(zone + "-", 200, new TreeMap<>()), at(0));
+      }
       replica.poll(0);
+      assertThat(lone.appended).hasSize(entriesApplied + 1);
       byte[] entry = lone.appended.get(entriesApplied);
       replica.onEntry(++entriesApplied, entry);
 
       assertThat(replica.catalog().rosters().latest().sources()).isEqualTo(round * 1_000);
     }
+    assertThat(replica.poll(0)).as("no claim is left to be written again").isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
