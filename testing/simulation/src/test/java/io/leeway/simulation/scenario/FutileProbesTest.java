@@ -12,6 +12,7 @@ import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A value that jumps at the very beat is reported as both values, and no probe can narrow that. */
 class FutileProbesTest {
@@ -29,6 +30,14 @@ class FutileProbesTest {
     cluster.run(8 * BEAT_US);
 
     assertIsNotProbedAfterAJump("ratio");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 606: only arithmetic of sums is known to be beyond probes")
+  void aFunctionThatOneReadingKeepsTooWideIsNotProbed() {
+    cluster.put("root", "sqrt(sum(load)) within 2%");
+    cluster.run(8 * BEAT_US);
+    assertIsNotProbedAfterAJump("root");
   }
 
   @Test
