@@ -182,7 +182,9 @@ class RosterRequestFloodTest {
 
       assertThat(replica.catalog().rosters().latest().sources()).isEqualTo(round * 1_000);
     }
-    assertThat(replica.poll(0)).as("no claim is left to be written again").isEqualTo(Long.MAX_VALUE);
+    assertThat(replica.poll(0))
+        .as("no claim is left to be written again")
+        .isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
