@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param histogramQuantile if the values are a histogram's buckets, the quantile whose cells are
  *     wanted in their place
- * @param isPickedFrom whether it is that of a shared term. Such a term keeps its subjects apart from
- *     those that need every key, since a server may have too many to report
+ * @param isPickedFrom whether it is that of a shared term. Such a term keeps its subjects apart
+ *     from those that need every key, since a server may have too many to report
  */
 public record Question(
-    EncodedExpression expression, Combination combination, @Nullable Double histogramQuantile, boolean isPickedFrom) {
-  public Question(EncodedExpression expression, Combination combination, @Nullable Double histogramQuantile) {
+    EncodedExpression expression,
+    Combination combination,
+    @Nullable Double histogramQuantile,
+    boolean isPickedFrom) {
+  public Question(
+      EncodedExpression expression, Combination combination, @Nullable Double histogramQuantile) {
     this(expression, combination, histogramQuantile, false);
   }
 
@@ -24,7 +28,8 @@ public record Question(
   public boolean equals(@Nullable Object other) {
     return other instanceof Question that
         && expression.id() == that.expression.id()
-        && combination == that.combination && isPickedFrom == that.isPickedFrom
+        && combination == that.combination
+        && isPickedFrom == that.isPickedFrom
         && Objects.equals(histogramQuantile, that.histogramQuantile);
   }
 
@@ -37,14 +42,16 @@ public record Question(
   public void write(WireWriter out) {
     out.shared(expression, EncodedExpression::write)
         .choice(combination)
-        .optional(histogramQuantile, (q, to) -> to.float64(q)).flag(isPickedFrom);
+        .optional(histogramQuantile, (q, to) -> to.float64(q))
+        .flag(isPickedFrom);
   }
 
   public static Question read(WireReader in) {
     return new Question(
         in.shared(EncodedExpression.class, EncodedExpression::read),
         in.choice(Combination.values()),
-        in.optional(WireReader::float64), in.flag());
+        in.optional(WireReader::float64),
+        in.flag());
   }
 
   /** Returns a number that is the same for questions to which a source gives the same values. */

@@ -56,7 +56,8 @@ final class Subjects {
         new Question(
             EncodedExpression.of(usual),
             reduction.combination(),
-            reduction instanceof HistogramSum sum ? sum.q() : null, term.isShared());
+            reduction instanceof HistogramSum sum ? sum.q() : null,
+            term.isShared());
   }
 
   /** Returns what is asked of a member that has the term's labels, and its gauge if it has one. */
@@ -116,7 +117,11 @@ final class Subjects {
 
     return expression == null
         ? null
-        : new Question(expression, question.combination(), question.histogramQuantile(), question.isPickedFrom());
+        : new Question(
+            expression,
+            question.combination(),
+            question.histogramQuantile(),
+            question.isPickedFrom());
   }
 
   private List<Variant> variantsOf(Zone zone, Positions sources) {
