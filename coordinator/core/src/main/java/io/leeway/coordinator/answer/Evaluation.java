@@ -162,7 +162,13 @@ public final class Evaluation {
     return silence;
   }
 
-  boolean hasData(int term) {
+  /** Returns the same evaluation, in which a term counts as having no members. */
+public Evaluation withoutDataOf(int term) {
+BitSet fewer = (BitSet) termsWithData.clone();
+fewer.clear(term);
+return new Evaluation(values, gone, rest, fewer, silence); }
+
+boolean hasData(int term) {
     return termsWithData.get(term);
   }
 
