@@ -63,7 +63,7 @@ public final class AnswerAssembler {
                 .get()
                 .decide(
                     query,
-                    hasData ? part.evaluation() : part.evaluation().neverFailing(),
+                    hasData ? part.evaluation() : lackingData(part.evaluation()),
                     rows.isEmpty()
                         ? Map.of()
                         : byMembers.getOrDefault(Labels.of(part.labels()), Map.of()),
@@ -101,7 +101,11 @@ public final class AnswerAssembler {
     return byMembers;
   }
 
-  private Evaluation undecided(Evaluation evaluation) {
+  /** A gauge's sum of no members is 0, which must not fire an alert either. */
+private Evaluation lackingData(Evaluation evaluation) {
+return expression.isOfGauges() ? evaluation.neverFailing().withValuesUndecided() : evaluation.neverFailing(); }
+
+private Evaluation undecided(Evaluation evaluation) {
     return standing.query().alert() == null
         ? evaluation
         : evaluation.map(result -> result.withAlert(AlertDecision.UNKNOWN));

@@ -185,7 +185,11 @@ boolean hasData(int term) {
         : doubted;
   }
 
-  private Evaluation mapValues(UnaryOperator<Value> change) {
+  Evaluation withValuesUndecided() {
+List<Value> undecided = values.stream().map(value -> value.condition() == null ? value : new Value(value.labels(), value.result(), Condition.UNKNOWN)).toList();
+return new Evaluation(undecided, gone, rest, termsWithData, silence); }
+
+private Evaluation mapValues(UnaryOperator<Value> change) {
     List<Value> changed = new ArrayList<>(values.size());
     values.forEach(value -> changed.add(change.apply(value)));
     return new Evaluation(
