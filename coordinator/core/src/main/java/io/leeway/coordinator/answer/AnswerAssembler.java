@@ -102,10 +102,13 @@ public final class AnswerAssembler {
   }
 
   /** A gauge's sum of no members is 0, which must not fire an alert either. */
-private Evaluation lackingData(Evaluation evaluation) {
-return expression.isOfGauges() ? evaluation.neverFailing().withValuesUndecided() : evaluation.neverFailing(); }
+  private Evaluation lackingData(Evaluation evaluation) {
+    return expression.isOfGauges()
+        ? evaluation.neverFailing().withValuesUndecided()
+        : evaluation.neverFailing();
+  }
 
-private Evaluation undecided(Evaluation evaluation) {
+  private Evaluation undecided(Evaluation evaluation) {
     return standing.query().alert() == null
         ? evaluation
         : evaluation.map(result -> result.withAlert(AlertDecision.UNKNOWN));

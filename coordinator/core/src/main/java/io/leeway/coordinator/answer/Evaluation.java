@@ -163,12 +163,13 @@ public final class Evaluation {
   }
 
   /** Returns the same evaluation, in which a term counts as having no members. */
-public Evaluation withoutDataOf(int term) {
-BitSet fewer = (BitSet) termsWithData.clone();
-fewer.clear(term);
-return new Evaluation(values, gone, rest, fewer, silence); }
+  public Evaluation withoutDataOf(int term) {
+    BitSet fewer = (BitSet) termsWithData.clone();
+    fewer.clear(term);
+    return new Evaluation(values, gone, rest, fewer, silence);
+  }
 
-boolean hasData(int term) {
+  boolean hasData(int term) {
     return termsWithData.get(term);
   }
 
@@ -186,10 +187,18 @@ boolean hasData(int term) {
   }
 
   Evaluation withValuesUndecided() {
-List<Value> undecided = values.stream().map(value -> value.condition() == null ? value : new Value(value.labels(), value.result(), Condition.UNKNOWN)).toList();
-return new Evaluation(undecided, gone, rest, termsWithData, silence); }
+    List<Value> undecided =
+        values.stream()
+            .map(
+                value ->
+                    value.condition() == null
+                        ? value
+                        : new Value(value.labels(), value.result(), Condition.UNKNOWN))
+            .toList();
+    return new Evaluation(undecided, gone, rest, termsWithData, silence);
+  }
 
-private Evaluation mapValues(UnaryOperator<Value> change) {
+  private Evaluation mapValues(UnaryOperator<Value> change) {
     List<Value> changed = new ArrayList<>(values.size());
     values.forEach(value -> changed.add(change.apply(value)));
     return new Evaluation(

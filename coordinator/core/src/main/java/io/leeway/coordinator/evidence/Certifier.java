@@ -573,8 +573,11 @@ public final class Certifier {
       }
       Evaluation evaluation =
           Evaluation.of(isDiluted ? asked.withoutTolerance() : asked, terms, members, agree, meter);
-for (int index = 0; index < terms.size(); index++) {
-if (hasOnlyRelabelled(terms.get(index))) { evaluation = evaluation.withoutDataOf(index); } }
+      for (int index = 0; index < terms.size(); index++) {
+        if (hasOnlyRelabelled(terms.get(index))) {
+          evaluation = evaluation.withoutDataOf(index);
+        }
+      }
       return asked.alert() == null
           ? evaluation
           : evaluation.with(
@@ -586,10 +589,17 @@ if (hasOnlyRelabelled(terms.get(index))) { evaluation = evaluation.withoutDataOf
     }
 
     /** Such servers widen a term, but are not yet its members. */
-private boolean hasOnlyRelabelled(TermResult term) {
-return term.isBlank() && !relabelled.isEmpty() && term.missingMembers().parts().stream().allMatch(part -> part.zone() == undescribed.zone() && part.sources().stream().allMatch(relabelled::get)); }
+    private boolean hasOnlyRelabelled(TermResult term) {
+      return term.isBlank()
+          && !relabelled.isEmpty()
+          && term.missingMembers().parts().stream()
+              .allMatch(
+                  part ->
+                      part.zone() == undescribed.zone()
+                          && part.sources().stream().allMatch(relabelled::get));
+    }
 
-private int countLent(Loan loan) {
+    private int countLent(Loan loan) {
       return (loan.lending().isEmpty() ? 0 : countMembers(loan.lending(), -1))
           + Reporters.countMissingBeyond(
               loan.terms().stream().map(this::resultOf).toList(),

@@ -1,10 +1,12 @@
 package io.leeway.simulation.scenario;
-import org.junit.jupiter.api.Test;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
-import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import org.junit.jupiter.api.Test;
 
 class IncomingMemberTest {
   private final ScenarioCluster scene = new ScenarioCluster();
@@ -13,7 +15,8 @@ class IncomingMemberTest {
   void aServerThatOnlyItsNewLabelsSelectDecidesNoAlertBeforeItCounts() {
     scene.startRun("mover", "a", 1);
     scene.startRun("other", "b", 1);
-    scene.put("low", "sum(load{run='r2'}) by (site) / sum(load{run='r1', site='b'}) by (site) < 0.5");
+    scene.put(
+        "low", "sum(load{run='r2'}) by (site) / sum(load{run='r1', site='b'}) by (site) < 0.5");
     scene.run(6 * BEAT_US);
     scene.runPastBeat(BEAT_US - 500_000);
     scene.source("mover").kill();
