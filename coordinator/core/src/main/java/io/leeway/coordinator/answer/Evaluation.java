@@ -162,6 +162,13 @@ public final class Evaluation {
     return silence;
   }
 
+  /** Returns the same evaluation, in which a term counts as having no members. */
+  public Evaluation withoutDataOf(int term) {
+    BitSet fewer = (BitSet) termsWithData.clone();
+    fewer.clear(term);
+    return new Evaluation(values, gone, rest, fewer, silence);
+  }
+
   boolean hasData(int term) {
     return termsWithData.get(term);
   }
@@ -177,6 +184,18 @@ public final class Evaluation {
     return rest != null && rest.result().members() == 0
         ? new Evaluation(doubted.values, gone, rest, termsWithData, silence)
         : doubted;
+  }
+
+  Evaluation withValuesUndecided() {
+    List<Value> undecided =
+        values.stream()
+            .map(
+                value ->
+                    value.condition() == null
+                        ? value
+                        : new Value(value.labels(), value.result(), Condition.UNKNOWN))
+            .toList();
+    return new Evaluation(undecided, gone, rest, termsWithData, silence);
   }
 
   private Evaluation mapValues(UnaryOperator<Value> change) {
