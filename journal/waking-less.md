@@ -3,7 +3,7 @@
 **The problem.** A quarter of `kestrel`'s central time went in waking, selecting and polling, and 9% in heartbeats. A zone whose relays had processes of their own took 0.024 cores.
 The scheduler's counts showed why: that zone's two loops woke 51 times a second, at nearly 400 us each, because every wake finds cold caches. Even a thread that does nothing cost 55 us a wake on this virtual machine.
 
-All figures here are of `kestrel` at 5,000 sources with two coordinators, as real processes on four cores of a busy machine, with 160 s of warm-up unless they say otherwise. Each is one run.
+But for [those at full size](#at-full-size), the figures here are of `kestrel` at 5,000 sources with two coordinators, as real processes on four cores of a busy machine, with 160 s of warm-up unless they say otherwise. Each is one run.
 Counts are solid. Times are not: the catalog, which nothing changed, took 0.06 to 0.13 cores in these runs, and the first had a profiler attached. The profiles are async-profiler's, since JFR does not see time in the kernel.
 
 ## What woke them
@@ -53,3 +53,34 @@ and gave it up when the old one spoke, which counted as no failure and so had no
 
 Three smaller changes were kept without a figure of their own. A zone's channels are no longer reordered at every packet, the groups of estimates look through arrays and not objects,
 and G1 may keep ten times the live heap (it had shrunk a coordinator's to 144 MB).
+
+## At full size
+
+The baseline `527fb20b` and `2fc61c0f` ran alternately on 32 cores (AMD EPYC) that did nothing else: `kestrel` with 60,000 sources, seed 4801 and 70 s, by `leeway bench --workload w --warmup 160`.
+The second has the flat data path and the counting of late reports too, so this is their joint gain. The bench's own judge found no offence, and every run was 100.00% bounded. The referee was not run.
+
+| | baseline | `2fc61c0f` | needed |
+| --- | --- | --- | --- |
+| central cores | 2.89, 3.07, 2.83 | 2.18, 1.97, 1.87 | 0.6 of the baseline. **It is 0.68.** |
+| of which relays | 1.70, 1.79, 1.65 | 1.14, 1.05, 1.02 | |
+| of which coordinators | 1.08, 1.18, 1.09 | 0.93, 0.84, 0.77 | |
+| of which the catalog | 0.086, 0.071, 0.072 | 0.087, 0.062, 0.065 | |
+| the lone zone | 0.025, 0.024, 0.020 | **0.035, 0.024, 0.022** | 0.012 |
+| of which compiling | 0.008, 0.006, 0.003 | 0.022, 0.012, 0.011 | |
+| a lone relay's memory, MB | 129, 131, 131 | 187, 186, 184 | |
+| age p50, s | 0.278, 0.285, 0.273 | 0.164, 0.158, 0.138 | |
+| age p99, s | 0.345, 0.351, 0.383 | **0.211**, 0.198, 0.172 | 0.2 |
+| sources send, % | 14.50, 13.70, 13.32 | **12.01, 11.92, 12.03** | 11.4 |
+| reports, % | 1.93, 1.92, 1.86 | **1.86, 1.84, 1.85** | 1.7 |
+| all messages, % | 26.4, 24.8, 23.8 | 14.7, 14.8, 14.7 | |
+| off, % | 1.46, 1.43, 1.44 | 1.26, 1.30, 1.25 | no worse |
+| allocated by relays, MB a second | 218, 217, 215 | 104, 104, 101 | |
+| allocated by coordinators, MB a second | 165, 170, 171 | 86, 89, 87 | |
+| withheld by the host, s | 11, 29, 9 | 3, 3, 2 | |
+
+That is six times the floor of 0.33 cores. No one cost stands out in the profiles at 5,000 sources. Collecting garbage is still a tenth.
+
+**The lone zone gained nothing in this window.** Apart from compiling it fell from 0.017 to 0.012 cores, and compiling rose by as much. The likely cause is that code which runs a third as often reaches the optimising compiler
+three times as late, and so after the warm-up. That is untested, and a run of ten minutes would show it. Its 55 MB more are probably the price of the larger heap, whose own gain was not measured.
+
+Notices were checked only at 5,000 sources: every spike was told within 250 ms both before and after the changes to waking (175 and 171 spikes), and none was false.
