@@ -22,6 +22,9 @@ Whether a query shares is decided when it is put, and stored with its text. A ru
 
 A shared term has no filters. With some hundreds of keys in a zone one would leave its filter at nearly every beat, and a group is one report however many of its cells moved. It therefore needs no probes.
 
+**Two mistakes.** A server with over 500 customers could not report the shared expression, though it had served each query's own. Its relay now [asks it for the wanted keys](flat-relay.md).
+And a shared term at first had the same subjects as a plain `sum by (customer)`, so one such question ended that narrowing, and left 252 standing queries unusable. It now has its own.
+
 ## Result
 
 In a replay of `--series --living --sources 2000 --queries 2000 --seconds 80 --seed 77`, all 400 customers' alerts were accepted and 100% usable, with no offence.
