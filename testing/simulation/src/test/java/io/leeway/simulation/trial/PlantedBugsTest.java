@@ -475,7 +475,7 @@ for (Metric metric : metrics) {
 }
 var clamped = new io.leeway.protocol.datagram.Report(
     said.report().source(), 0, 0, instantUs, 0, false, false, List.of(readings));
-reports[source] = new SourceReport(
+reports[source] = said = new SourceReport(
     clamped, said.member(), said.fingerprint(), said.gauges(), said.expressions());
 """)),
 
