@@ -10,3 +10,6 @@ A seed gives another run once the code changes, so a pass proves nothing. Each o
 
 A fourth, 2100623 with `--large` at `f152507e`, kept a departed server missing between beats for good. A zone's list between beats adds to the one before it. When it overtook its beat's own list at every beat, it handed the old run on for ever.
 A list now adds only what was given since the last whole one (`StaleListTest`).
+
+Seed 13 of the trials with freezes failed `KnownOutliers` at `6cf9af7c`, and there the check was wrong. A server at 4,885 restarted with its limit raised from 4,543 to 8,306, and its new run was heard below that.
+The answer assumed up to 8,306, and the check still went by the old limit. It now holds a run that is listed by itself to the higher of the two.

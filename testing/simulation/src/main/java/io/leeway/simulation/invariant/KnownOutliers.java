@@ -78,9 +78,14 @@ final class KnownOutliers implements Invariant {
               .orElseThrow();
       for (int member = 0; member < part.sources().size(); member++) {
         boolean open = part.assumed().rangeOf(member).hi() == Double.POSITIVE_INFINITY;
+        // A new run is listed with its own limit, which may be higher than its record's.
+        double limitOfRun =
+            part.zone().isOfUnenrolled()
+                ? part.zone().member(part.sources().get(member)).assumedRange(metric).hi()
+                : Double.NEGATIVE_INFINITY;
         require(
             open
-                || !isKnownAbove(new Series(part.id(member), metric), claim.answer().timestampUs()),
+                || !isKnownAbove(new Series(part.id(member), metric), limitOfRun, claim.answer().timestampUs()),
             part.id(member) + " was last heard above its limit",
             claim);
       }
@@ -101,7 +106,7 @@ final class KnownOutliers implements Invariant {
   }
 
   /** If it has been above its limit ever since, it cannot have been heard below. */
-  private boolean isKnownAbove(Series series, long instantUs) {
+  private boolean isKnownAbove(Series series, double limitOfRun, long instantUs) {
     Observation last = heardAbove.get(series);
     return last != null
         && last.instantUs() < instantUs
@@ -110,6 +115,6 @@ final class KnownOutliers implements Invariant {
             series.source(),
             series.metric(),
             new TimeInterval(last.instantUs(), truth.nowUs()),
-            value -> value > last.limit());
+            value -> value > Math.max(last.limit(), limitOfRun));
   }
 }
