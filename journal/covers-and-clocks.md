@@ -24,6 +24,8 @@ These are replays of `--planet --profile white_noise` with 6,000 sources for 60 
 By reading, the rest of the gap is the [proof of time](time-is-proved.md), whose margin of 5 ms widens the readings of a zone that has no clock. We kept it, and it now grows with the path's jitter, up to 20 ms.
 The unused part of the 15 ms used to be a margin too. In its place an owner asks up to 24 times for a digest that proves the time, where it asked eight times.
 
+A replay of `planet` (6,000 sources, seed 11) had reports of 2.29, with the flat data path too. The 2.12 and 2.56 from before and after the proof of time are of another seed.
+
 An agent that believes its own wall clock still covers 15 ms, since its lag can hide in the drift since its last round trip. Readings of series also do, and claim no more.
 
 ## Two wrong answers on the way

@@ -34,6 +34,14 @@ All that the second row lost was two beats at which a cut outlasted the 525 ms, 
 Seed 7041 of the simulation, with frozen clocks, gave a wrong answer. An agent had stood still across an instant before it first knew the time, and placed the instant before its pause. That could always happen within 200 ms of a beat, and a second of asking made it likely.
 A reading now reaches up to the moment from which its agent has known the time (`BusyRelayTest`).
 
+## With real processes
+
+`restless` with 3,000 sources (seed 13) and `--undeclared-clocks`, all on three cores, was within the bound for only **98.4%** of one run, with reports of 1.67 and no offence. Over half of the loss was one beat.
+A relay woke 0.7 s after it and had to ask for every report again, and some servers were cut off from then until 1.1 s, when it had stopped asking. A report that must be dated again is now asked for until 1.4 s, and the waits count from the end of a wide spread.
+That run has not been repeated since, and none has been made at full size.
+
+A replay of `storm` (6,000 sources, seed 12) settled within 1.24 s of each single fault. With a cut of a tenth of the racks added to its surge and crash, it settled 1.64 s after the cut's end.
+
 ## A region that is cut off
 
 A coordinator that heard neither the catalog, a peer nor half the fleet gave nothing, so as not to contradict the others. But `reported` of an unconfirmed answer promises nothing of the true value, and contradicts nobody.
