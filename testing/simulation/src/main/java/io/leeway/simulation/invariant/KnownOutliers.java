@@ -85,7 +85,8 @@ final class KnownOutliers implements Invariant {
                 : Double.NEGATIVE_INFINITY;
         require(
             open
-                || !isKnownAbove(new Series(part.id(member), metric), limitOfRun, claim.answer().timestampUs()),
+                || !isKnownAbove(
+                    new Series(part.id(member), metric), limitOfRun, claim.answer().timestampUs()),
             part.id(member) + " was last heard above its limit",
             claim);
       }
