@@ -101,7 +101,7 @@ def seconds_until_usable(record: Path, from_us: int) -> float:
     """Returns how long it was until nearly every watcher had a usable answer, and kept one."""
     answers = sorted(rows(record / "answers.jsonl"), key=lambda row: -row["received_us"])
     end_us = json.loads((record / "run.json").read_text())["end_us"]
-    standing = {row["query"] for row in rows(record / "catalog.jsonl")}
+    standing = {row["id"] for row in rows(record / "catalog.jsonl")}
     usable_until: dict[tuple[int, str], int] = {}
     settled_us = from_us
     for at_us in range(from_us, end_us, LOOK_EVERY_US):
