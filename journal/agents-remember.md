@@ -44,6 +44,9 @@ Taking a page's usual lines from their bytes cut parsing from 3.9 ms to 2.2 in t
 
 - **An input that has closed** was invisible to a new expression, which was harmless while that had to wait a whole window. Closed feeds are now remembered, and are in the checkpoint.
 - **Playing just one window's worth was not enough.** The exact fuzzer, given a new question at each step, found a series that was away at the window's start and so passed for a new one. Playing now begins at its last sample. Our first mend did so only if it had already come back, and new seeds found one that came back a scrape later.
-- **A crash loses samples that the agent had read,** and one may have been the spike that an alert is firing for. So only offsets and sums of rises bridge a crash.
+- **A crash loses samples that the agent had read,** and one may have been the spike that an alert is firing for. So only offsets and sums of rises bridge a restart.
+- **We first let every function bridge a clean stop.** A check put back the file of an earlier clean stop, and `max_over_time` was bounded without a spike that the run between had read. No file can prove that it is the last, so every restart now follows a loss.
+- **A metric can be lost whole.** One appeared after the last checkpoint and left the page, and after a kill its alert was bounded and clear, with the spike 8 s old. Before checkpoints, every restart had that fault. An empty window must now fill or bridge as any other must.
+  To do so only where a checkpoint shows an earlier run would have left an empty disk wrong. The price is that a new server is missing for one window even from queries of metrics that it lacks. We have not measured that in a fleet.
 
 Partial windows for a new server are not built. An agent cannot tell a new id from a lost history, so its relay would have to tell it.

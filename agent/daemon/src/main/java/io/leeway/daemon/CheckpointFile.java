@@ -22,8 +22,8 @@ import java.util.zip.CheckedOutputStream;
  * The file in which a daemon keeps its store for its next run. Samples are dated by the monotonic
  * clock, so the file is believed only by the same server, and only while that clock runs on.
  *
- * <p>It has a mark, a version, the server's id, the boot's id, both clocks, whether the run then
- * ended, the store's parts with their lengths, and a CRC-32C of all that.
+ * <p>It has a mark, a version, the server's id, the boot's id, both clocks, a byte that is
+ * ignored, the store's parts with their lengths, and a CRC-32C of all that.
  */
 record CheckpointFile(Path path, String id, String boot, Clock clock) {
   private static final int MARK = 0x4c57_4350;
@@ -34,7 +34,7 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
   private static final long AGREEMENT_US = 1_000_000;
 
   /** Replaces the file. It is not forced to disk, since no later boot would believe it. */
-  void save(SeriesStore store, boolean isLast) throws IOException {
+  void save(SeriesStore store) throws IOException {
     List<byte[]> parts = store.save();
     Path draft = path.resolveSibling(path.getFileName() + ".new");
     Files.createDirectories(path.resolveSibling(""));
@@ -55,7 +55,7 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
       out.writeUTF(boot);
       out.writeLong(clock.monotonicUs());
       out.writeLong(clock.wallUs());
-      out.writeBoolean(isLast);
+      out.writeBoolean(false);
       out.writeInt(parts.size());
       for (byte[] part : parts) {
         out.writeInt(part.length);
@@ -67,21 +67,19 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
   }
 
   /**
-   * Hands the file's contents to a store that has had no scrape, and deletes the file, since what
-   * it says of the run's end is true only once.
+   * Hands the file's contents to a store that has had no scrape, and deletes the file.
    *
    * @throws IOException to say why it is not believed, in which case the store is as it was
    */
   void restore(SeriesStore store) throws IOException {
     CRC32C checksum = new CRC32C();
     List<byte[]> parts = new ArrayList<>();
-    boolean wasLast;
     try (DataInputStream in =
         new DataInputStream(
             new CheckedInputStream(
                 new BufferedInputStream(Files.newInputStream(path)), checksum))) {
       checkHeader(in);
-      wasLast = in.readBoolean();
+      in.readBoolean();
       for (int left = in.readInt(); left > 0; left--) {
         parts.add(in.readNBytes(Math.max(0, in.readInt())));
       }
@@ -90,7 +88,7 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
       throw new IOException("it is cut short", e);
     }
     Files.delete(path);
-    store.restore(parts, wasLast);
+    store.restore(parts);
   }
 
   private void checkHeader(DataInputStream in) throws IOException {

@@ -38,7 +38,7 @@ final class Checkpointer implements AutoCloseable {
   Checkpointer(SeriesStore store, Supplier<DaemonConfig> config) {
     this.store = store;
     this.config = config;
-    thread.scheduleWithFixedDelay(() -> save(false), 0, PERIOD_S, TimeUnit.SECONDS);
+    thread.scheduleWithFixedDelay(this::save, 0, PERIOD_S, TimeUnit.SECONDS);
   }
 
   /** Gives a new store what the last run saved, if that can be believed. */
@@ -60,7 +60,7 @@ final class Checkpointer implements AutoCloseable {
     if (thread.isShutdown()) {
       return;
     }
-    thread.execute(() -> save(true));
+    thread.execute(this::save);
     thread.shutdown();
     try {
       thread.awaitTermination(PATIENCE_S, TimeUnit.SECONDS);
@@ -69,11 +69,11 @@ final class Checkpointer implements AutoCloseable {
     }
   }
 
-  private void save(boolean isLast) {
+  private void save() {
     CheckpointFile file = fileOf(config.get());
     try {
       if (file != null) {
-        file.save(store, isLast);
+        file.save(store);
       }
       isFailing = false;
     } catch (IOException | RuntimeException e) {

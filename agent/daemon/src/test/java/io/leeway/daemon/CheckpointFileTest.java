@@ -56,9 +56,10 @@ class CheckpointFileTest {
     publish(before, feedBefore, 3_730);
 
     assertThat(after.read(EXPRESSIONS.get(1))).isEqualTo("1.25");
-    for (ServerExpression expression : EXPRESSIONS) {
+    for (ServerExpression expression : EXPRESSIONS.subList(0, 2)) {
       assertThat(after.read(expression)).matches("[\\d.]+").isEqualTo(before.read(expression));
     }
+    assertThat(after.read(EXPRESSIONS.get(2))).isEqualTo("WINDOW_FILLING");
     assertThat(path()).doesNotExist();
   }
 
@@ -108,7 +109,7 @@ class CheckpointFileTest {
     for (int second = 10; second <= 3_700; second += 10) {
       publish(before, feedBefore, second);
     }
-    new CheckpointFile(path(), "s1", "boot", before).save(before.store, true);
+    new CheckpointFile(path(), "s1", "boot", before).save(before.store);
     after.nowUs = before.nowUs;
   }
 

@@ -101,20 +101,24 @@ class DaemonTest {
   }
 
   @Test
-  void aWindowHoldsWhatTheRunBeforeReadThoughNoQueryThenNeededIt() throws IOException {
+  void aWindowHoldsWhatTheRunBeforeReadThoughNoQueryThenNeededIt() throws IOException, InterruptedException {
     String config =
         "state_dir = '%s'\n[[prometheus]]\nurl = '%s'"
             .formatted(folder.resolve("state"), first.url());
     config += "\ninterval = '30s'";
     first.serve("x 7\ny 1\n");
+    long firstReadNs;
     try (Daemon ignored = start(config)) {
       relay.awaitReading(SeriesSelector.of("y"), "1.0");
+      firstReadNs = System.nanoTime();
     }
+    // An offset may be off by half its length, which must allow for a busy machine.
+    Thread.sleep(10_000);
     first.serve("x 10\n");
     try (Daemon ignored = start(config)) {
-      relay.awaitReading(
-          WindowCall.of(WindowCall.Function.IDELTA, SeriesSelector.of("x"), Duration.ofMinutes(5)),
-          "3.0");
+      relay.awaitReading(SeriesSelector.of("x"), "10.0");
+      Duration betweenReadings = Duration.ofMillis((System.nanoTime() - firstReadNs) / 1_000_000);
+      relay.awaitReading(new SeriesSelector("x", List.of(), betweenReadings), "7.0");
     }
   }
 

@@ -57,6 +57,7 @@ final class Evaluator {
   private final List<Root> roots = new ArrayList<>();
   private volatile Request requested = new Request(List.of());
   private @Nullable Request adopted = requested;
+  private LostTime lost;
 
   /** It stays set if a change throws, after which no node can be trusted. */
   private boolean isChanging;
@@ -68,6 +69,7 @@ final class Evaluator {
     this.clock = clock;
     this.server = server;
     this.budget = new WorkBudget(clock.monotonicUs());
+    this.lost = new LostTime(Long.MIN_VALUE, clock.monotonicUs());
     this.graph = new Graph(clock, server, budget);
   }
 
@@ -135,14 +137,16 @@ final class Evaluator {
     return parts;
   }
 
-  void restore(List<byte[]> saved, boolean wasLast) {
+  void restore(List<byte[]> saved) {
     Iterator<byte[]> parts = saved.iterator();
     List<Feed> earlier =
-        WireReader.ofTrusted(parts.next()).list(in -> Feed.read(in, parts, this, wasLast));
+        WireReader.ofTrusted(parts.next()).list(in -> Feed.read(in, parts, this));
     change(
         () -> {
           earlier.forEach(graph::add);
           earlier.forEach(graph::remove);
+          long lastReadUs = earlier.stream().mapToLong(Feed::readAtUs).max().orElse(lost.fromUs());
+          lost = new LostTime(lastReadUs, clock.monotonicUs());
         });
   }
 
@@ -221,6 +225,7 @@ final class Evaluator {
       change.accept(leaf);
       leaf.catchUp(nowUs);
       leaf.forgetClosedFeeds(nowUs);
+      leaf.allowFor(lost, nowUs);
     }
     budget.spend(node.pendingWork());
     cells += node.update();

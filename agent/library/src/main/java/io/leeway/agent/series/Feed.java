@@ -34,7 +34,7 @@ public final class Feed implements AutoCloseable {
   private volatile @Nullable Recording recording;
   private volatile String lastingName = "";
   private boolean isOfEarlierRun;
-  private boolean hasLostScrapes;
+  private boolean mayHaveLostScrapes;
 
   /** Every metric that the input has had, because a page that lacks one may only be incomplete. */
   private volatile Set<String> metrics = Set.of();
@@ -106,12 +106,12 @@ public final class Feed implements AutoCloseable {
   }
 
   /** Reads a feed of an earlier run. It is closed, so windows that reach back to it are unknown. */
-  static Feed read(WireReader in, Iterator<byte[]> parts, Evaluator evaluator, boolean wasLast) {
+  static Feed read(WireReader in, Iterator<byte[]> parts, Evaluator evaluator) {
     Feed feed =
         new Feed(evaluator, FeedConfig.of(Duration.ZERO).withLabels(Labels.read(in)), in.flag());
     feed.onClose();
     feed.isOfEarlierRun = true;
-    feed.hasLostScrapes = in.flag() || !wasLast;
+    in.flag(); // The format says whether scrapes were lost, which no file can rule out.
     feed.lastingName = in.text();
     feed.readAtUs = in.signed();
     feed.metrics = Set.copyOf(in.texts());
@@ -121,7 +121,7 @@ public final class Feed implements AutoCloseable {
 
   void write(WireWriter out, List<byte[]> parts, List<SavedWindow> longWindows) {
     config.labels().write(out);
-    out.flag(isOfGauges).flag(hasLostScrapes).text(lastingName).signed(readAtUs).texts(metrics);
+    out.flag(isOfGauges).flag(true).text(lastingName).signed(readAtUs).texts(metrics);
     out.optional(
         outlastsRestarts() ? recording : null, (it, to) -> it.write(to, parts, longWindows));
   }
@@ -135,7 +135,7 @@ public final class Feed implements AutoCloseable {
     Recording inherited = earlier.recording;
     if (recording == null && inherited != null && lastingName.equals(earlier.lastingName)) {
       recording = inherited;
-      hasLostScrapes = earlier.hasLostScrapes;
+      mayHaveLostScrapes = true;
       metrics = Set.copyOf(earlier.metrics.stream().filter(inherited::has).toList());
       earlier.recording = null;
       earlier.metrics = Set.of();
@@ -157,8 +157,8 @@ public final class Feed implements AutoCloseable {
       kept = new Recording();
       recording = kept;
     }
-    kept.add(scrape, hasLostScrapes ? context.afterLoss() : context);
-    hasLostScrapes = false;
+    kept.add(scrape, mayHaveLostScrapes ? context.afterLoss() : context);
+    mayHaveLostScrapes = false;
     failed = false;
     scrapes++;
     readAtUs = nowUs;

@@ -45,10 +45,10 @@ final class SampleNotes {
   }
 
   /** Returns what it means that a counter was not in the feed's scrape before. */
-  NewCounters newCounters(Feed feed) {
-    return scrape.mayBeOld().contains(metric)
+  NewCounters newCounters(ScrapeContext context) {
+    return context.followsLoss() || scrape.mayBeOld().contains(metric)
         ? NewCounters.MAY_BE_OLD
-        : feed.config().newCounters();
+        : context.feed().config().newCounters();
   }
 
   boolean hasStamps() {

@@ -7,7 +7,7 @@ package io.leeway.agent.series;
  * @param doubtUs how much later than that they may have been taken
  * @param wallUs the host's wall clock when the scrape was published
  * @param maxAgeUs how long a scrape of the feed then stood
- * @param followsLoss whether a crash may have lost some scrapes just before it
+ * @param followsLoss whether a restart may have lost some scrapes just before it
  */
 record ScrapeContext(
     Feed feed, long atUs, long doubtUs, long wallUs, long maxAgeUs, boolean followsLoss) {

@@ -217,7 +217,7 @@ final class SelectedSeries {
   /** Returns whether it should outlast a restart, and the recording could not fill it again. */
   boolean isLong() {
     Recording recording = feed.outlastsRestarts() && sampled ? feed.recording() : null;
-    return recording != null && reachUs > 0 && !recording.reaches(metric, lookBackUs(), feed);
+    return recording != null && reachUs > 0 && !stages[0].needsEverySample() && !recording.reaches(metric, lookBackUs(), feed);
   }
 
   SavedWindow save() {
@@ -328,6 +328,25 @@ final class SelectedSeries {
   /** Whether the input may have the metric. If it does not, it has no bearing on the selection. */
   boolean isRelevant() {
     return feed.mayHave(metric);
+  }
+
+  /**
+   * Whether the input shows no sign of the metric, but may have had it in lost time that the window
+   * reaches. An empty window must then fill, or bridge that time, as one with series must.
+   */
+  boolean mayHaveLostItsMetric(LostTime lost, long nowUs) {
+    if (!lost.isReachedBy(reachUs, nowUs)
+        || isRelevant()
+        || !feed.config().mayHave().test(metric)) {
+      return false;
+    }
+    // An input that starts again has no samples to bridge from, but a checkpoint lists its metrics.
+    boolean isBridged =
+        !feed.outlastsRestarts()
+            && stages[0] instanceof StepWindow steps
+            && !steps.needsEverySample()
+            && lost.isAtMost(reachUs / LONGEST_GAP_DIVISOR);
+    return !isBridged && (problem != null || isBehind());
   }
 
   /** A declared gauge is often made from the metric of its name, and must not count twice. */

@@ -23,6 +23,7 @@ final class SelectorNode extends Node {
   private @Nullable FeedPart sole;
 
   private boolean keepsSpans;
+  private boolean mayLackSamples;
   private @Nullable Gauge gauge;
 
   SelectorNode(Selection selection) {
@@ -112,6 +113,16 @@ final class SelectorNode extends Node {
     }
   }
 
+  /** Makes the leaf unknown while an input that lacks the metric may have had it in lost time. */
+  void allowFor(LostTime lost, long nowUs) {
+    boolean mayLack = false;
+    for (FeedPart selected : byFeed) {
+      mayLack |= selected.window().mayHaveLostItsMetric(lost, nowUs);
+    }
+    changed |= mayLack != mayLackSamples;
+    mayLackSamples = mayLack;
+  }
+
   @Nullable Gauge gauge() {
     return gauge;
   }
@@ -176,6 +187,9 @@ final class SelectorNode extends Node {
         dependOn(feed.hasFailed() ? Unknown.INPUT_FAILED : null, feed.freshUntilUs());
       }
       at += selected.series().length;
+    }
+    if (mayLackSamples && problem == null) {
+      dependOn(Unknown.WINDOW_FILLING, Long.MAX_VALUE);
     }
   }
 

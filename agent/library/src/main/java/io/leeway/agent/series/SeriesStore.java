@@ -118,12 +118,10 @@ public final class SeriesStore {
 
   /**
    * Takes what an earlier run saved, before any feed has published. The caller vouches that the
-   * parts are whole, and are of this server and of this monotonic clock.
-   *
-   * @param wasLast whether that run took no scrape after it saved them
+   * parts are whole, and are of this server and of this monotonic clock. Scrapes may have been taken and lost since they were saved.
    */
-  public void restore(List<byte[]> parts, boolean wasLast) {
-    evaluator.restore(parts, wasLast);
+  public void restore(List<byte[]> parts) {
+    evaluator.restore(parts);
   }
 
   // This lets a new window over a gauge be filled at once. It is off by default because the agent's

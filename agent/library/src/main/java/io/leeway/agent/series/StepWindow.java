@@ -151,7 +151,7 @@ final class StepWindow implements Stage {
 
   @Override
   public boolean needsEverySample() {
-    return scale == Scale.NONE;
+    return scale == Scale.NONE || lengthUs == 0;
   }
 
   @Override
@@ -218,7 +218,7 @@ final class StepWindow implements Stage {
     Range residual = notes.residual(series);
     Range fromZero = exactStep(0, null, value, residual);
     long seenUs = lastSeenUs[series];
-    NewCounters newCounters = notes.newCounters(scrape.feed());
+    NewCounters newCounters = notes.newCounters(scrape);
     double createdS = notes.createdS(series);
     boolean isDated = createdS > 0 && createdS * 1e6 <= scrape.wallUs();
     boolean isSameCounter = createdS > 0 && createdS == creationsS[series];

@@ -1,6 +1,8 @@
 package io.leeway.agent.series;
 
+import static io.leeway.protocol.expression.WindowCall.Function.IDELTA;
 import static io.leeway.protocol.expression.WindowCall.Function.INCREASE;
+import static io.leeway.protocol.expression.WindowCall.Function.IRATE;
 import static io.leeway.protocol.expression.WindowCall.Function.MAX_OVER_TIME;
 import static io.leeway.protocol.expression.WindowCall.Function.RATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,7 +54,34 @@ class RememberedWindowsTest extends StoreFixture {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"RATE", "INCREASE", "DELTA"})
+  void aWindowThatNeedsEverySampleFillsAgainAfterARestart(WindowCall.Function function) {
+    ServerExpression[] all = {
+      call(function, 300, 0), call(function, 3_600, 0), call(function, 600, 1_800)
+    };
+    StoreFixture unbroken = new StoreFixture() {};
+    want(all);
+    unbroken.want(all);
+    Random random = new Random(2);
+    for (int second = 0; second < 4_000; second++) {
+      publishUnevenly(second, random, List.of(this, unbroken));
+    }
+    restart();
+    next.want(all);
+    for (int second = 4_020; second < 7_900; second++) {
+      publishUnevenly(second, random, List.of(next, unbroken));
+      if (second >= 7_800) {
+        assertSame(next, unbroken, all);
+      } else if (second > 4_100 && second < 4_200) {
+        int usable = function == IRATE || function == IDELTA ? 2 : 0;
+        assertSame(next, unbroken, Arrays.copyOf(all, usable));
+        assertThat(Arrays.stream(all).skip(usable).map(next::read)).containsOnly("WINDOW_FILLING");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RATE", "INCREASE", "DELTA"})
   void aRestartIsOnlyAGapToAWindowOfAnyLength(WindowCall.Function function) {
     ServerExpression[] all = {
       call(function, 300, 0), call(function, 3_600, 0), call(function, 600, 1_800), sum(ago(3_000))
@@ -64,7 +93,7 @@ class RememberedWindowsTest extends StoreFixture {
     for (int second = 0; second < 4_000; second++) {
       publishUnevenly(second, random, List.of(this, unbroken));
     }
-    restart(true);
+    restart();
     for (int second = 4_020; second < 4_200; second++) {
       publishUnevenly(second, random, List.of(next, unbroken));
       if (second == 4_100) {
@@ -141,7 +170,7 @@ class RememberedWindowsTest extends StoreFixture {
   void aWindowThatReachesBackToAnInputWhichTheRestartLostIsUnknown() {
     count(this, 0, 100);
     store.addFeed(EXPORTER).publish(scrapeOf("x k b 1"), nowUs);
-    restart(true);
+    restart();
     next.want(over(RATE, 60));
     count(next, 105, 159);
     assertThat(next.read(over(RATE, 60))).isEqualTo("INPUT_FAILED");
@@ -152,7 +181,7 @@ class RememberedWindowsTest extends StoreFixture {
   @Test
   void afterACrashARateGoesOnButAPeakThatMayHaveBeenLostIsUnknown() {
     count(this, 0, 400);
-    restart(false);
+    restart();
     next.want(over(RATE, 300), over(MAX_OVER_TIME, 300), over(RATE, 60));
     count(next, 430, 432);
 
@@ -162,16 +191,76 @@ class RememberedWindowsTest extends StoreFixture {
   }
 
   @Test
+  void aMetricThatTheCheckpointLacksMayHavePeakedSince() {
+    IntStream.range(0, 400).forEach(second -> scrape("y 1"));
+    restart();
+    next.want(over(MAX_OVER_TIME, 60), over(RATE, 300));
+    next.nowUs += 20_000_000;
+    next.scrape("y 1");
+    assertThat(next.read(over(MAX_OVER_TIME, 60))).isEqualTo("WINDOW_FILLING");
+    assertThat(next.read(over(RATE, 300))).isEmpty();
+
+    IntStream.range(0, 60).forEach(second -> next.scrape("y 1"));
+    assertThat(next.read(over(MAX_OVER_TIME, 60))).isEmpty();
+  }
+
+  @Test
+  void withNoCheckpointAnyMetricMayHaveBeenThereBeforeTheStart() {
+    ServerExpression[] all = {over(MAX_OVER_TIME, 60), over(INCREASE, 60), ago(60)};
+    want(all);
+    IntStream.range(0, 58).forEach(second -> scrape("y 1"));
+    assertThat(Arrays.stream(all).map(this::read)).containsOnly("WINDOW_FILLING");
+
+    IntStream.range(0, 3).forEach(second -> scrape("y 1"));
+    assertThat(Arrays.stream(all).map(this::read)).containsOnly("");
+  }
+
+  @Test
+  void anInputThatStartsAgainDoesNotStopTheRateOfAnothersMetric() {
+    count(this, 0, 400);
+    restart();
+    next.want(over(RATE, 300));
+    count(next, 410, 412);
+    next.store.addFeed(EXPORTER).publish(scrapeOf("y 1"), next.nowUs);
+
+    assertThat(next.read(over(RATE, 300))).isEqualTo("1.0");
+  }
+
+  @Test
+  void aCounterThatTheCheckpointLacksMayHaveBeenSeenToRiseSince() {
+    IntStream.range(0, 400).forEach(second -> scrape("y 1"));
+    restart();
+    next.want(over(INCREASE, 300));
+    next.nowUs += 20_000_000;
+    next.scrape("x 1000");
+    next.scrape("x 1000");
+
+    next.assertHolds(over(INCREASE, 300), 0);
+    next.assertHolds(over(INCREASE, 300), 900);
+  }
+
+  @Test
+  void theCheckpointOfACleanStopMayBeOlderThanAPeak() {
+    count(this, 0, 400);
+    restart();
+    scrape("x 1000");
+    next.want(over(MAX_OVER_TIME, 60));
+    count(next, 404, 406);
+
+    assertThat(next.read(over(MAX_OVER_TIME, 60))).isEqualTo("WINDOW_FILLING");
+  }
+
+  @Test
   void aLongWindowOutlastsTwoRestartsInARowAndTakesNewLabels() {
     ServerExpression bySite = sum(over(RATE, 3_600), "site");
     want(bySite);
     count(this, 0, 4_000);
     StoreFixture brief = new StoreFixture() {};
     brief.nowUs = nowUs;
-    brief.store.restore(store.save(), true);
+    brief.store.restore(store.save());
     next.nowUs = nowUs;
     next.store.relabel(Map.of("site", "fra"));
-    next.store.restore(brief.store.save(), true);
+    next.store.restore(brief.store.save());
     next.want(bySite);
     count(next, 4_010, 4_011);
 
@@ -214,9 +303,9 @@ class RememberedWindowsTest extends StoreFixture {
         .contains(Labels.of("k", "7", "site", "ams", "instance", "s1"));
   }
 
-  private void restart(boolean wasLast) {
+  private void restart() {
     next.nowUs = nowUs;
-    next.store.restore(store.save(), wasLast);
+    next.store.restore(store.save());
   }
 
   private static void count(StoreFixture server, int from, int until) {
@@ -225,7 +314,7 @@ class RememberedWindowsTest extends StoreFixture {
   }
 
   /** The series are a counter that is reset, one that is replaced, and one from a cache. */
-  private static void publishUnevenly(int second, Random random, List<StoreFixture> servers) {
+  private void publishUnevenly(int second, Random random, List<StoreFixture> servers) {
     Scrape scrape =
         new Scrape.Builder(metric -> false)
             .add("x", Labels.of("k", "reset"), second % 170 * 10 + random.nextDouble())
@@ -236,7 +325,10 @@ class RememberedWindowsTest extends StoreFixture {
     long atUs = second * 1_000_000L + random.nextInt(100_000);
     for (StoreFixture server : servers) {
       server.nowUs = atUs;
-      server.feed.publish(scrape, atUs);
+      // A run that lives through the gap is given the doubt of new counters that a restart brings.
+      boolean isDoubted = second == 4_020 && server != next;
+      server.feed.publish(
+          isDoubted ? new Scrape(scrape.metrics(), scrape.others(), Set.of("x")) : scrape, atUs);
     }
   }
 
