@@ -101,7 +101,8 @@ class DaemonTest {
   }
 
   @Test
-  void aWindowHoldsWhatTheRunBeforeReadThoughNoQueryThenNeededIt() throws IOException, InterruptedException {
+  void aWindowHoldsWhatTheRunBeforeReadThoughNoQueryThenNeededIt()
+      throws IOException, InterruptedException {
     String config =
         "state_dir = '%s'\n[[prometheus]]\nurl = '%s'"
             .formatted(folder.resolve("state"), first.url());

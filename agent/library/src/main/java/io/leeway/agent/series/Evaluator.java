@@ -139,8 +139,7 @@ final class Evaluator {
 
   void restore(List<byte[]> saved) {
     Iterator<byte[]> parts = saved.iterator();
-    List<Feed> earlier =
-        WireReader.ofTrusted(parts.next()).list(in -> Feed.read(in, parts, this));
+    List<Feed> earlier = WireReader.ofTrusted(parts.next()).list(in -> Feed.read(in, parts, this));
     change(
         () -> {
           earlier.forEach(graph::add);

@@ -217,7 +217,10 @@ final class SelectedSeries {
   /** Returns whether it should outlast a restart, and the recording could not fill it again. */
   boolean isLong() {
     Recording recording = feed.outlastsRestarts() && sampled ? feed.recording() : null;
-    return recording != null && reachUs > 0 && !stages[0].needsEverySample() && !recording.reaches(metric, lookBackUs(), feed);
+    return recording != null
+        && reachUs > 0
+        && !stages[0].needsEverySample()
+        && !recording.reaches(metric, lookBackUs(), feed);
   }
 
   SavedWindow save() {

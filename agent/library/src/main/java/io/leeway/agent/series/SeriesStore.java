@@ -118,7 +118,8 @@ public final class SeriesStore {
 
   /**
    * Takes what an earlier run saved, before any feed has published. The caller vouches that the
-   * parts are whole, and are of this server and of this monotonic clock. Scrapes may have been taken and lost since they were saved.
+   * parts are whole, and are of this server and of this monotonic clock. Scrapes may have been
+   * taken and lost since they were saved.
    */
   public void restore(List<byte[]> parts) {
     evaluator.restore(parts);

@@ -54,7 +54,9 @@ class RememberedWindowsTest extends StoreFixture {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"RATE", "INCREASE", "DELTA"})
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"RATE", "INCREASE", "DELTA"})
   void aWindowThatNeedsEverySampleFillsAgainAfterARestart(WindowCall.Function function) {
     ServerExpression[] all = {
       call(function, 300, 0), call(function, 3_600, 0), call(function, 600, 1_800)
