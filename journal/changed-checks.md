@@ -70,3 +70,21 @@ None of these found a fault in the product. The stricter judge was run on hand-m
 - The judge's new classes of membership, such as `RollCall` and `Tenures`, the bench's fleet, the replay, and `testing/tools`.
 - The fixture `ScriptedCluster`, the console's tests, and the PromQL fuzzer but for `Comparison`.
 - `OtlpTest`, `OtlpServerTest`, the daemon's tests of StatsD, pages and log tails, and most unit tests of the model, the protocol and backups.
+
+## With the flat data path
+
+Each of these was read by someone who did not write it, unless it says otherwise. Ports to new signatures are left out.
+
+| check | change | verdict |
+| --- | --- | --- |
+| 305, 310 and 405 | Their marked tests became tests of what remains, beside an argument that no design can see it. | Weaker. The arguments hold. |
+| 1045 | `connections` now means the kernel's count, with `CLOSE_WAIT`. | The fault went with the old meaning. |
+| `for` | No beat is left out of the last 10 s. | As strict, and it costs 1503. The recorder's windows are all shorter, so it cannot see a pause. |
+| `WhoCounts` | A run that was only heard need not be in an answer that gives its zone as silent. | Looser than its reason, since an answer can excuse itself. `PostponedRosterTest` holds the case that was mended. |
+| `OwnRanges` | It allows four kinds of range that are rightly wider. | Two were too loose, and their tightening is unread. |
+| `KnownOutliers` | A new run is held to its own limit. | Right. |
+| the audit's `doubt_recovers` | It subtracts 15 ms of cover, where a reading may now have 1 ms. | Weaker, so 1501 stays open. |
+| `PageDeliveryTest.aPostThatStalls` | Its timing was changed after one failure. | The cause was inferred, and not shown. |
+| `FormulaTest` | Widths are shared by noise. | Unread. |
+| windows through a restart; `window-outlasts-correction.test` | Lost time is unknown, so a new server is missing for one window even if it lacks the metric. | Unread. |
+| `dashboard.py` | `irate` is compared to within 25%, and one refresh in three may agree. | It is new. Quote its share with both. |
