@@ -36,6 +36,10 @@ A hundred seeds with frozen agents and relays together found two, both in report
   only a frame sent after the report can prove it. Such a report also covers the whole 15 ms, and is credited with no more.
 - **Seed 11013.** An agent with a declared clock kept the latest end of a time that a lagging relay had told, since the right time overlapped it. It now drops what its relay no longer claims to know, as other agents did.
 
+Seed 2300241 later showed that the first mend was too narrow. An agent stood still for 3.4 s before an instant, and its relay for 0.57 s after it, which the relay had not yet learned when it told the time.
+The agent counted back from that time, and so began its reading 0.57 s late, and a frame from before the relay's pause proved it. Now only a later frame proves any report that was dated again.
+The beat's stamp thus no longer serves a digest with such a report. What that costs under a busy owner has not been measured.
+
 ## chrony without being told
 
 Relays and agents ask chronyd wherever its config file exists. We first meant to believe any error that it gave. But chronyd knows nothing of a pause of its virtual machine until its next poll, and a believed clock is checked only to within the trip to the owner.

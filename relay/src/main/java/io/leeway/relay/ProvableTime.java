@@ -61,10 +61,8 @@ final class ProvableTime {
       // lagged.
       long toldAtUs = told.latestBefore(report.instantUs(), atUs - ClockTimes.UNSEEN_LAG_US);
       atUs = Math.max(atUs, toldAtUs);
-      if (told.latestBefore(report.instantUs(), Long.MIN_VALUE) > atUs + ClockTimes.UNSEEN_LAG_US) {
-        // Its earlier time lagged, so only a frame sent since the new one rules out another pause.
-        provableFromUs = now.monotonicUs();
-      }
+      // The agent counted back through any pause of this host, which only a later frame rules out.
+      provableFromUs = now.monotonicUs();
       atUs -= Math.min(dating.coveredUs(), ClockTimes.UNSEEN_LAG_US);
     } else if (dating != null) {
       long latenessUs = Math.max(0, now.time().latestUs() - dating.sent().latestUs());

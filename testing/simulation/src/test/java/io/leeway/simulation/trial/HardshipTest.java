@@ -51,6 +51,14 @@ class HardshipTest {
   }
 
   @Test
+  void aRelayThatIsPausedAfterAnInstantMisplacesNoReportOfAnAgentThatLags() {
+    Set<Hardship> hardships = Set.of(Hardship.FROZEN_CLOCKS, Hardship.FROZEN_RELAYS);
+
+    assertThat(Trial.run(2_300_241, ClusterSize.SMALL, Inputs.GAUGES, hardships, null).failures())
+        .isEmpty();
+  }
+
+  @Test
   void aMetricThatIsDeclaredAgainKeepsItsOwnUncheckedServers() {
     Set<Hardship> hardships =
         Set.of(Hardship.CHANGING_RANGES, Hardship.DELETED_METRICS, Hardship.MOVED_SERVERS);
