@@ -53,7 +53,7 @@ def _started_us(alert):
 def _pages(poll):
     """All but Leeway's own, which say that an alert cannot be decided, and those of the random
     queries, which are judged by their answers."""
-    others = ("Leeway", "steady")
+    others = ("Leeway", "steady", "only-on-one-disk", "before-the-disk-filled")
     return [a for a in poll["alerts"] if not a["labels"]["alertname"].startswith(others)]
 
 
