@@ -66,8 +66,8 @@ These used real processes, but for the last.
 | A checkpoint is cut short, has a bit flipped, or is another server's. | Each was refused with its reason, and the server was missing. |
 | Windows are filled across a failed input, a long gap, a reset, an absent series and a relabelling. | Each held the true value, or was unknown. |
 | Servers pass 500 keys and come back, with names such as `a.b` and `(x`, and a relay is killed. | No interval was wrong, and each change cost at most two beats. |
-| 150 clients ask 870 questions in 20 s. | All were answered, and none showed in a watch, a backup or eight other lists and scrapes. The standing queries were widened for two beats of about 16. Whether the questions or the machine's load did that was not traced. |
-| Six of seven coordinators are killed, with 12 alerts firing, 12 in their `for` and 12 about to fire. | No page ended or started twice. The new ones came in 2.6 s, and the waits ended about two beats late. |
+| 150 clients ask 870 questions in 20 s. | All were answered, and none showed in a watch, a backup or eight other lists and scrapes. The standing queries were widened for two beats of 17. Whether the questions or the machine's load did that was not traced. |
+| Six of seven coordinators are killed, with 12 alerts firing, 12 in their `for` and 12 about to fire. | No page ended or started twice. The new ones came in 2.6 s, and the waits ended on time. |
 | A copy of the build renews sessions' key tables at about every other digest, and finds every table crowded. | `simulate --series` kept every promise on the 30 seeds from 1630001. |
 
 ## What was not checked
