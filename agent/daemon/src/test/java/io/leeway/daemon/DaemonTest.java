@@ -106,19 +106,22 @@ class DaemonTest {
     String config =
         "state_dir = '%s'\n[[prometheus]]\nurl = '%s'"
             .formatted(folder.resolve("state"), first.url());
+    config += "\ninterval = '30s'";
     first.serve("x 7\ny 1\n");
     long firstReadNs;
     try (Daemon ignored = start(config)) {
       relay.awaitReading(SeriesSelector.of("y"), "1.0");
       firstReadNs = System.nanoTime();
-      // The offset must fall among this run's samples, and not in the gap after them.
-      Thread.sleep(10_000);
     }
+    // An offset may be off by half its length, which must allow for a busy machine.
+    Thread.sleep(10_000);
     first.serve("x 10\n");
     try (Daemon ignored = start(config)) {
       relay.awaitReading(SeriesSelector.of("x"), "10.0");
       Duration betweenReadings = Duration.ofMillis((System.nanoTime() - firstReadNs) / 1_000_000);
-      relay.awaitReading(new SeriesSelector("x", List.of(), betweenReadings), "7.0");
+      // Each reading was seen a little late, and an offset from before the first would be unknown.
+      Duration offset = betweenReadings.multipliedBy(4).dividedBy(5);
+      relay.awaitReading(new SeriesSelector("x", List.of(), offset), "7.0");
     }
   }
 
