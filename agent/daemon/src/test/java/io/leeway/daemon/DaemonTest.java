@@ -119,7 +119,9 @@ class DaemonTest {
     try (Daemon ignored = start(config)) {
       relay.awaitReading(SeriesSelector.of("x"), "10.0");
       Duration betweenReadings = Duration.ofMillis((System.nanoTime() - firstReadNs) / 1_000_000);
-      relay.awaitReading(new SeriesSelector("x", List.of(), betweenReadings), "7.0");
+      // Each reading was seen a little late, and an offset from before the first would be unknown.
+      Duration offset = betweenReadings.multipliedBy(4).dividedBy(5);
+      relay.awaitReading(new SeriesSelector("x", List.of(), offset), "7.0");
     }
   }
 
