@@ -48,8 +48,21 @@ record JvmOptions(int cores) {
     // Left alone, each JVM would take threads for compiling and collecting as if the machine were
     // its own.
     options.addAll(
-        List.of("-XX:CICompilerCount=2", "-XX:ParallelGCThreads=" + Math.min(8, cores / 2)));
+        List.of(
+            "-XX:CICompilerCount=" + compilers(duty),
+            "-XX:ParallelGCThreads=" + Math.min(8, cores / 2)));
     return options;
+  }
+
+  int concurrentCollectors() {
+    return Math.max(4, cores / 4);
+  }
+
+  /**
+   * The fleet has few processes, and all their many threads are slow until its code is compiled.
+   */
+  private int compilers(ProcessRole duty) {
+    return duty == ProcessRole.FLEET ? Math.max(2, cores / 5) : 2;
   }
 
   /** Returns the options that the {@code leeway} script gives to a server. */
@@ -68,9 +81,13 @@ record JvmOptions(int cores) {
    * holds up thousands of agents at once, as in no real fleet. So their collector is concurrent,
    * and their code is compiled quickly and for good. See journal/living-bench.md.
    */
-  private static List<String> ofTheLoad(int heapMegabytes) {
+  private List<String> ofTheLoad(int heapMegabytes) {
     List<String> options = new ArrayList<>(OF_EVERY_SERVER);
-    options.addAll(List.of("-Xms" + size(heapMegabytes), "-XX:+UseZGC", "-XX:ConcGCThreads=4"));
+    options.addAll(
+        List.of(
+            "-Xms" + size(heapMegabytes),
+            "-XX:+UseZGC",
+            "-XX:ConcGCThreads=" + concurrentCollectors()));
     options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     return options;
   }

@@ -31,8 +31,11 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
    */
   private static final int FEEDS_PER_PROCESS = 150_000;
 
-  /** Series are handed over less often than gauges. */
-  private static final int SERIES_PER_FEED = 4;
+  /**
+   * Every thread hands over its own servers' series, so more processes would only compile the same
+   * code more often.
+   */
+  private static final int THREADS_PER_PROCESS_OF_SERIES = 8;
 
   /**
    * The thread that hands over a row of series also evaluates them, in about 7 us each. This many
@@ -66,7 +69,9 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
   private static final int ROOMY_ROW_SERIES_BYTES = 120_000;
   private static final long FLEET_BYTES_PER_CORE = 3L << 29;
 
-  private static final long TOUCHING_US_PER_MEGABYTE = 2_500;
+  /** The threads of the collector share this work. */
+  private static final long TOUCHING_US_PER_MEGABYTE = 8_000;
+
   private static final long USUAL_WARMUP_US = 40_000_000;
 
   public static Sizing of(int sources, int metrics) {
@@ -89,7 +94,10 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
   }
 
   public int fleetProcesses() {
-    int feeds = 2 + metrics + series / SERIES_PER_FEED + rowSeries * FEEDS_PER_ROW_SERIES;
+    if (series > 0) {
+      return divideUp(threads(), THREADS_PER_PROCESS_OF_SERIES);
+    }
+    int feeds = 2 + metrics + rowSeries * FEEDS_PER_ROW_SERIES;
     int toFeed = divideUp(sources * feeds, FEEDS_PER_PROCESS);
     return Math.min(threads(), Math.max(toFeed, divideUp(threads(), THREADS_PER_PROCESS)));
   }
@@ -183,7 +191,9 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
   private long touchingUs() {
     return series + rowSeries == 0
         ? 0
-        : TOUCHING_US_PER_MEGABYTE * fleetHeapMegabytes(sources / fleetProcesses());
+        : TOUCHING_US_PER_MEGABYTE
+            * fleetHeapMegabytes(sources / fleetProcesses())
+            / new JvmOptions(cores).concurrentCollectors();
   }
 
   private int readings() {
