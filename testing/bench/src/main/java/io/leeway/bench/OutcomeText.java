@@ -51,6 +51,8 @@ public final class OutcomeText {
     pair("within the bound", share(missing.inBoundShare()));
     pair("  large sums", share(missing.largeSumsInBoundShare()));
     pair("usable", share(missing.usableShare()));
+    pair("  away from faults", share(missing.usableShareCalm()));
+    pair("  the same, fleet-wide", share(missing.usableShareCalmFleetWide()));
     pair("  in the worst 10 s", share(missing.usableShareWorst10s()));
     pair("  where any reported", share(missing.usableShareWhereReported()));
     missing.usableShareByKind().forEach((kind, usable) -> pair("  " + kind, share(usable)));
@@ -96,7 +98,7 @@ public final class OutcomeText {
   }
 
   private void faults(List<Figures.OfFault> faults) {
-    String columns = "%-20s %7s %8s %9s %10s %10s %12s %13s %12s";
+    String columns = "%-20s %7s %8s %9s %10s %9s %10s %12s %13s %12s";
     if (!faults.isEmpty()) {
       line(
           "%n" + columns,
@@ -105,6 +107,7 @@ public final class OutcomeText {
           "sources",
           "flagged",
           "recovered",
+          "settled",
           "dependent",
           "independent",
           "source peak",
@@ -118,6 +121,7 @@ public final class OutcomeText {
           fault.sources(),
           seconds(fault.flaggedS()),
           seconds(fault.recoveredS()),
+          seconds(fault.settledS()),
           share(fault.boundedShareDependent()),
           share(fault.boundedShareIndependent()),
           percent(fault.peak().sourceMessagesPercent()),

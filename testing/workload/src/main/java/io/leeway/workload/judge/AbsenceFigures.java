@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out {@link Figures.WhileMissing}. */
@@ -25,9 +24,11 @@ final class AbsenceFigures {
 
   private record Absence(String source, long instantUs) {}
 
+  private record Windowed(Cohort members, long windowUs) {}
+
   private AbsenceFigures() {}
 
-  static Figures.WhileMissing of(History history) {
+  static Figures.WhileMissing of(History history, List<Span> calm) {
     Collection<QueryHistory> queries = history.queries.values();
     List<QueryHistory> largeSums =
         queries.stream()
@@ -38,6 +39,8 @@ final class AbsenceFigures {
                     query.members.sources(run -> run.run() == 0).count()
                         >= LARGE_SHARE * history.workload.fleet().size())
             .toList();
+    List<QueryHistory> fleetWide =
+        queries.stream().filter(query -> query.question.selector().where().isEmpty()).toList();
     Span measured = history.measured();
     TimeShares usable = new TimeShares(measured);
     SortedMap<String, Double> usableByKind = new TreeMap<>();
@@ -52,6 +55,8 @@ final class AbsenceFigures {
     return new Figures.WhileMissing(
         HeldAnswers.share(Quality.IN_BOUND, queries, query -> List.of(measured)),
         usable.whole(),
+        usableShare(queries, calm),
+        usableShare(fleetWide, calm),
         usableByKind,
         usable.worst(WORST_SECONDS),
         bySecond(Quality.USABLE_WHERE_REPORTED, queries, measured).whole(),
@@ -61,15 +66,27 @@ final class AbsenceFigures {
   }
 
   static @Nullable Double boundedShareUnaffected(Collection<QueryHistory> queries, Span measured) {
+    Map<Windowed, List<Span>> settled = new HashMap<>();
     return HeldAnswers.share(
         Quality.BOUNDED,
         queries,
-        query ->
-            measured.without(
-                Stream.concat(
-                        query.silences.stream().map(fault -> withReturn(fault, query)),
-                        query.members.tenures().flatMap(run -> unsettled(run, query).stream()))
-                    .toList()));
+        query -> {
+          List<Span> silences =
+              query.silences.stream().map(fault -> withReturn(fault, query)).toList();
+          return settled
+              .computeIfAbsent(
+                  new Windowed(query.members, query.question.windowUs()),
+                  first -> measured.without(unsettled(query)))
+              .stream()
+              .flatMap(span -> span.without(silences).stream())
+              .toList();
+        });
+  }
+
+  private static @Nullable Double usableShare(
+      Collection<QueryHistory> queries, List<Span> windows) {
+    return TimeShares.together(
+        windows.stream().map(window -> bySecond(Quality.USABLE, queries, window)).toList());
   }
 
   private static TimeShares bySecond(
@@ -118,6 +135,10 @@ final class AbsenceFigures {
             run.readyUs() + RETURN_US + query.question.windowUs(),
             Math.min(run.listed().untilUs(), run.crashed().fromUs()));
     return run.possible().without(settled.lengthUs() == 0 ? List.of() : List.of(settled));
+  }
+
+  private static List<Span> unsettled(QueryHistory query) {
+    return query.members.tenures().flatMap(run -> unsettled(run, query).stream()).toList();
   }
 
   private static boolean wasSilenced(QueryHistory query, int source, ReceivedAnswer answer) {

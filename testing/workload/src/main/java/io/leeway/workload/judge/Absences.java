@@ -4,34 +4,45 @@ import io.leeway.workload.Expression;
 import io.leeway.workload.Values;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 
-/** The promises that a widened answer makes of its missing members, and of the others. */
+/**
+ * The promises that the widened answers of one instant make of their missing members, and of the
+ * others.
+ */
 final class Absences {
   private final History history;
+  private final Snapshot snapshot;
   private final Offences offences;
+  private final Map<Subject, Assumed> assumptions = new HashMap<>();
 
-  Absences(History history, Offences offences) {
+  private record Subject(RollCall roll, String metric) {}
+
+  /**
+   * These are the members that were heard, and the sure ones' values with the silenced at each end
+   * of their ranges.
+   */
+  private record Assumed(Choice others, PossibleValues least, PossibleValues most) {}
+
+  Absences(History history, Snapshot snapshot, Offences offences) {
     this.history = history;
+    this.snapshot = snapshot;
     this.offences = offences;
   }
 
-  /** The snapshot must be of the answer's timestamp. */
-  void check(Expression expression, ReceivedAnswer answer, RollCall roll, Snapshot snapshot) {
+  void check(Expression expression, ReceivedAnswer answer, RollCall roll) {
     Range reported = answer.attendance().reported();
     if (reported != null) {
-      checkReported(expression, answer, reported, roll, snapshot);
+      checkReported(expression, answer, reported, roll);
     }
     if (!roll.unheard().isEmpty()) {
-      checkAssumed(expression, answer, roll, snapshot);
+      checkAssumed(expression, answer, roll);
     }
   }
 
   private void checkReported(
-      Expression expression,
-      ReceivedAnswer answer,
-      Range reported,
-      RollCall roll,
-      Snapshot snapshot) {
+      Expression expression, ReceivedAnswer answer, Range reported, RollCall roll) {
     Choice others = roll.counted();
     PossibleValues held = snapshot.of(expression, others.sure, /* blanksAllowed= */ true);
     if (others.isEmpty()) {
@@ -45,8 +56,18 @@ final class Absences {
   }
 
   /** Every aggregate is at its least and its greatest when the silenced members are. */
-  private void checkAssumed(
-      Expression expression, ReceivedAnswer answer, RollCall roll, Snapshot snapshot) {
+  private void checkAssumed(Expression expression, ReceivedAnswer answer, RollCall roll) {
+    Assumed assumed =
+        assumptions.computeIfAbsent(
+            new Subject(roll, expression.metric()), first -> assume(expression, roll));
+    if (!snapshot.admits(expression, assumed.others(), assumed.least(), Range.of(answer.lo(), null))
+        || !snapshot.admits(
+            expression, assumed.others(), assumed.most(), Range.of(null, answer.hi()))) {
+      offences.add(Offence.ASSUMED, answer, "it does not allow for a silent member's whole range");
+    }
+  }
+
+  private Assumed assume(Expression expression, RollCall roll) {
     int[] silenced = Arrays.stream(roll.members().sure).filter(roll.unheard()::get).toArray();
     Choice others = roll.members().without(roll.unheard());
     PossibleValues heard = snapshot.of(expression, others.sure, /* blanksAllowed= */ true);
@@ -57,10 +78,7 @@ final class Absences {
         Arrays.stream(silenced)
             .mapToDouble(source -> values.limit(source, metric).orElse(heard.metric().max()))
             .toArray();
-    if (!snapshot.admits(expression, others, heard.with(least), Range.of(answer.lo(), null))
-        || !snapshot.admits(expression, others, heard.with(most), Range.of(null, answer.hi()))) {
-      offences.add(Offence.ASSUMED, answer, "it does not allow for a silent member's whole range");
-    }
+    return new Assumed(others, heard.with(least), heard.with(most));
   }
 
   /** Those that could not be heard from before the answer's timestamp until after it arrived. */

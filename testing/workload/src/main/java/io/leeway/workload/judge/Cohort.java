@@ -33,6 +33,11 @@ final class Cohort {
     return hasSteady(source) || changing.containsKey(source);
   }
 
+  /** Returns whether a server is steady, or has a run which passes the test. */
+  boolean has(int source, Predicate<Tenure> test) {
+    return hasSteady(source) || changing.getOrDefault(source, List.of()).stream().anyMatch(test);
+  }
+
   Stream<Tenure> tenures() {
     return changing.values().stream().flatMap(List::stream);
   }

@@ -2,13 +2,13 @@ package io.leeway.workload.judge;
 
 import io.leeway.workload.Aggregate;
 import io.leeway.workload.Expression;
-import io.leeway.workload.record.NoticeRow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
-/** The promise that what is said about values is true, in answers and in notices. */
+/** The promise that what is said about values is true in answers. */
 final class Containment {
   /** How far a timestamp may be ahead of the client's clock. */
   private static final long FUTURE_GRACE_US = 1_000;
@@ -16,7 +16,6 @@ final class Containment {
   private final History history;
   private final Truth truth;
   private final Offences offences;
-  private final Absences absences;
 
   private record Claim(QueryHistory query, ReceivedAnswer answer) {}
 
@@ -24,7 +23,6 @@ final class Containment {
     this.history = history;
     this.truth = truth;
     this.offences = offences;
-    this.absences = new Absences(history, offences);
   }
 
   void checkAnswers() {
@@ -40,17 +38,19 @@ final class Containment {
                       .add(new Claim(query, answer)));
     }
     List.copyOf(byTimestamp.entrySet()).parallelStream()
-        .forEach(
-            entry -> {
-              Snapshot snapshot = new Snapshot(history.workload, truth, entry.getKey());
-              entry.getValue().forEach(claim -> check(claim.query(), claim.answer(), snapshot));
-            });
+        .forEach(entry -> checkInstant(entry.getKey(), entry.getValue()));
   }
 
-  void checkNotices(List<NoticeRow> notices) {
-    notices.parallelStream()
-        .filter(notice -> !hasWitness(notice))
-        .forEach(notice -> offences.add(Offence.FALSE_NOTICE, notice, "no member went that far"));
+  /** Thousands of answers may be about the same million members, so they share the work. */
+  private void checkInstant(long instantUs, List<Claim> claims) {
+    Snapshot snapshot = new Snapshot(history.workload, truth, instantUs);
+    for (List<Claim> ofOneCohort :
+        claims.stream().collect(Collectors.groupingBy(claim -> claim.query().members)).values()) {
+      RollCalls rolls = new RollCalls(history);
+      Absences absences = new Absences(history, snapshot, offences);
+      ofOneCohort.forEach(claim -> check(claim.query(), claim.answer(), rolls, snapshot, absences));
+      snapshot.forgetMembers();
+    }
   }
 
   static long latestStampUs(ReceivedAnswer answer, History history) {
@@ -72,17 +72,14 @@ final class Containment {
     return false;
   }
 
-  private void check(QueryHistory query, ReceivedAnswer answer, Snapshot snapshot) {
+  private void check(
+      QueryHistory query,
+      ReceivedAnswer answer,
+      RollCalls rolls,
+      Snapshot snapshot,
+      Absences absences) {
     Expression expression = query.expression();
-    Attendance said = answer.attendance();
-    RollCall roll =
-        new RollCall(
-            history.membership,
-            query.members,
-            answer.timestampUs(),
-            0,
-            said,
-            Absences.silencedMembers(history, query, answer));
+    RollCall roll = rolls.of(query, answer, answer.attendance(), query.members);
     if (!roll.passes(
         (offence, why) -> offences.add(offence, answer + ", " + expression.text(), why))) {
       return;
@@ -102,31 +99,7 @@ final class Containment {
       offences.add(Offence.CONTAINMENT, answer, expression.text() + " was " + truth);
     }
     if (!answer.bounded()) {
-      absences.check(query.expression(), answer, roll, snapshot);
+      absences.check(query.expression(), answer, roll);
     }
-  }
-
-  private boolean hasWitness(NoticeRow notice) {
-    QueryHistory query = history.queries.get(notice.query());
-    if (query == null || !(query.question instanceof Expression)) {
-      return false;
-    }
-    Aggregate aggregate = query.expression().aggregate();
-    int metric = history.workload.outline().metricIndex(query.expression().metric());
-    Span span = new Span(notice.fromUs(), notice.untilUs() + 1);
-    for (int source :
-        query.members.sources(run -> run.running().within(span).lengthUs() > 0).toArray()) {
-      int newest = truth.newestStep(source, notice.untilUs());
-      for (int step = Math.max(0, truth.oldestStep(source, notice.fromUs()));
-          step <= newest;
-          step++) {
-        double value = history.workload.values().get(step, source, metric);
-        if ((aggregate == Aggregate.MAX && notice.lo() != null && value >= notice.lo())
-            || (aggregate == Aggregate.MIN && notice.hi() != null && value <= notice.hi())) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 }

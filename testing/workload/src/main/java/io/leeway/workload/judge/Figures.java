@@ -34,6 +34,8 @@ public record Figures(
   public record WhileMissing(
       @Nullable Double inBoundShare,
       @Nullable Double usableShare,
+      @Nullable Double usableShareCalm,
+      @Nullable Double usableShareCalmFleetWide,
       SortedMap<String, Double> usableShareByKind,
       @JsonProperty("usable_share_worst_10s") @Nullable Double usableShareWorst10s,
       @Nullable Double usableShareWhereReported,
@@ -79,6 +81,7 @@ public record Figures(
       int dependentQueries,
       @Nullable Double flaggedS,
       @Nullable Double recoveredS,
+      @Nullable Double settledS,
       @Nullable Double boundedShareDependent,
       @Nullable Double boundedShareIndependent,
       Peak peak) {}

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,6 @@ final class HeldAnswers {
   private record HeldAnswer(ReceivedAnswer answer, Span held) {
     Span fresh() {
       return held.within(new Span(0, answer.timestampUs() + FRESH_US));
-    }
-
-    Span freshAndBounded() {
-      return answer.bounded() ? fresh() : NO_TIME;
     }
   }
 
@@ -83,16 +80,22 @@ final class HeldAnswers {
 
   /** How far into the window 99% of the clients first held an answer that was not bounded. */
   static @Nullable Double secondsUntilFlagged(Collection<QueryHistory> queries, Span window) {
-    return secondsUntilMost(queries, window, b -> b.answer().bounded() ? NO_TIME : b.held());
+    return secondsUntilMost(
+        queries, window, (query, b) -> b.answer().bounded() ? NO_TIME : b.held());
   }
 
-  /** How far into the window 99% first held a fresh bounded answer stamped after an instant. */
-  static @Nullable Double secondsUntilBounded(
-      Collection<QueryHistory> queries, Span window, long stampedAfterUs) {
+  /**
+   * How far into the window 99% first held a fresh answer of a quality, stamped after an instant.
+   */
+  static @Nullable Double secondsUntil(
+      Quality quality, Collection<QueryHistory> queries, Span window, long stampedAfterUs) {
     return secondsUntilMost(
         queries,
         window,
-        b -> b.answer().timestampUs() > stampedAfterUs ? b.freshAndBounded() : NO_TIME);
+        (query, b) ->
+            b.answer().timestampUs() > stampedAfterUs && quality.isMetBy(query, b.answer())
+                ? b.fresh()
+                : NO_TIME);
   }
 
   /**
@@ -100,7 +103,9 @@ final class HeldAnswers {
    * meet it whenever somebody earns and the balance is not negative.
    */
   private static @Nullable Double secondsUntilMost(
-      Collection<QueryHistory> queries, Span window, Function<HeldAnswer, Span> meeting) {
+      Collection<QueryHistory> queries,
+      Span window,
+      BiFunction<QueryHistory, HeldAnswer, Span> meeting) {
     TreeMap<Long, Integer> changes = new TreeMap<>();
     long lastWatchedUs = window.fromUs();
     for (QueryHistory query : queries) {
@@ -108,7 +113,8 @@ final class HeldAnswers {
       lastWatchedUs = Math.max(lastWatchedUs, watched.untilUs());
       for (List<ReceivedAnswer> stream : query.streams()) {
         credit(changes, watched, -99);
-        heldAnswers(stream).forEach(b -> credit(changes, meeting.apply(b).within(watched), 100));
+        heldAnswers(stream)
+            .forEach(b -> credit(changes, meeting.apply(query, b).within(watched), 100));
       }
     }
     long balance = 0;

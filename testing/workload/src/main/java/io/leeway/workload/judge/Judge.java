@@ -24,15 +24,14 @@ public final class Judge {
     long[] worstLagsUs = truth.worstLagsUs();
     List<NoticeRow> notices = record.notices().read();
 
-    Containment containment = new Containment(history, truth, offences);
     SeriesFigures series = null;
     if (workload.exporters().isPresent()) {
       SeriesContainment.check(history, truth, offences);
       series = SeriesFigures.of(history);
     } else {
-      containment.checkAnswers();
+      new Containment(history, truth, offences).checkAnswers();
     }
-    containment.checkNotices(notices);
+    new Notices(history, truth, offences).check(notices);
     Widths.check(history, offences);
     Leases.check(history, offences);
     Durability.check(history, record.catalog().read(), offences);

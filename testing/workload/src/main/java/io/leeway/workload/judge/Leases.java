@@ -24,14 +24,17 @@ final class Leases {
   }
 
   static void check(History history, Offences offences) {
-    for (QueryHistory query : history.queries.values()) {
-      long owedUntilUs = Math.min(query.closedUs(), history.run.endUs());
-      Stream<Span> crashes =
-          query.members.tenures().map(Tenure::crashed).filter(span -> span.lengthUs() > 0);
-      Stream.concat(query.silences.stream().map(RecordedFault::span), crashes)
-          .map(silence -> new Leases(silence, history.run.clockSlackUs(), offences))
-          .forEach(leases -> query.streams().forEach(stream -> leases.check(stream, owedUntilUs)));
-    }
+    List.copyOf(history.queries.values()).parallelStream()
+        .forEach(query -> check(query, history, offences));
+  }
+
+  private static void check(QueryHistory query, History history, Offences offences) {
+    long owedUntilUs = Math.min(query.closedUs(), history.run.endUs());
+    Stream<Span> crashes =
+        query.members.tenures().map(Tenure::crashed).filter(span -> span.lengthUs() > 0);
+    Stream.concat(query.silences.stream().map(RecordedFault::span), crashes)
+        .map(silence -> new Leases(silence, history.run.clockSlackUs(), offences))
+        .forEach(leases -> query.streams().forEach(stream -> leases.check(stream, owedUntilUs)));
   }
 
   private void check(List<ReceivedAnswer> stream, long owedUntilUs) {

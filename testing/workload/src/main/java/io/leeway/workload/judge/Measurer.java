@@ -44,7 +44,7 @@ final class Measurer {
         notices,
         HeldAnswers.boundedShare(queries, List.of(measured)),
         HeldAnswers.boundedShare(queries, measured.without(troubled)),
-        AbsenceFigures.of(history),
+        AbsenceFigures.of(history, measured.without(troubled)),
         tracked,
         seconds(
             answers()
@@ -89,7 +89,8 @@ final class Measurer {
         incident.sources().cardinality(),
         incident.dependent().size(),
         silences ? HeldAnswers.secondsUntilFlagged(standing, toFlag) : null,
-        HeldAnswers.secondsUntilBounded(standing, toRecover, span.fromUs()),
+        HeldAnswers.secondsUntil(Quality.BOUNDED, standing, toRecover, span.fromUs()),
+        HeldAnswers.secondsUntil(Quality.USABLE, standing, toRecover, span.fromUs()),
         HeldAnswers.boundedShare(incident.dependent(), troubled),
         HeldAnswers.boundedShare(independent, troubled),
         peak(span));

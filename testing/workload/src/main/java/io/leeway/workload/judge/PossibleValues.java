@@ -6,19 +6,48 @@ import io.leeway.workload.Metric;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleBinaryOperator;
-import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a query's members may have held at one instant. An interval is right if the members can be
- * given values, each from its own possibilities, whose aggregate falls inside it.
- *
- * @param certain the values of the members about which there is no doubt
- * @param choices for each member caught in a handover, the values that it may have held
- * @param blanks how many members had no value yet, and count as anything in the metric's range
+ * given values, each from its own possibilities, whose aggregate falls inside it. Many answers
+ * share one of these, so it sorts and adds its values only once. One thread may call.
  */
-record PossibleValues(double[] certain, List<double[]> choices, int blanks, Metric metric) {
+final class PossibleValues {
   /** The error of adding up doubles, as a share of what was added. */
   static final double ROUNDING = 1e-12;
+
+  private final double[] certain;
+  private final List<double[]> choices;
+  private final int blanks;
+  private final Metric metric;
+  private double @Nullable [] lows;
+  private double @Nullable [] highs;
+  private @Nullable Total total;
+
+  private record Total(double ofTheCertain, double error, SumSearch ofTheChoices) {}
+
+  /**
+   * Takes the members in three kinds.
+   *
+   * @param certain the values of the members about which there is no doubt
+   * @param choices for each member caught in a handover, the values that it may have held
+   * @param blanks how many members had no value yet, and count as anything in the metric's range
+   */
+  PossibleValues(double[] certain, List<double[]> choices, int blanks, Metric metric) {
+    this.certain = certain;
+    this.choices = choices;
+    this.blanks = blanks;
+    this.metric = metric;
+  }
+
+  int blanks() {
+    return blanks;
+  }
+
+  Metric metric() {
+    return metric;
+  }
 
   int members() {
     return certain.length + choices.size() + blanks;
@@ -34,18 +63,25 @@ record PossibleValues(double[] certain, List<double[]> choices, int blanks, Metr
 
   /** The same, with some more members about which there is no doubt. */
   PossibleValues with(double[] more) {
-    double[] all = DoubleStream.concat(Arrays.stream(certain), Arrays.stream(more)).toArray();
+    double[] all = Arrays.copyOf(certain, certain.length + more.length);
+    System.arraycopy(more, 0, all, certain.length, more.length);
     return new PossibleValues(all, choices, blanks, metric);
   }
 
   /** Returns the least that each member may have held, ascending. */
   double[] sortedLows() {
-    return sorted(Math::min, metric.min());
+    if (lows == null) {
+      lows = sorted(Math::min, metric.min());
+    }
+    return lows;
   }
 
   /** Returns the most that each member may have held, ascending. */
   double[] sortedHighs() {
-    return sorted(Math::max, metric.max());
+    if (highs == null) {
+      highs = sorted(Math::max, metric.max());
+    }
+    return highs;
   }
 
   private double[] sorted(DoubleBinaryOperator pick, double ofBlank) {
@@ -87,13 +123,14 @@ record PossibleValues(double[] certain, List<double[]> choices, int blanks, Metr
   }
 
   private boolean admitSum(double lo, double hi) {
-    double sum = Arrays.stream(certain).sum();
-    double magnitude =
-        Arrays.stream(certain).map(Math::abs).sum()
-            + choices.stream().mapToDouble(values -> Math.abs(values[0])).sum();
-    double error = ROUNDING * magnitude;
-    return new SumSearch(choices)
-        .reaches(
-            lo - error - sum - blanks * metric.max(), hi + error - sum - blanks * metric.min());
+    if (total == null) {
+      double magnitude =
+          Arrays.stream(certain).map(Math::abs).sum()
+              + choices.stream().mapToDouble(values -> Math.abs(values[0])).sum();
+      total = new Total(Arrays.stream(certain).sum(), ROUNDING * magnitude, new SumSearch(choices));
+    }
+    return total.ofTheChoices.reaches(
+        lo - total.error - total.ofTheCertain - blanks * metric.max(),
+        hi + total.error - total.ofTheCertain - blanks * metric.min());
   }
 }

@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The roll calls of one instant, for queries of series. Answers that say the same of the same
- * members share one, and so share the sums that are worked out over it. Any thread may call.
+ * The roll calls of one instant. Answers that say the same of the same members share one, and so
+ * share the sums that are worked out over it. Any thread may call.
  */
 final class RollCalls {
   private record Key(
@@ -21,7 +21,10 @@ final class RollCalls {
   }
 
   RollCall of(QueryHistory query, ReceivedAnswer answer, AnswerDetails part, Cohort cohort) {
-    Attendance said = Attendance.of(part);
+    return of(query, answer, Attendance.of(part), cohort);
+  }
+
+  RollCall of(QueryHistory query, ReceivedAnswer answer, Attendance said, Cohort cohort) {
     // A window begins at the sample that is nearest to its start, which may be half a step later.
     long windowUs =
         Math.max(0, query.question.windowUs() - history.workload.outline().stepUs() / 2);

@@ -4,7 +4,9 @@ import io.leeway.workload.Expression;
 import io.leeway.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The fleet at one instant. It looks each source up once, however many answers depend on it. */
 final class Snapshot {
@@ -15,6 +17,24 @@ final class Snapshot {
   private final long instantUs;
   private final int[] oldestSteps;
   private final int[] newestSteps;
+  private final Map<Holders, PossibleValues> held = new HashMap<>();
+  private final Map<Pick, Extremes> extremes = new HashMap<>();
+
+  /** The members are compared by identity, since answers that share them share a roll call. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Holders(int metric, int[] members, boolean blanksAllowed) {}
+
+  private record Extremes(PossibleValues lowest, PossibleValues highest) {}
+
+  /** A pick has all the sure members, and so many of the others. */
+  private record Pick(PossibleValues sure, PossibleValues others, int taken) {
+    Extremes extremes() {
+      double[] highs = others.sortedHighs();
+      return new Extremes(
+          sure.with(Arrays.copyOf(others.sortedLows(), taken)),
+          sure.with(Arrays.copyOfRange(highs, highs.length - taken, highs.length)));
+    }
+  }
 
   Snapshot(Workload workload, Truth truth, long instantUs) {
     this.workload = workload;
@@ -33,6 +53,18 @@ final class Snapshot {
    */
   PossibleValues of(Expression expression, int[] members, boolean blanksAllowed) {
     int metric = workload.outline().metricIndex(expression.metric());
+    return held.computeIfAbsent(
+        new Holders(metric, members, blanksAllowed),
+        first -> gather(metric, members, blanksAllowed));
+  }
+
+  /** Frees the values that were kept for answers with the same members. */
+  void forgetMembers() {
+    held.clear();
+    extremes.clear();
+  }
+
+  private PossibleValues gather(int metric, int[] members, boolean blanksAllowed) {
     double[] certain = new double[members.length];
     int certainCount = 0;
     List<double[]> choices = new ArrayList<>();
@@ -68,14 +100,15 @@ final class Snapshot {
       return ofTheSure.admit(expression, interval.lo(), interval.hi());
     }
     PossibleValues others = of(expression, members.possible, /* blanksAllowed= */ true);
-    double[] lows = others.sortedLows();
-    double[] highs = others.sortedHighs();
     for (int taken = members.fewest; taken <= members.most; taken++) {
-      PossibleValues lowest = ofTheSure.with(Arrays.copyOf(lows, taken));
-      PossibleValues highest =
-          ofTheSure.with(Arrays.copyOfRange(highs, highs.length - taken, highs.length));
-      if (lowest.admit(expression, Double.NEGATIVE_INFINITY, interval.hi())
-          && highest.admit(expression, interval.lo(), Double.POSITIVE_INFINITY)) {
+      Pick pick = new Pick(ofTheSure, others, taken);
+      // The first pick nearly always settles it, and to keep them all would fill the heap.
+      Extremes ends =
+          taken == members.fewest
+              ? extremes.computeIfAbsent(pick, Pick::extremes)
+              : pick.extremes();
+      if (ends.lowest().admit(expression, Double.NEGATIVE_INFINITY, interval.hi())
+          && ends.highest().admit(expression, interval.lo(), Double.POSITIVE_INFINITY)) {
         return true;
       }
     }

@@ -1,6 +1,7 @@
 package io.leeway.workload.judge;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,13 @@ final class TimeShares {
   /** Returns the share of the owed time that was held, or null if none was owed. */
   @Nullable Double whole() {
     return worst(owedUs.length);
+  }
+
+  /** Returns the same share over several windows. */
+  static @Nullable Double together(List<TimeShares> windows) {
+    double owed = windows.stream().flatMapToLong(it -> Arrays.stream(it.owedUs)).sum();
+    double held = windows.stream().flatMapToLong(it -> Arrays.stream(it.heldUs)).sum();
+    return owed == 0 ? null : held / owed;
   }
 
   /** Returns the least such share of any so many seconds in a row. */

@@ -5,6 +5,7 @@ import io.leeway.workload.Expression;
 import io.leeway.workload.record.EstimateRow;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +44,38 @@ final class Tracking {
   }
 
   private record Look(Aggregate aggregate, Finding finding) {}
+
+  private record Subject(Cohort members, String metric) {}
+
+  /** This is what a subject's members held at one look. Only a quantile needs it sorted. */
+  private static final class Held {
+    private final double[] values;
+    private final DoubleSummaryStatistics summary;
+    private boolean isSorted;
+
+    Held(double[] values) {
+      this.values = values;
+      this.summary = Arrays.stream(values).summaryStatistics();
+    }
+
+    double aggregate(Expression expression) {
+      return switch (expression.aggregate()) {
+        case SUM -> summary.getSum();
+        case AVG -> summary.getAverage();
+        case MIN -> summary.getMin();
+        case MAX -> summary.getMax();
+        case QUANTILE -> sorted()[expression.rank(values.length) - 1];
+      };
+    }
+
+    private double[] sorted() {
+      if (!isSorted) {
+        Arrays.sort(values);
+        isSorted = true;
+      }
+      return values;
+    }
+  }
 
   private Tracking() {}
 
@@ -122,14 +154,17 @@ final class Tracking {
       long atUs, Collection<Watched> watched, History history, Truth truth) {
     int[] steps = new int[history.workload.fleet().size()];
     Arrays.setAll(steps, source -> Math.max(0, truth.oldestStep(source, atUs)));
-    Map<Expression, Double> trueValues = new HashMap<>();
+    Map<Subject, Held> truths = new HashMap<>();
     return watched.stream()
         .map(
             one -> {
               QueryHistory query = one.query();
               double trueValue =
-                  trueValues.computeIfAbsent(
-                      query.expression(), first -> trueValue(query, atUs, steps, history));
+                  truths
+                      .computeIfAbsent(
+                          new Subject(query.members, query.expression().metric()),
+                          first -> new Held(values(query, atUs, steps, history)))
+                      .aggregate(query.expression());
               return new Look(query.expression().aggregate(), judge(one, atUs, trueValue));
             });
   }
@@ -144,19 +179,12 @@ final class Tracking {
     return Math.abs(told.getValue() - trueValue) > allowed ? Finding.OFF : Finding.WITHIN;
   }
 
-  private static double trueValue(QueryHistory query, long atUs, int[] steps, History history) {
+  private static double[] values(QueryHistory query, long atUs, int[] steps, History history) {
     int metric = history.workload.outline().metricIndex(query.expression().metric());
-    int[] members =
-        query.members.sources(run -> run.readyUs() <= atUs && run.running().holds(atUs)).toArray();
-    DoubleStream values =
-        Arrays.stream(members)
-            .mapToDouble(source -> history.workload.values().get(steps[source], source, metric));
-    return switch (query.expression().aggregate()) {
-      case SUM -> values.sum();
-      case AVG -> values.average().orElseThrow();
-      case MIN -> values.min().orElseThrow();
-      case MAX -> values.max().orElseThrow();
-      case QUANTILE -> values.sorted().toArray()[query.expression().rank(members.length) - 1];
-    };
+    return query
+        .members
+        .sources(run -> run.readyUs() <= atUs && run.running().holds(atUs))
+        .mapToDouble(source -> history.workload.values().get(steps[source], source, metric))
+        .toArray();
   }
 }

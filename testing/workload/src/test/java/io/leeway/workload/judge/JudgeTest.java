@@ -186,6 +186,38 @@ class JudgeTest {
     assertThat(figures.traffic().peak().sourceMessagesPercent()).isCloseTo(105, within(1e-9));
   }
 
+  @Test
+  void aFaultHasSettledOnceAnswersAreUsableThoughNotBounded() throws IOException {
+    HandMadeRun story =
+        sum()
+            .tolerating(1)
+            .bounded(1.5, 63, 63)
+            .cut(2, 8)
+            .widened(3.9, 0, 300)
+            .widened(12.9, 0, 300)
+            .reporting(64, 64, "s1");
+
+    Figures figures = story.judge(folder).figures();
+
+    assertThat(figures.faults().get(0).recoveredS()).isNull();
+    assertThat(figures.faults().get(0).settledS()).isEqualTo(5);
+    assertThat(figures.whileMissing().usableShareCalm())
+        .isCloseTo((0.4 + 1.9) / 8, within(1e-9))
+        .isEqualTo(figures.whileMissing().usableShareCalmFleetWide());
+  }
+
+  @Test
+  void theWitnessOfOneNoticeDoesNotExcuseAnother() throws IOException {
+    commits(
+        Offence.FALSE_NOTICE,
+        new HandMadeRun(Aggregate.MAX).notice(1.5, 2.5, 32.0, null).notice(2.5, 2.9, 33.0, null));
+  }
+
+  @Test
+  void aRightAnswerDoesNotExcuseAWrongOneWithTheSameMembers() throws IOException {
+    commits(Offence.CONTAINMENT, sum().bounded(1.5, 63, 63).bounded(1.5, 64, 64));
+  }
+
   private static HandMadeRun sum() {
     return new HandMadeRun(Aggregate.SUM);
   }
