@@ -50,6 +50,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       GenerateCommand.class,
       IssueKeysCommand.class,
+      LayoutCommand.class,
       RelaysCommand.class,
       FleetCommand.class,
       ClientsCommand.class,

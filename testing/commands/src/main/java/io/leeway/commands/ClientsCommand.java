@@ -46,6 +46,12 @@ final class ClientsCommand implements Callable<Integer> {
           "Where to tell the time, by UDP, so that the fleet can measure the clock slack.")
   @Nullable InetSocketAddress timeListen;
 
+  @Option(
+      names = "--put-at-start",
+      description =
+          "Put no query before the first step. Until then every member is missing, which swells a large record.")
+  boolean putsAtStart;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Workload workload = asSeries.applyTo(role.workload.read());
@@ -56,6 +62,7 @@ final class ClientsCommand implements Callable<Integer> {
             new ClientsRole.Share(index, processes),
             keys.secrets(List.of()),
             timeListen,
+            putsAtStart,
             role.parts())
         .run();
     return Exit.OK.code();

@@ -34,6 +34,11 @@ final class JudgeCommand implements Callable<Integer> {
   @Nullable Path partsFolder;
 
   @Option(
+      names = "--remove-parts",
+      description = "Delete the parts once they are merged, to make room.")
+  boolean removesParts;
+
+  @Option(
       names = "--clock-slack",
       paramLabel = "DURATION",
       description =
@@ -45,7 +50,11 @@ final class JudgeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Workload workload = workloadOption.read();
     if (partsFolder != null) {
-      new Merger(workload, new Parts(partsFolder), RecordFolder.create(recordFolder)).merge();
+      Parts parts = new Parts(partsFolder);
+      new Merger(workload, parts, RecordFolder.create(recordFolder)).merge();
+      if (removesParts) {
+        parts.remove();
+      }
     }
     RecordFolder record = new RecordFolder(recordFolder);
     if (clockSlack != null) {

@@ -24,12 +24,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Plays the 400 clients: puts and deletes the queries, watches them, and records all that comes.
  *
  * @param share which of the clients this process plays
  * @param timeListen where to tell the time to shards of the fleet on other machines, if any
+ * @param putsAtStart whether the first puts wait for the first step, and not only for the fleet
  */
 public record ClientsRole(
     Workload workload,
@@ -38,6 +40,7 @@ public record ClientsRole(
     Share share,
     Secrets secrets,
     @Nullable InetSocketAddress timeListen,
+    boolean putsAtStart,
     Parts parts) {
   /** The coordinators put such queries themselves, to name the servers behind an alert. */
   private static final String RANKING_PREFIX = "servers-of:";
@@ -98,6 +101,10 @@ public record ClientsRole(
             }
           });
       setup.awaitFleet(timeline);
+      LoggerFactory.getLogger(ClientsRole.class).info("The fleet has enrolled");
+      if (putsAtStart) {
+        Timeline.sleepUntil(timeline.startUs());
+      }
       Operator operator = new Operator(workload, timeline, clients, socketThreads());
       part.operations().write(operator.sendAll());
       part.retirements().write(retiring.await());

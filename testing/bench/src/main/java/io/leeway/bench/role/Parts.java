@@ -1,5 +1,6 @@
 package io.leeway.bench.role;
 
+import io.leeway.workload.files.Folders;
 import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +29,15 @@ public record Parts(Path folder) {
 
   public RecordFolder create(Role role, String name) throws IOException {
     return RecordFolder.create(folder.resolve(role.prefix + name));
+  }
+
+  /** Deletes the parts, and nothing else in the folder. */
+  public void remove() throws IOException {
+    for (Role role : Role.values()) {
+      for (RecordFolder part : find(role)) {
+        Folders.delete(part.path());
+      }
+    }
   }
 
   List<RecordFolder> find(Role role) throws IOException {

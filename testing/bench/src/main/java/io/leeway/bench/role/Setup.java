@@ -32,6 +32,9 @@ public record Setup(LeewayClient client, Workload workload, long deadlineUs) {
 
   private static final long POLL_US = 100_000;
 
+  /** A status lists every zone and relay, so a large fleet's is asked for less often. */
+  private static final long POLL_US_PER_SOURCE = 2;
+
   /** An attempt returns what kept it from succeeding, if anything did. */
   private interface Attempt {
     Optional<String> make() throws IOException;
@@ -118,6 +121,7 @@ public record Setup(LeewayClient client, Workload workload, long deadlineUs) {
   /** Repeats an attempt for as long as it names an obstacle, or finds no coordinator. */
   private void persist(Attempt attempt) throws IOException, InterruptedException {
     Optional<String> obstacle = Optional.of("no time was left");
+    long pollUs = Math.max(POLL_US, POLL_US_PER_SOURCE * workload.fleet().size());
     while (Timeline.nowUs() < deadlineUs) {
       try {
         obstacle = attempt.make();
@@ -130,7 +134,7 @@ public record Setup(LeewayClient client, Workload workload, long deadlineUs) {
       if (obstacle.isEmpty()) {
         return;
       }
-      Timeline.sleepUntil(Timeline.nowUs() + POLL_US);
+      Timeline.sleepUntil(Timeline.nowUs() + pollUs);
     }
     throw new IOException("the cluster was not ready for queries: " + obstacle.get());
   }
