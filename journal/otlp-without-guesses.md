@@ -55,3 +55,16 @@ Each had a case without the sign that mended it.
 
 **Holding back a collection whose series have changed,** until the next or for 10 s, was built for 310 (560bf9cb). The collection that stands meanwhile lacks the new series too, so no answer became truer,
 and a first error showed as a rate of 0 for a period longer. Making the sender unknown instead would leave one that gains a series at each push never known. Neither helps if the first part has just the old series.
+
+## A sender that has split once
+
+Seed 91054 of `ExactReferenceTest` showed a gauge without one of its series. Its sender had split three collections, had been refused for `max_silence` after each, and was then believed again.
+It lost one second part and was late with the next, so two collections lacked the series. That was a wrong answer, and no healthy sender sends the same, since the agent had seen the earlier parts.
+
+| rule | what it covers | what it costs |
+| --- | --- | --- |
+| A sender that has surely split is refused until it closes that connection. | Every later split, even one whose late part has only new series. | Nothing for an SDK. New settings need a restart, which closes the connection. |
+| A lost series is awaited for 10 s after the second collection that lacks it. | A first split whose second part is lost, and then a late one. | 10 s more of doubt for a metric that loses a series. |
+
+Together they lower the share of that test's readings that are known from 61% to 52%. Awaiting each series of such a sender for `forget_after` would keep more known, but leaves its new series uncovered.
+Two requests that only have no series in common still cost `max_silence` alone, because a healthy sender whose one gauge changes its label sends those.

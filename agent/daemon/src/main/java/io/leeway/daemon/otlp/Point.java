@@ -67,6 +67,10 @@ final class Point {
   private long lastCollection;
 
   private long heardAtUs;
+
+  /** When the second collection that lacked it came. */
+  private long missedAgainAtUs;
+
   private long startNs;
   private long timeNs;
   private boolean hasValue;
@@ -141,6 +145,15 @@ final class Point {
   /** Whether its latest data point has a value, and not the flag that ends a series. */
   boolean hasValue() {
     return hasValue;
+  }
+
+  /** Notes that a collection lacks it, and returns until when a part may yet bring it. */
+  long awaitedUntilUs(long collection, long nowUs) {
+    if (!hasValue) {
+      return Long.MIN_VALUE;
+    }
+    missedAgainAtUs = collection == lastCollection + 2 ? nowUs : missedAgainAtUs;
+    return collection == lastCollection + 1 ? Long.MAX_VALUE : missedAgainAtUs + Sender.EXPORT_US;
   }
 
   boolean hasRestarted() {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -25,23 +26,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A refusal makes metrics unknown and starts their windows again. A doubt, which a later request
  * may settle, only makes them unknown. All are in doubt while the process may have ended, been
- * replaced or gained a twin. A metric that has lost a series is in doubt until the next collection,
- * since the rest may be on its way.
+ * replaced or gained a twin. A metric that has lost a series is in doubt until that comes
+ * back, or the next collection lacks it too and no part of that can still be on its way.
  */
 final class Sender implements AutoCloseable {
   /** A collection is held for this long, in case another part of it follows. */
   private static final long QUIET_US = 500_000;
 
-  /**
-   * A collection that has none before it to be compared with is in doubt for this long, which is
-   * what an SDK gives an export.
-   */
-  private static final long FIRST_DOUBT_US = 10_000_000;
+  /** An SDK gives an export this long, so any part of a collection comes within this of another. */
+  static final long EXPORT_US = 10_000_000;
 
   /** If more collections than this come between two samples, the windows start again. */
   private static final int MAX_HELD = 16;
 
-  private record Held(Scrape scrape, TimeInterval madeAt, long dueAtUs, Set<String> shrunk) {}
+  private record Held(Scrape scrape, TimeInterval madeAt, long dueAtUs, Map<String, Long> shrunk) {}
 
   private record Doubted(Set<String> metrics) implements Predicate<String> {
     static @Nullable Doubted of(Set<String> names) {
@@ -69,7 +67,9 @@ final class Sender implements AutoCloseable {
   private final SenderSeries series;
   private final List<Held> held = new ArrayList<>();
   private @Nullable Feed feed;
-  private Set<String> shrunk = Set.of();
+
+  /** The metrics that have lost a series, and until when each is in doubt for that. */
+  private Map<String, Long> shrunk = Map.of();
 
   /** The processes of its job that have started since it was last heard. */
   private final Set<UUID> rivals = new HashSet<>();
@@ -129,13 +129,13 @@ final class Sender implements AutoCloseable {
     boolean isInDoubt = isFirst && !config.wholeCollections();
     firstDoubtedUntilUs =
         isInDoubt
-            ? heardAtUs + FIRST_DOUBT_US
+            ? heardAtUs + EXPORT_US
             : Math.min(firstDoubtedUntilUs, heardAtUs + QUIET_US);
     if (clock.adjustTo(collection) || held.size() >= MAX_HELD) {
       restartWindows(Unknown.WINDOW_FILLING, heardAtUs);
     }
     SenderSeries.Changes changes = series.take(collection, maxBytes, scrape, lastReceipt);
-    Set<String> awaited = config.wholeCollections() ? Set.of() : changes.shrunk();
+    Map<String, Long> awaited = config.wholeCollections() ? Map.of() : changes.shrunk();
     held.add(new Held(scrape.build(), clock.timeOf(collection), heardAtUs + QUIET_US, awaited));
     return isFirst || mayBeReturning || changes.hasRestarted();
   }
@@ -164,7 +164,7 @@ final class Sender implements AutoCloseable {
     Scrape.Builder scrape = new Scrape.Builder(metric -> true);
     series.names().forEach(name -> SenderSeries.markUnknown(name, reason, scrape));
     held.clear();
-    held.add(new Held(scrape.build(), new TimeInterval(nowUs, nowUs), Long.MIN_VALUE, Set.of()));
+    held.add(new Held(scrape.build(), new TimeInterval(nowUs, nowUs), Long.MIN_VALUE, Map.of()));
   }
 
   /** Publishes the collections that are due, and which metrics are in doubt. */
@@ -181,7 +181,7 @@ final class Sender implements AutoCloseable {
             || conduct.mayBeTwoProcesses()
             || conduct.hasNoOwnConnection();
     doubted.changeTo(
-        Doubted.of(isAllInDoubt ? series.names() : shrunk), () -> due.forEach(this::publish));
+        Doubted.of(isAllInDoubt ? series.names() : shrunkAt(nowUs)), () -> due.forEach(this::publish));
   }
 
   boolean isForgotten(long nowUs) {
@@ -207,6 +207,13 @@ final class Sender implements AutoCloseable {
       feed.close();
     }
     doubted.close();
+  }
+
+  private Set<String> shrunkAt(long nowUs) {
+    return shrunk.entrySet().stream()
+        .filter(metric -> nowUs < metric.getValue())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   /** The feed is added only now, since one that has not been read may have any metric. */

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks that a resource's requests are those of one process that sends whole collections in order.
  * After any sign of a second process or of a part, all are refused for {@code max_silence}, in
- * which time that would show again. A collection that is only late is refused alone.
+ * which time that would show again. A sender that has surely split a collection may split any other
+ * unseen, so it is refused for as long as it keeps that connection. A collection that is only late
+ * is refused alone.
  */
 final class SenderConduct {
   private static final int REPEATS_NOTICED = 32;
@@ -28,6 +30,9 @@ final class SenderConduct {
 
   /** When each earlier connection that is still open was last used. */
   private final Map<Connection, Long> othersHeardAtUs = new HashMap<>();
+
+  /** The last connection that has surely carried a part of a collection. */
+  private @Nullable Connection splitOn;
 
   private @Nullable Refusal refusal;
   private long refusedUntilUs = Long.MIN_VALUE;
@@ -70,6 +75,8 @@ final class SenderConduct {
     }
     if (last.atUs() <= refusedUntilUs) {
       return refusal;
+    } else if (splitOn != null && splitOn.isOpen()) {
+      return Refusal.IN_PARTS;
     }
     return isLate ? Refusal.OUT_OF_ORDER : null;
   }
@@ -115,7 +122,10 @@ final class SenderConduct {
     return isSecondChange ? Refusal.SHARED_RESOURCE : null;
   }
 
-  /** Two requests are parts if they have the same time, or no series in common. */
+  /**
+   * Two requests may be parts if they have the same time, or no series in common. They surely are if
+   * the second has other series and is no later.
+   */
   private boolean isPart(MetricCollection collection) {
     int[] before = lastSeries;
     int[] series = collection.seriesHashes();
@@ -124,6 +134,9 @@ final class SenderConduct {
         before.length > 0
             && series.length > 0
             && Arrays.stream(series).allMatch(hash -> Arrays.binarySearch(before, hash) < 0);
+    if (areApart && collection.timeUs() <= newestTimeUs && collection.isDated()) {
+      splitOn = collection.arrival().connection();
+    }
     return areApart || (collection.timeUs() == newestTimeUs && collection.isDated());
   }
 }

@@ -7,7 +7,6 @@ import io.leeway.agent.series.Scrape;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.protocol.expression.Unknown;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +37,10 @@ final class SenderSeries {
   /**
    * What a collection showed, besides its values.
    *
-   * @param shrunk the metrics that lack a series which the collection before had
+   * @param shrunk the metrics that lack a series, and until when a part may yet bring one
    * @param hasRestarted whether a series has started again since then
    */
-  record Changes(Set<String> shrunk, boolean hasRestarted) {}
+  record Changes(Map<String, Long> shrunk, boolean hasRestarted) {}
 
   Set<String> names() {
     return firstScopes.keySet();
@@ -79,6 +78,7 @@ final class SenderSeries {
     points.removeIf(
         point ->
             point.lastCollection() < collections - 1
+                && point.awaitedUntilUs(collections, nowUs) <= nowUs
                 && (!point.isTotal() || nowUs - point.heardAtUs() > staleness.forgetAfterUs()));
     refused.values().removeIf(it -> nowUs - it.atUs() > staleness.forgetAfterUs());
     for (MetricCollection.Entry metric : collection.metrics()) {
@@ -95,7 +95,7 @@ final class SenderSeries {
     }
     refused.forEach((name, it) -> markUnknown(name, it.refusal().reason(), scrape));
     points.reportRefused(scrape);
-    Changes changes = collect(scrape);
+    Changes changes = collect(scrape, nowUs);
     lastTimeUs = collection.timeUs();
     return changes;
   }
@@ -147,8 +147,8 @@ final class SenderSeries {
         : data.labels().from(Labels.of("otel_scope_name", metric.scope()));
   }
 
-  private Changes collect(Scrape.Builder scrape) {
-    Set<String> shrunk = new HashSet<>();
+  private Changes collect(Scrape.Builder scrape, long nowUs) {
+    Map<String, Long> shrunk = new HashMap<>();
     boolean hasRestarted = false;
     pointBytes = 0;
     for (Point point : points.entries()) {
@@ -159,8 +159,8 @@ final class SenderSeries {
           point.names().forEach(scrape::mayRevealOldCounters);
         }
         hasRestarted |= point.hasRestarted();
-      } else if (point.hasValue() && point.lastCollection() == collections - 1) {
-        shrunk.add(point.metric());
+      } else if (point.awaitedUntilUs(collections, nowUs) > nowUs) {
+        shrunk.merge(point.metric(), point.awaitedUntilUs(collections, nowUs), Math::max);
       }
     }
     return new Changes(shrunk, hasRestarted);

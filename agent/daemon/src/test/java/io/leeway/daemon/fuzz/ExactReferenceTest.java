@@ -100,13 +100,23 @@ class ExactReferenceTest {
   void sendersThatSplitHalfOfTheirCollectionsDoNotMisleadIt(
       boolean setsTraps, boolean isUnreliable) {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-      Wild wild = new Wild(seed, setsTraps);
-      SeriesProbe agent = new SeriesProbe();
-      MessyOtlp sender = new MessyOtlp(wild, isUnreliable, agent.store);
-      sender.splitHalfOfItsCollections();
-      play(seed, wild, agent, List.of(sender));
+      runSplitting(seed, setsTraps, isUnreliable);
     }
     assertThat(values).as("values that were known").isPositive();
+  }
+
+  /** A sender that has split before loses one second part, and is late with the next. */
+  @Test
+  void aSplittingHistoryThatOnceFailedPasses() {
+    runSplitting(91054, false, true);
+  }
+
+  private void runSplitting(long seed, boolean setsTraps, boolean isUnreliable) {
+    Wild wild = new Wild(seed, setsTraps);
+    SeriesProbe agent = new SeriesProbe();
+    MessyOtlp sender = new MessyOtlp(wild, isUnreliable, agent.store);
+    sender.splitHalfOfItsCollections();
+    play(seed, wild, agent, List.of(sender));
   }
 
   private void run(long seed, boolean setsTraps) {

@@ -76,6 +76,14 @@ class OtlpRefusalsTest extends OtlpFixture {
         assertRefused(1, "batch size");
       }
     }
+    assertThat(probe.read(DEPTH)).as("while it may still split").matches(UNKNOWN);
+    assertRefused(2, "batch size");
+
+    connection++;
+    closeOtherConnections();
+    for (int timeS = 185; timeS <= 200; timeS += 5) {
+      pushAfter(5, "a", gauge(timeS, "x", 50), gauge(timeS, "y", 160));
+    }
     assertThat(probe.read(DEPTH)).isEqualTo("210.0");
   }
 

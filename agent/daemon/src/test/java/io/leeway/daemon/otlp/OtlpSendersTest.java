@@ -215,6 +215,8 @@ class OtlpSendersTest extends OtlpFixture {
     pushAfter(2, "a", gauge(102, "x", 5));
     assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
     pushAfter(2, "a", gauge(104, "x", 5));
+    assertThat(probe.read(DEPTH)).as("while a part may be on its way").isEqualTo("INPUT_FAILED");
+    pushAfter(10, "a", gauge(114, "x", 5));
     assertThat(probe.read(DEPTH)).isEqualTo("5.0");
     pushAfter(1, "a", gauge(104, "y", 20));
     assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");

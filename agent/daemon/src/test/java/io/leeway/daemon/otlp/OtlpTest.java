@@ -65,6 +65,9 @@ class OtlpTest extends OtlpFixture {
     publishAfter(1);
     assertThat(probe.read("depth")).isEqualTo("INPUT_FAILED");
     pushAfter(5, "a", gauge(111, "y", 3));
+    pushAfter(9, "a", gauge(120, "y", 3));
+    assertThat(probe.read("depth")).isEqualTo("INPUT_FAILED");
+    publishAfter(1);
     assertThat(probe.read("depth")).isEqualTo("[exported_instance, a, job, shop, queue, y]=3.0");
   }
 
