@@ -65,3 +65,17 @@ It kept the page only on a post without `endsAt`, which ends nothing. Pages coul
 - That the model needed only one answer from each coordinator at a beat. It then found nothing wrong with ending on evidence from before the close. An instant is answered several times, and with that the search finds it.
 - That a row belongs to its query whatever that asks later. After `by (site, app)` became `by (site)`, an old row stood in for the new group, and made it clear. Such a row now just ends.
 - That any missing member should pause the wait of an alert with no tolerance. In the recorded run, one silent server let such alerts fire across beats at which they had failed. It now takes a silent zone.
+
+## What the recorder saw end
+
+Two recorded runs broke the recorder's checks of ends. Each breach was traced in its record.
+
+| seed | breach | cause | wrong? |
+| --- | --- | --- | --- |
+| 16301 | Five pages ended at 34.7 s, and 45 answers were clear without `a3`. | `a3`, the only server at fault in its site, was retired by an operator from 31.4 s. Its agent lived, so it was at once missing as a new server. The lagging server `c4` was in another site. | no |
+| 16301 | The command line printed an expired answer. | It was paused in the middle of a burst, and this was the very next line. The recorder read it 6.4 ms after the pause, and allows 5 ms for that. It was withdrawn 3 ms later. | no |
+| 16205 | A median was clear without `b5`, at three coordinators. | A server that had been missing came back with a low value, and the recorder still left it out. The true median was 1,038, under the threshold of 1,100. | no |
+| 16205 | A maximum was clear without `a3`, at two coordinators. | `a3` was at 92 at that instant, and had last been heard at 92. The answer came 1.8 s late, and the relay recalled the next beat's value, when it was well. | **yes** |
+
+An earlier check had taken the last for a matter of words. But the alert was clear at an instant at which it held, both truly and as last heard.
+A relay now recalls no value for an instant before the value's own. That costs nothing, since the next answer hears the server.

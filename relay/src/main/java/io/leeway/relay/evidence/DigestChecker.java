@@ -126,7 +126,7 @@ public final class DigestChecker {
         asked.instantUs(),
         asked.items().stream()
             .distinct()
-            .flatMap(item -> lastValues.recall(item).stream())
+            .flatMap(item -> lastValues.recall(item, asked.instantUs()).stream())
             .toList());
   }
 

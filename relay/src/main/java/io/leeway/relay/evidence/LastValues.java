@@ -271,12 +271,17 @@ final class LastValues {
     }
   }
 
-  /** Returns nothing if the source may have given a value that is not known here. */
-  Optional<Recalled.LastValue> recall(Recall.Item item) {
+  /**
+   * Returns nothing if the source may have given a value by the instant that is not known here. A
+   * later value does not stand in for it, or an alert would clear before its server had recovered.
+   */
+  Optional<Recalled.LastValue> recall(Recall.Item item, long instantUs) {
     Integer position = positions.get(item.server());
     OfQuestion question = byQuestion.get(item.question());
     if (position != null && question != null && question.get(position, INSTANT) != NEVER) {
-      return question.recall(item, position);
+      return question.get(position, INSTANT) <= instantUs
+          ? question.recall(item, position)
+          : Optional.empty();
     }
     return position != null && sources[position].isComplete
         ? Optional.of(Recalled.LastValue.nothingOf(item))

@@ -210,6 +210,23 @@ class TrueTalliesTest {
             IntStream.range(0, 4).mapToObj(n -> KeyedValue.of(Key.of("k" + n), n, n)).toList());
   }
 
+  /** The server may still have been at fault at the earlier instant, and recovered since. */
+  @Test
+  void aValueIsNotRecalledForAnInstantBeforeItsOwn() {
+    Question question = questionOf("topk(1, sum by (k) (m))");
+    addSubject(question, 0, 1);
+    tally();
+    reports = new InstantReports(5, roster, List.of(LOAD));
+    ExpressionReading reading = ExpressionReading.of(List.of(KeyedValue.of(Key.of("k"), 1, 1)));
+    report(0, member(0), Reading.UNKNOWN, Map.of(question.expression().id(), reading));
+    checker.tally(reports, new Listing[] {Listing.ALL});
+
+    List<Recall.Item> items = List.of(new Recall.Item("s0", question.key()));
+
+    assertThat(checker.recall(new Recall("c", 0, 4, items)).values()).isEmpty();
+    assertThat(checker.recall(new Recall("c", 0, 5, items)).values()).hasSize(1);
+  }
+
   @Test
   void readingsThatAreTooManyToKeepDecodedStillAddUpExactly() {
     List<Question> asked =
