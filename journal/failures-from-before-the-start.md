@@ -13,6 +13,8 @@ The page gives no sign that tells this from absent hardware: a real node exporte
 The same fault had three more forms. A collector may fail midway, so its metrics with labels are not whole. A text file may hold any name.
 And a flag may be about one device, whose series alone are missing. An exporter that is not root often has such a mount, so a selector whose labels rule the device out stays bounded.
 
+A federated page's `up{job="db"} 0` is both at once: the target may have had any name, but only with its labels. A gauge that the config adds up from such series is unknown by the same test.
+
 The price is that a query on `node_zfs_*` is no longer bounded over hosts without ZFS, unless that collector is turned off there or the query's labels leave them out.
 
 **`connections` (1045)** took the sockets in `CLOSE_WAIT` of an old listing from the kernel's fresh count, and so was neither figure. Linux has no count of `ESTABLISHED` alone,

@@ -27,6 +27,14 @@ import org.jspecify.annotations.Nullable;
 final class ExporterHealth {
   private static final int MAX_NAME_CHARACTERS = 2_000_000;
 
+  /** Prometheus makes these for each target, whether or not it could be read. */
+  private static final Set<String> MADE_BY_SCRAPERS =
+      Set.of(
+          "scrape_duration_seconds",
+          "scrape_samples_scraped",
+          "scrape_samples_post_metric_relabeling",
+          "scrape_series_added");
+
   /** What a metric last had. The series are listed only if a query needed them. */
   private record Had(int lines, List<Labels> series) {
     static final Had SOMETHING = new Had(1, List.of());
@@ -36,13 +44,17 @@ final class ExporterHealth {
   private record Unseen(MetricNames own, Set<String> present) implements Predicate<String> {
     @Override
     public boolean test(String metric) {
-      return own.test(metric) && !present.contains(metric);
+      return own.test(metric) && !present.contains(metric) && !metric.equals(PageParser.UP);
     }
   }
 
   /** Some metrics lack the series of devices or servers that have failed, which have the labels. */
-  record FailedParts(MetricNames metrics, Labels labels) {
+  record FailedParts(Predicate<String> metrics, Labels labels) {
     static final FailedParts NONE = new FailedParts(new MetricNames(List.of()), Labels.NONE);
+
+    boolean mayHaveHad(SeriesName selector) {
+      return metrics.test(selector.name()) && !isOfAnother(labels, selector.labels());
+    }
   }
 
   private final Map<String, Had> had = new HashMap<>();
@@ -180,17 +192,26 @@ final class ExporterHealth {
     for (FailureFlag flag : neverWorked) {
       Map<String, String> part = flag.part();
       if (!part.isEmpty()) {
-        page.metrics().keySet().stream()
-            .filter(new MetricNames(flag.mayOwn(expected)))
-            .filter(metric -> lacksPart(page.family(metric), part))
-            .forEach(metrics::add);
+        lackingBecauseOf(flag, page).forEach(metrics::add);
         shared = shared == null ? part : shared;
         shared.entrySet().retainAll(part.entrySet());
       }
     }
     return shared == null || metrics.isEmpty()
         ? FailedParts.NONE
-        : new FailedParts(new MetricNames(List.copyOf(metrics)), Labels.of(shared));
+        : new FailedParts(
+            new Unseen(new MetricNames(List.copyOf(metrics)), MADE_BY_SCRAPERS), Labels.of(shared));
+  }
+
+  /** Returns the patterns of the metrics that may lack the series of the flag's part. */
+  private Stream<String> lackingBecauseOf(FailureFlag flag, Scrape page) {
+    Stream<String> present = page.metrics().keySet().stream();
+    Map<String, String> part = flag.part();
+    return flag.isAboutAFederatedTarget()
+        ? Stream.concat(expected.patterns().stream(), present.filter(expected.negate()))
+        : present
+            .filter(new MetricNames(flag.mayOwn(expected)))
+            .filter(metric -> lacksPart(page.family(metric), part));
   }
 
   /** Whether each of the metric's series has a label which says that it is of another part. */
@@ -212,6 +233,7 @@ final class ExporterHealth {
             ? MetricNames.ANY.patterns()
             : Stream.concat(
                     neverWorked.stream(), failures.stream().filter(FailureFlag::isAboutTheTarget))
+                .filter(flag -> !flag.isAboutAFederatedTarget() || flag.part().isEmpty())
                 .flatMap(flag -> flag.mayOwn(expected).stream())
                 .distinct()
                 .toList();

@@ -59,6 +59,11 @@ record FailureFlag(String name, Labels labels) {
     return name.contains(TEXT_FILES) || collector().equals(TEXT_FILES);
   }
 
+  /** Whether it is a scraper's verdict on a target, which may have metrics of any name. */
+  boolean isAboutAFederatedTarget() {
+    return name.equals(PageParser.UP);
+  }
+
   /** Another flag of success, such as {@code backup_success}, covers only {@code backup_*}. */
   boolean covers(String metric) {
     return metric.regionMatches(0, name, 0, name.lastIndexOf('_') + 1) || isAboutCollecting();
@@ -66,7 +71,7 @@ record FailureFlag(String name, Labels labels) {
 
   /** Returns the patterns of every metric that it could have kept off the page. */
   List<String> mayOwn(MetricNames expected) {
-    if (isAboutTextFiles()) {
+    if (isAboutTextFiles() || isAboutAFederatedTarget()) {
       return expected.patterns();
     }
     boolean isKnownCollector =
@@ -93,8 +98,8 @@ record FailureFlag(String name, Labels labels) {
   /** Returns the labels of the one device or server that it is about, if it is about one. */
   Map<String, String> part() {
     Map<String, String> part = new HashMap<>(labels.toMap());
-    part.keySet().removeIf(label -> label.endsWith("error"));
-    return collector().isEmpty() ? part : Map.of();
+    part.keySet().removeIf(label -> label.endsWith("error") || label.equals(COLLECTOR));
+    return part;
   }
 
   private List<String> namedAfterCollector() {

@@ -205,7 +205,9 @@ public final class PrometheusInput implements Input {
               }
             });
     for (Choice choice : choices) {
-      if (!putGauge(choice, scrape.family(choice.selector().name()), when, sample)) {
+      if (health.failedParts().mayHaveHad(choice.selector())) {
+        problems.add("the exporter could not read all the series for " + choice.gauge());
+      } else if (!putGauge(choice, scrape.family(choice.selector().name()), when, sample)) {
         problems.add("the page has no series for " + choice.gauge());
       } else if (choice.rate() != null && choice.rate().isReadTooSlowly()) {
         problems.add(InputSample.tooSlowFor(choice.gauge()));

@@ -151,6 +151,56 @@ class ExporterHealthTest {
   }
 
   @Test
+  void aFederatedTargetThatHasNeverBeenUpMayHaveAnyMetricWithItsLabels() {
+    LabelMatcher ofWeb = new LabelMatcher("job", LabelMatcher.Kind.EQUAL, "web");
+    SeriesSelector partOfWeb = SeriesSelector.of("part", ofWeb);
+    SeriesSelector lagOfWeb = SeriesSelector.of("lag", ofWeb);
+    reader.series.want(
+        SeriesSelector.of("part"),
+        SeriesSelector.of("lag"),
+        SeriesSelector.of("up"),
+        SeriesSelector.of("scrape_duration_seconds"),
+        partOfWeb,
+        lagOfWeb);
+    InputSample sample =
+        read(
+            "up{job='web'} 1",
+            "up{job='db'} 0",
+            "scrape_duration_seconds{job='db'} 10",
+            "part{job='web'} 5");
+    assertThat(valuesOf("part", "lag", "scrape_duration_seconds"))
+        .containsExactly("INPUT_FAILED", "INPUT_FAILED", "[job, db]=10.0");
+    assertThat(sample.get("parts")).isNaN();
+    assertThat(reader.series.read("up")).contains("[job, db]=0.0");
+    assertThat(reader.series.read(partOfWeb)).isEqualTo("[job, web]=5.0");
+    assertThat(reader.series.read(lagOfWeb)).isEmpty();
+
+    sample = read("up{job='web'} 1", "up{job='db'} 1", "part{job='web'} 5");
+    assertThat(valuesOf("part", "lag")).containsExactly("[job, web]=5.0", "");
+    assertThat(sample.get("parts")).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      value = {
+        "nginx_up{host='b'} 0, nginx_connections",
+        "`node_scrape_collector_success{collector='meminfo',host='b'} 0`, node_memory_bytes"
+      })
+  void oneHostsFailureOnAFederatedPageDoesNotLeaveTheOthersAsTheWhole(String flag, String metric) {
+    reader.series.want(metric);
+    read(flag, metric + "{host='a'} 5");
+    assertThat(valuesOf(metric)).containsExactly("INPUT_FAILED");
+  }
+
+  @Test
+  void aPageWhoseOneTargetHasNeverBeenUpMayLackAnyMetric() {
+    reader.series.want("lag");
+    read("up 0");
+    assertThat(valuesOf("lag")).containsExactly("INPUT_FAILED");
+  }
+
+  @Test
   void aMetricThatIsNamedInFullIsAwaitedFromACollectorThatHasNeverWorked() {
     reader = readerExpecting("node_*", "node_zfs_arc_size");
     reader.series.want("node_zfs_arc_size", "node_nfs_requests");
