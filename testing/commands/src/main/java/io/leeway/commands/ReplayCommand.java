@@ -88,6 +88,13 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Also ask so many new questions a second, after a warm-up of over a minute.")
   int questions;
 
+  // Costs are off by default, since they differ from run to run and no other figure does. Turn them
+  // on to see what a change does to a coordinator's thread. See journal/folding.md.
+  @Option(
+      names = "--costs",
+      description = "Print each beat's processor time and allocation of a coordinator to stderr.")
+  boolean costs;
+
   @Option(names = "--record", paramLabel = "DIR", description = "Keep the run's record here.")
   @Nullable Path recordDir;
 
@@ -107,10 +114,11 @@ public final class ReplayCommand implements Callable<Integer> {
             MICROSECONDS.convert(roundTrip),
             coordinators);
     Workload workload = asSeries.applyTo(workloadOption.read());
+    Replay.Extras extras = new Replay.Extras(questions, costs ? System.err::println : null);
     Replay.Result result =
         recordDir == null
-            ? Replay.run(workload, setup, questions)
-            : Replay.run(workload, setup, questions, RecordFolder.create(recordDir));
+            ? Replay.run(workload, setup, extras)
+            : Replay.run(workload, setup, extras, RecordFolder.create(recordDir));
     output.print(result, ReplayText::of);
     return (result.verdict().offences().isEmpty() ? Exit.OK : Exit.FAILED).code();
   }

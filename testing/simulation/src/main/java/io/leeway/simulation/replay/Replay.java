@@ -1,5 +1,6 @@
 package io.leeway.simulation.replay;
 
+import java.util.function.Consumer;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
@@ -69,6 +70,16 @@ public final class Replay {
       Map<String, Double> reportsPercent,
       Askers.@Nullable Figures questions) {}
 
+  /**
+   * What is done besides the workload.
+   *
+   * @param questions how many {@link Askers} ask in a second
+   * @param costs is told what each beat has cost the coordinators
+   */
+  public record Extras(int questions, @Nullable Consumer<String> costs) {
+    public static final Extras NONE = new Extras(0, null);
+  }
+
   private final World world = new World(1);
   private final Timeline timeline = world.timeline();
   private final Writes writes = new Writes(world);
@@ -94,14 +105,14 @@ public final class Replay {
 
   /** Runs the workload and judges it, keeping no record. */
   public static Result run(Workload workload, Setup setup) throws IOException {
-    return run(workload, setup, 0);
+    return run(workload, setup, Extras.NONE);
   }
 
-  /** The same, while {@link Askers} ask so many questions a second. */
-  public static Result run(Workload workload, Setup setup, int questions) throws IOException {
+  /** Does the same, with some extras. */
+  public static Result run(Workload workload, Setup setup, Extras extras) throws IOException {
     Path scratch = Files.createTempDirectory("leeway-replay");
     try {
-      return run(workload, setup, questions, RecordFolder.create(scratch));
+      return run(workload, setup, extras, RecordFolder.create(scratch));
     } finally {
       Folders.delete(scratch);
     }
@@ -109,20 +120,23 @@ public final class Replay {
 
   /** Runs the workload, fills the record's folder, and judges it. */
   public static Result run(Workload workload, Setup setup, RecordFolder record) throws IOException {
-    return run(workload, setup, 0, record);
+    return run(workload, setup, Extras.NONE, record);
   }
 
-  /** The same, while {@link Askers} ask so many questions a second. */
-  public static Result run(Workload workload, Setup setup, int questions, RecordFolder record)
+  /** Does the same, with some extras. */
+  public static Result run(Workload workload, Setup setup, Extras extras, RecordFolder record)
       throws IOException {
-    if (questions > 0 && workload.exporters().isPresent()) {
+    if (extras.questions() > 0 && workload.exporters().isPresent()) {
       throw new IllegalArgumentException(
           "questions need a workload of gauges, which may be handed over as series");
     }
     Replay replay = new Replay(workload, setup);
     replay.enrolFleet(setup.settings());
     Askers askers = new Askers(replay.world, workload);
-    askers.schedule(replay.deployment, replay.timeline.nowUs(), questions);
+    askers.schedule(replay.deployment, replay.timeline.nowUs(), extras.questions());
+    if (extras.costs() != null) {
+      BeatCosts.start(replay.world, setup.settings().timetable().beatUs(), extras.costs());
+    }
     replay.play(record);
     Outline outline = workload.outline();
     double streamed =

@@ -1,5 +1,6 @@
 package io.leeway.simulation.world;
 
+import org.jspecify.annotations.Nullable;
 import io.leeway.protocol.time.StateMachine;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
@@ -14,6 +15,7 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
   private SimulatedProcess program;
   private boolean powered = true;
   private int lives;
+  private @Nullable Effort effort;
 
   Host(World world, String name) {
     this.world = world;
@@ -92,6 +94,20 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
     SimulatedProcess paused = program;
     paused.pause();
     return () -> paused.resume(false);
+  }
+
+  /** Starts to measure its work, in place of any earlier measurement. */
+  public Effort measureAnew() {
+    effort = new Effort();
+    return effort;
+  }
+
+  void run(Runnable work) {
+    if (effort == null) {
+      work.run();
+    } else {
+      effort.measure(work);
+    }
   }
 
   SimulatedProcess program() {

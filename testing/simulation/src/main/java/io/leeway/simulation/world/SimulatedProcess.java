@@ -71,7 +71,7 @@ final class SimulatedProcess {
 
   void handle(Runnable event) {
     if (isRunning()) {
-      event.run();
+      host.run(event);
       wake();
     } else if (alive) {
       backlog.add(event);
@@ -119,9 +119,12 @@ final class SimulatedProcess {
   }
 
   private void poll() {
-    if (!isRunning()) {
-      return;
+    if (isRunning()) {
+      host.run(this::pollMachine);
     }
+  }
+
+  private void pollMachine() {
     long dueUs = host.clock().trueTimeOf(machine.poll());
     idlePolls = dueUs > timeline.nowUs() ? 0 : idlePolls + 1;
     if (idlePolls > MAX_IDLE_POLLS) {
