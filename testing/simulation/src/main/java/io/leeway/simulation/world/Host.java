@@ -1,11 +1,11 @@
 package io.leeway.simulation.world;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.protocol.time.StateMachine;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A computer that runs one process, which can be killed, paused and started afresh. */
 public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost {
