@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A refusal makes metrics unknown and starts their windows again. A doubt, which a later request
  * may settle, only makes them unknown. All are in doubt while the process may have ended, been
- * replaced or gained a twin. A metric that has lost a series is in doubt until that comes
- * back, or the next collection lacks it too and no part of that can still be on its way.
+ * replaced or gained a twin. A metric that has lost a series is in doubt until that comes back, or
+ * the next collection lacks it too and no part of that can still be on its way.
  */
 final class Sender implements AutoCloseable {
   /** A collection is held for this long, in case another part of it follows. */
@@ -128,9 +128,7 @@ final class Sender implements AutoCloseable {
     wasLastAccepted = true;
     boolean isInDoubt = isFirst && !config.wholeCollections();
     firstDoubtedUntilUs =
-        isInDoubt
-            ? heardAtUs + EXPORT_US
-            : Math.min(firstDoubtedUntilUs, heardAtUs + QUIET_US);
+        isInDoubt ? heardAtUs + EXPORT_US : Math.min(firstDoubtedUntilUs, heardAtUs + QUIET_US);
     if (clock.adjustTo(collection) || held.size() >= MAX_HELD) {
       restartWindows(Unknown.WINDOW_FILLING, heardAtUs);
     }
@@ -181,7 +179,8 @@ final class Sender implements AutoCloseable {
             || conduct.mayBeTwoProcesses()
             || conduct.hasNoOwnConnection();
     doubted.changeTo(
-        Doubted.of(isAllInDoubt ? series.names() : shrunkAt(nowUs)), () -> due.forEach(this::publish));
+        Doubted.of(isAllInDoubt ? series.names() : shrunkAt(nowUs)),
+        () -> due.forEach(this::publish));
   }
 
   boolean isForgotten(long nowUs) {

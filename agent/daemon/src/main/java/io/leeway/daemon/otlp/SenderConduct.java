@@ -123,8 +123,8 @@ final class SenderConduct {
   }
 
   /**
-   * Two requests may be parts if they have the same time, or no series in common. They surely are if
-   * the second has other series and is no later.
+   * Two requests may be parts if they have the same time, or no series in common. They surely are
+   * if the second has other series and is no later.
    */
   private boolean isPart(MetricCollection collection) {
     int[] before = lastSeries;
