@@ -12,6 +12,7 @@ import threading
 import time
 from pathlib import Path
 
+import own_agents
 import shipping
 from commands import Machine
 from plan import Plan
@@ -67,11 +68,12 @@ def parse_options() -> argparse.Namespace:
 def make_keys(machine: Machine) -> None:
     plan = machine.plan
     hosts = {seat.host for seat in plan.seats("catalog") + plan.seats("coordinator")}
-    machine.call("generate", machine.workload, *plan.recipe, "--shard", NEXT_TO_NO_VALUES)
-    machine.call(
+    machine.bench("generate", machine.workload, *plan.recipe, "--shard", NEXT_TO_NO_VALUES)
+    machine.bench(
         *("keys", machine.keys, "--workload", machine.workload),
         *("--hosts", ",".join(sorted(hosts)), *plan.words("options", "zones")),
     )
+    own_agents.make_keys(machine)
 
 
 def prepare(machine: Machine) -> None:
@@ -81,13 +83,13 @@ def prepare(machine: Machine) -> None:
     if len(shards) > 1 or is_judge(machine):
         shards = ["0/1"]
     shard = shards[0] if shards else NEXT_TO_NO_VALUES
-    machine.call("generate", machine.workload, *plan.recipe, "--shard", shard)
-    with (machine.workload / "faults.jsonl").open("w", encoding="utf-8") as out:
-        for fault in plan.faults:
-            print(json.dumps({key: fault[key] for key in fault if key != "victim"}), file=out)
+    machine.bench("generate", machine.workload, *plan.recipe, "--shard", shard)
+    file = machine.workload / "faults.jsonl"
+    planned = "".join(json.dumps(fault) + "\n" for fault in plan.faults)
+    file.write_text(planned + file.read_text(encoding="utf-8"), encoding="utf-8")
     if {fault.get("victim") for fault in plan.faults} & {seat.name for seat in machine.seats}:
         zones = machine.work / "zones.jsonl"
-        machine.call("layout", zones, "--workload", machine.workload, *machine.layout())
+        machine.bench("layout", zones, "--workload", machine.workload, *machine.layout())
 
 
 def run(machine: Machine, start: float, linger_s: float, gathered: Path) -> None:
@@ -106,7 +108,7 @@ def judge(machine: Machine, gathered: Path) -> None:
     parts = ["--parts", gathered, "--remove-parts"] if any(gathered.glob("*")) else []
     record = machine.work / "record"
     try:
-        machine.call("judge", "--workload", machine.workload, "--record", record, *parts)
+        machine.bench("judge", "--workload", machine.workload, "--record", record, *parts)
     finally:
         print((machine.logs / "judge.log").read_text(encoding="utf-8"))
 

@@ -62,10 +62,13 @@ class Machine:
                 stderr=log,
             )
 
-    def call(self, command: str, *arguments: object) -> None:
-        """Runs a subcommand of `leeway bench` to its end."""
-        if self.spawn(command, command, ["bench", command, *arguments]).wait() != 0:
-            raise ChildProcessError(f"{command} failed: see {self.logs / command}.log")
+    def call(self, name: str, arguments: list[object]) -> None:
+        """Runs `leeway` to its end, with the plan's options for that name."""
+        if self.spawn(name, name, arguments).wait() != 0:
+            raise ChildProcessError(f"{name} failed: see {self.logs / name}.log")
+
+    def bench(self, command: str, *arguments: object) -> None:
+        self.call(command, ["bench", command, *arguments])
 
     def layout(self) -> list[object]:
         """Returns the options from which a process works out where each zone's relays are."""
@@ -77,24 +80,28 @@ class Machine:
             *self.plan.words("options", "zones"),
         ]
 
+    def server_arguments(self, seat: Seat, members: list[Seat]) -> list[object]:
+        """Returns the command of a member of this catalog, or of one of its coordinators."""
+        catalog = ",".join(member.address for member in members)
+        if seat in members:
+            return [
+                *("catalog", "--id", seat.index + 1, "--members", catalog),
+                *("--data", self.work / seat.name, "--credentials", self.keys / "catalog"),
+                *("--bootstrap-once", self.work / f"{seat.name}.founded"),
+            ]
+        return [
+            *("coordinator", "--id", seat.name, "--catalog", catalog),
+            *("--http", seat.address, "--listen", seat.peer_address),
+            *("--credentials", self.keys / "coordinator"),
+            *("--traffic-file", self._traffic_file(seat)),
+        ]
+
     def arguments(self, seat: Seat, start: float) -> list[object]:
-        catalog = ",".join(member.address for member in self.plan.seats("catalog"))
         coordinators = self.plan.seats("coordinator")
         clients = self.plan.seats("clients")
         match seat.role:
-            case "catalog":
-                return [
-                    *("catalog", "--id", seat.index + 1, "--members", catalog),
-                    *("--data", self.work / seat.name, "--credentials", self.keys / "catalog"),
-                    *("--bootstrap-once", self.work / f"{seat.name}.founded"),
-                ]
-            case "coordinator":
-                return [
-                    *("coordinator", "--id", seat.name, "--catalog", catalog),
-                    *("--http", seat.address, "--listen", seat.peer_address),
-                    *("--credentials", self.keys / "coordinator"),
-                    *("--traffic-file", self._traffic_file(seat)),
-                ]
+            case "catalog" | "coordinator":
+                return self.server_arguments(seat, self.plan.seats("catalog"))
             case "relays":
                 return [
                     *("bench", "relays", "--workload", self.workload, "--keys", self.keys),

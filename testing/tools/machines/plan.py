@@ -6,9 +6,19 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-FIRST_PORTS = {"catalog": 7420, "coordinator": 7400, "relays": 10_000, "clients": 7499}
-PORTS_EACH = {"catalog": 4, "coordinator": 2, "relays": 1_000, "clients": 0}
-ROLES = {*FIRST_PORTS, "fleet", "judge"}
+NEEDED_ROLES = ["catalog", "coordinator", "relays", "fleet", "clients", "judge"]
+ROLES = [*NEEDED_ROLES, "own-catalog", "own-coordinator", "own-relay", "own-agent"]
+
+# A role's first process on a host has the first port, and each process takes so many.
+PORTS = {
+    "catalog": (7420, 4),
+    "coordinator": (7400, 2),
+    "relays": (10_000, 1_000),
+    "clients": (7499, 0),
+    "own-catalog": (7520, 4),
+    "own-coordinator": (7500, 2),
+    "own-relay": (7540, 1),
+}
 
 
 @dataclass(frozen=True)
@@ -42,12 +52,13 @@ class Plan:
         self._tables = tomllib.loads(file.read_text(encoding="utf-8"))
         self.recipe = shlex.split(self._tables["workload"])
         self.faults: list[dict[str, Any]] = self._tables.get("faults", [])
-        self._seats: dict[str, list[Seat]] = {role: [] for role in sorted(ROLES)}
+        self.own_queries: dict[str, str] = self._tables.get("own-queries", {})
+        self._seats: dict[str, list[Seat]] = {role: [] for role in ROLES}
         for group in self._tables["hosts"]:
             for host in group["names"]:
                 for role in group["roles"]:
                     self._add_seat(role, host, group.get("region", ""))
-        if unplayed := [role for role, seats in self._seats.items() if not seats]:
+        if unplayed := [role for role in NEEDED_ROLES if not self._seats[role]]:
             raise ValueError(f"no host has the role {unplayed[0]}")
 
     @property
@@ -63,6 +74,16 @@ class Plan:
             raise ValueError(f"the plan has no host named {host}")
         return own
 
+    def hosts_across(self, regions: list[str], host: str) -> set[str]:
+        """Returns the hosts that this one cannot reach while those regions are cut off."""
+        own = self.seats_on(host)[0].region
+        return {
+            seat.host
+            for seats in self._seats.values()
+            for seat in seats
+            if own and seat.region not in ("", own) and (own in regions or seat.region in regions)
+        }
+
     def shard(self, seat: Seat) -> str:
         """Returns the share of the servers that a process of the fleet plays."""
         if not self.has_regions:
@@ -77,8 +98,8 @@ class Plan:
 
     def _add_seat(self, role: str, host: str, region: str) -> None:
         if role not in ROLES:
-            raise ValueError(f"{role} is no role: choose from {', '.join(sorted(ROLES))}")
+            raise ValueError(f"{role} is no role: choose from {', '.join(ROLES)}")
         seats = self._seats[role]
         neighbours = sum(seat.host == host for seat in seats)
-        port = FIRST_PORTS.get(role, 0) + neighbours * PORTS_EACH.get(role, 0)
-        seats.append(Seat(role, len(seats), host, region, port))
+        first_port, ports_each = PORTS.get(role, (0, 0))
+        seats.append(Seat(role, len(seats), host, region, first_port + neighbours * ports_each))

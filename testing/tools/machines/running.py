@@ -2,16 +2,16 @@
 
 import json
 import signal
-import ssl
 import subprocess
 import sys
 import threading
 import time
-import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import faults
+import own_agents
 import shipping
 from commands import Machine
 from plan import Seat
@@ -42,9 +42,8 @@ class Run:
                 self._start_roles()
                 chores = [threads.submit(self._repeat, it) for it in (self._note, self._ship)]
                 for line, fault in enumerate(self._machine.plan.faults):
-                    for seat in self._machine.seats:
-                        if seat.name == fault.get("victim"):
-                            chores.append(threads.submit(self._strike, line, fault, seat))
+                    chores.append(threads.submit(self._carry_out, line, fault))
+                self._watch_own_queries()
                 self._sleep_until(self._time_of(self._outline["steps"]) + linger_s)
                 failed = [name for name in self._children if self._has_failed(name)]
             finally:
@@ -65,8 +64,17 @@ class Run:
             self._children["meter"] = self._machine.spawn("meter", "meter", meter)
 
     def _start_role(self, seat: Seat) -> None:
-        arguments = self._machine.arguments(seat, self._start)
+        if seat.role.startswith("own-"):
+            arguments = own_agents.arguments(seat, self._machine)
+        else:
+            arguments = self._machine.arguments(seat, self._start)
         self._children[seat.name] = self._machine.spawn(seat.role, seat.name, arguments)
+
+    def _watch_own_queries(self) -> None:
+        if any(seat.name == "own-coordinator-0" for seat in self._machine.seats):
+            self._sleep_until(self._start)
+            watch = own_agents.put_queries(self._machine)
+            self._children["watch"] = self._machine.spawn("watch", "watch", watch)
 
     def _has_failed(self, name: str) -> bool:
         return self._children[name].poll() != (0 if name.startswith(ENDING_BY_THEMSELVES) else None)
@@ -96,48 +104,42 @@ class Run:
             return False
         return True
 
-    def _strike(self, line: int, fault: dict[str, Any], seat: Seat) -> None:
-        """Kills or pauses a process for the fault's time, and writes the fault's row."""
-        self._sleep_until(self._time_of(fault["step"]) - AIM_S)
-        sources = self._sources_held_by(seat)
-        self._sleep_until(self._time_of(fault["step"]))
-        pauses = fault["fault"].startswith("pause")
+    def _carry_out(self, line: int, fault: dict[str, Any]) -> None:
+        """Does this machine's share of a fault, if it has one, and writes the fault's row."""
+        begin = self._time_of(fault["step"])
+        end = self._time_of(fault["step"] + fault["for_steps"])
+        victims = [seat for seat in self._machine.seats if seat.name == fault.get("victim")]
+        regions = fault["where"]["region"] if fault["fault"] == "cut_region" else []
+        if unheard := self._machine.plan.hosts_across(regions, self._machine.host):
+            row = self._cut(unheard, begin, end)
+        elif victims:
+            row = self._strike(victims[0], fault["fault"].startswith("pause"), begin, end)
+        else:
+            return
+        part = self._machine.parts / f"faults-{line}-{self._machine.host}"
+        part.mkdir(parents=True)
+        (part / "faults.jsonl").write_text(json.dumps({"line": line, **row}) + "\n")
+
+    def _cut(self, unheard: set[str], begin: float, end: float) -> dict[str, object]:
+        self._sleep_until(begin)
+        with faults.deaf_to(unheard):
+            start_us = _now_us()
+            self._sleep_until(end)
+            return {"start_us": start_us, "end_us": _now_us()}
+
+    def _strike(self, seat: Seat, pauses: bool, begin: float, end: float) -> dict[str, object]:
+        self._sleep_until(begin - AIM_S)
+        sources = faults.sources_held_by(seat, self._machine)
+        self._sleep_until(begin)
         self._children[seat.name].send_signal(signal.SIGSTOP if pauses else signal.SIGKILL)
-        start_us = time.time_ns() // 1_000
-        self._sleep_until(self._time_of(fault["step"] + fault["for_steps"]))
+        start_us = _now_us()
+        self._sleep_until(end)
         if pauses:
             self._children[seat.name].send_signal(signal.SIGCONT)
         else:
             self._children[seat.name].wait()
             self._start_role(seat)
-        row = dict(line=line, start_us=start_us, end_us=time.time_ns() // 1_000, sources=sources)
-        part = self._machine.parts / f"faults-{line}"
-        part.mkdir(parents=True)
-        (part / "faults.jsonl").write_text(json.dumps(row) + "\n", encoding="utf-8")
-
-    def _sources_held_by(self, seat: Seat) -> list[int]:
-        with (self._machine.work / "zones.jsonl").open(encoding="utf-8") as lines:
-            zones = [json.loads(line) for line in lines]
-        if seat.role == "relays":
-            zones = [zone for zone in zones if seat.index in zone["relays"]]
-        elif seat.role == "coordinator":
-            try:
-                owned = self._zones_owned_by(seat)
-                zones = [zone for zone in zones if zone["name"] in owned]
-            except OSError as error:
-                print(f"{seat.name} gave no status, so every zone counts: {error}", file=sys.stderr)
-        return [source for zone in zones for source in zone["sources"]]
-
-    def _zones_owned_by(self, seat: Seat) -> set[str]:
-        keys = self._machine.keys
-        token = (keys / "admin.token").read_text(encoding="utf-8").strip()
-        request = urllib.request.Request(
-            f"https://{seat.address}/v1/status", headers={"Authorization": f"Bearer {token}"}
-        )
-        trust = ssl.create_default_context(cafile=keys / "ca.pem")
-        with urllib.request.urlopen(request, timeout=AIM_S - 1, context=trust) as reply:
-            zones = json.load(reply)["zones"]
-        return {zone["name"] for zone in zones if zone.get("owner") == seat.name}
+        return {"start_us": start_us, "end_us": _now_us(), "sources": sources}
 
     def _time_of(self, step: float) -> float:
         return self._start + step * self._outline["step_ms"] / 1_000
@@ -145,3 +147,7 @@ class Run:
     def _sleep_until(self, instant: float) -> None:
         if self._over.wait(instant - time.time()):
             raise InterruptedError("the run was ended early")
+
+
+def _now_us() -> int:
+    return time.time_ns() // 1_000

@@ -78,7 +78,11 @@ class Shipper:
         with file.open("rb") as source:
             source.seek(self._shipped.get(file, 0))
             if file.name != "applied.u32":
-                yield from iter(lambda: source.read(PIECE_BYTES), b"")
+                # Only whole lines are sent, so the copy can be read whenever its machine is lost.
+                while piece := source.read(PIECE_BYTES) + source.readline():
+                    yield piece[: piece.rfind(END) + 1]
+                    if not piece.endswith(END):
+                        break
                 return
             # This file begins as zeros, and a step's row is whole when every handover has ended.
             row_bytes = file.stat().st_size // self._steps

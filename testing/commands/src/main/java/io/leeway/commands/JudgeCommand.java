@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,6 +40,12 @@ final class JudgeCommand implements Callable<Integer> {
   boolean removesParts;
 
   @Option(
+      names = "--allow-lost-shards",
+      description =
+          "Judge although some of the fleet's machines were lost, from what they had recorded.")
+  boolean allowsLostShards;
+
+  @Option(
       names = "--clock-slack",
       paramLabel = "DURATION",
       description =
@@ -51,7 +58,14 @@ final class JudgeCommand implements Callable<Integer> {
     Workload workload = workloadOption.read();
     if (partsFolder != null) {
       Parts parts = new Parts(partsFolder);
-      new Merger(workload, parts, RecordFolder.create(recordFolder)).merge();
+      Merger merger = new Merger(workload, parts, RecordFolder.create(recordFolder));
+      if (allowsLostShards) {
+        for (Path lost : merger.mergeDespiteLosses()) {
+          LoggerFactory.getLogger(JudgeCommand.class).warn("{} did not finish", lost);
+        }
+      } else {
+        merger.merge();
+      }
       if (removesParts) {
         parts.remove();
       }

@@ -9,12 +9,17 @@ import io.leeway.network.TrafficMeter.Counter;
 import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
 import io.leeway.workload.files.Json;
+import io.leeway.workload.files.JsonLines;
+import io.leeway.workload.record.AgentRow;
 import io.leeway.workload.record.Applied;
 import io.leeway.workload.record.RecordFolder;
-import io.leeway.workload.record.TrafficRow;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +38,7 @@ public record FleetRole(
   /** The agents outlast the last step, so that the last beat is not spoilt when they stop. */
   private static final long LINGER_US = 1_000_000;
 
-  /** Written last, so a part that has one is complete. */
-  record Receipt(long startUs, Shard shard, Offset clockOffset) {
-    static final String FILE = "shard.json";
-  }
+  private static final long NOTE_EVERY_US = 2_000_000;
 
   /** Blocks until the end of the run. */
   public void run() throws IOException, InterruptedException {
@@ -49,29 +51,47 @@ public record FleetRole(
     }
     RecordFolder part = parts.create(Parts.Role.FLEET, shard.name());
     Applied applied = part.createApplied(steps, sources.length);
+    Json.write(
+        part.path().resolve(ShardPart.HEADING), new ShardPart.Heading(timeline.startUs(), shard));
+    CountDownLatch over = new CountDownLatch(1);
     try (SimulatedFleet fleet = new SimulatedFleet(workload, timeline, options);
-        Background<List<TrafficRow>> traffic = Background.start("traffic", () -> sample(fleet));
+        Background<?> traffic = Background.run("traffic", () -> sample(fleet, part));
+        Background<?> runs = Background.run("runs", () -> noteRuns(fleet, part, over));
         Background<Offset> offset = Background.start("clock comparison", this::clockOffset)) {
       fleet.play(
           steps,
           (step, source, beforeUs, afterUs) ->
               applied.set(step, columnOf[source], beforeUs, afterUs));
       Timeline.sleepUntil(timeline.endUs() + LINGER_US);
-      part.agents().write(fleet.runs());
-      part.traffic().write(traffic.await());
-      Json.write(
-          part.path().resolve(Receipt.FILE),
-          new Receipt(timeline.startUs(), shard, offset.await()));
+      over.countDown();
+      runs.await();
+      traffic.await();
+      Json.write(part.path().resolve(ShardPart.CLOCK), offset.await());
     }
   }
 
-  private List<TrafficRow> sample(SimulatedFleet fleet) throws InterruptedException {
+  /** Adds a row whenever a run has more to say, so that the loss of this machine loses little. */
+  private static void noteRuns(SimulatedFleet fleet, RecordFolder part, CountDownLatch over)
+      throws IOException, InterruptedException {
+    Set<AgentRow> noted = new HashSet<>();
+    try (JsonLines.Writer<AgentRow> rows = part.agents().writer()) {
+      for (boolean isLast = false; !isLast; ) {
+        isLast = over.await(NOTE_EVERY_US, TimeUnit.MICROSECONDS);
+        fleet.runs().stream().filter(noted::add).forEach(rows::add);
+        rows.flush();
+      }
+    }
+  }
+
+  private void sample(SimulatedFleet fleet, RecordFolder part)
+      throws IOException, InterruptedException {
     TrafficMeter meter = TrafficMeter.inMemory();
-    return TrafficSampler.sample(
+    TrafficSampler.sample(
         timeline,
         List.of(meter),
         () -> meter.sourcesSent(fleet.sent() - meter.total(Counter.SOURCE_MESSAGES)),
-        fleet::bytesSent);
+        fleet::bytesSent,
+        part);
   }
 
   private Offset clockOffset() throws IOException, InterruptedException {

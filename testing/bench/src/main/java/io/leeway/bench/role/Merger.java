@@ -2,12 +2,11 @@ package io.leeway.bench.role;
 
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.role.ClockComparison.Offset;
-import io.leeway.bench.role.FleetRole.Receipt;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Workload;
-import io.leeway.workload.files.Json;
 import io.leeway.workload.files.JsonLines;
 import io.leeway.workload.judge.TrafficCurve;
+import io.leeway.workload.record.AgentRow;
 import io.leeway.workload.record.Applied;
 import io.leeway.workload.record.FaultRow;
 import io.leeway.workload.record.RecordFolder;
@@ -16,18 +15,29 @@ import io.leeway.workload.record.TrafficRow;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Puts the parts that the roles wrote together into one record. */
 public record Merger(Workload workload, Parts parts, RecordFolder record) {
 
+  /** Fails unless every shard's part is complete. */
   public void merge() throws IOException {
+    List<Path> incomplete = mergeDespiteLosses();
+    if (!incomplete.isEmpty()) {
+      throw new IOException("these shards did not finish: " + incomplete);
+    }
+  }
+
+  /** Returns the parts of the shards that did not finish, which {@link ShardPart} has completed. */
+  public List<Path> mergeDespiteLosses() throws IOException {
     List<RecordFolder> found = parts.find(Parts.Role.CLIENTS);
     if (found.isEmpty()) {
       throw new IOException(parts.folder() + " holds no part from the clients");
@@ -44,14 +54,15 @@ public record Merger(Workload workload, Parts parts, RecordFolder record) {
     concatenate(found, RecordFolder::estimates);
     concatenate(found, RecordFolder::operations);
     concatenate(found, RecordFolder::catalog);
-    Offset offsets = mergeFleet(timeline);
     if (!workload.fleet().changes().isEmpty()) {
       concatenate(found, RecordFolder::retirements);
-      concatenate(parts.find(Parts.Role.FLEET), RecordFolder::agents);
     }
+    List<Path> incomplete = new ArrayList<>();
+    Offset offsets = mergeFleet(timeline, incomplete);
     mergeFaults(timeline);
     mergeTraffic(timeline);
     record.writeRun(new Run(run.startUs(), run.endUs(), offsets.widthUs()));
+    return incomplete;
   }
 
   private void concatenate(List<RecordFolder> from, Function<RecordFolder, JsonLines<?>> file)
@@ -64,27 +75,24 @@ public record Merger(Workload workload, Parts parts, RecordFolder record) {
   }
 
   /** Returns the range in which all recorders' clocks lay. */
-  private Offset mergeFleet(Timeline timeline) throws IOException {
+  private Offset mergeFleet(Timeline timeline, List<Path> incomplete) throws IOException {
     int steps = workload.outline().steps();
     int sources = workload.fleet().size();
     Applied all = record.createApplied(steps, sources);
     BitSet covered = new BitSet();
     Offset offsets = Offset.NONE;
+    List<AgentRow> runs = new ArrayList<>();
     for (RecordFolder part : parts.find(Parts.Role.FLEET)) {
-      Receipt receipt = Json.read(part.path().resolve(Receipt.FILE), Receipt.class);
-      if (receipt.startUs() != timeline.startUs()) {
-        throw new IOException(part.path() + " has another start time than the clients' part");
+      ShardPart shard = new ShardPart(workload, timeline, part);
+      shard.copyHandoversTo(all);
+      runs.addAll(shard.runs());
+      Arrays.stream(shard.sources).forEach(covered::set);
+      offsets = offsets.hull(shard.clockOffset.orElse(Offset.NONE));
+      if (shard.clockOffset.isEmpty()) {
+        incomplete.add(part.path());
       }
-      int[] played = receipt.shard().sources(workload.fleet());
-      Applied some = part.openApplied(steps, played.length);
-      for (int step = 0; step < steps; step++) {
-        for (int i = 0; i < played.length; i++) {
-          all.set(step, played[i], some.beforeUs(step, i), some.afterUs(step, i));
-        }
-      }
-      Arrays.stream(played).forEach(covered::set);
-      offsets = offsets.hull(receipt.clockOffset());
     }
+    record.agents().write(runs);
     if (covered.cardinality() < sources) {
       throw new IOException(
           "no part under %s played source %d".formatted(parts.folder(), covered.nextClearBit(0)));
@@ -92,28 +100,34 @@ public record Merger(Workload workload, Parts parts, RecordFolder record) {
     return offsets;
   }
 
-  /** Faults of sources keep exactly to the schedule. Whoever carried out another says when. */
+  /**
+   * Faults of sources keep exactly to the schedule. Whoever carried out another says when, and one
+   * that several machines carried out lasted while they all did.
+   */
   private void mergeFaults(Timeline timeline) throws IOException {
-    List<FaultRow> rows = new ArrayList<>();
+    SortedMap<Integer, FaultRow> rows = new TreeMap<>();
     for (RecordFolder part : parts.find(Parts.Role.FAULTS)) {
-      rows.addAll(part.faults().read());
+      part.faults().read().forEach(row -> rows.merge(row.line(), row, FaultRow::within));
     }
     for (int line = 0; line < workload.faults().size(); line++) {
       Fault fault = workload.faults().get(line);
       if (fault.kind().strikesSources()) {
         long startUs = timeline.stepAtUs(fault.step());
-        rows.add(new FaultRow(line, startUs, timeline.stepAtUs(fault.endStep()), null));
+        rows.put(line, new FaultRow(line, startUs, timeline.stepAtUs(fault.endStep()), null));
       }
     }
-    rows.sort(Comparator.comparingInt(FaultRow::line));
-    record.faults().write(rows);
+    record.faults().write(rows.values());
   }
 
   private void mergeTraffic(Timeline timeline) throws IOException {
     List<TrafficCurve> curves = new ArrayList<>();
     for (Parts.Role role : List.of(Parts.Role.FLEET, Parts.Role.METER)) {
       for (RecordFolder part : parts.find(role)) {
-        curves.add(new TrafficCurve(part.traffic().read()));
+        List<TrafficRow> samples = part.traffic().read();
+        // A machine that was lost at the very start has sent none.
+        if (!samples.isEmpty()) {
+          curves.add(new TrafficCurve(samples));
+        }
       }
     }
     List<TrafficRow> rows = new ArrayList<>();

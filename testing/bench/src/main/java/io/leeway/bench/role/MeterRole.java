@@ -21,6 +21,6 @@ public record MeterRole(Timeline timeline, List<Path> trafficFiles, Parts parts,
       meters.add(TrafficMeter.inFile(file));
     }
     RecordFolder part = parts.create(Parts.Role.METER, name);
-    part.traffic().write(TrafficSampler.sample(timeline, meters, () -> {}, () -> 0));
+    TrafficSampler.sample(timeline, meters, () -> {}, () -> 0, part);
   }
 }

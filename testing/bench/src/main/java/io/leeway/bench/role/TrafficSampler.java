@@ -3,8 +3,10 @@ package io.leeway.bench.role;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.network.TrafficMeter;
 import io.leeway.network.TrafficMeter.Counter;
+import io.leeway.workload.files.JsonLines;
+import io.leeway.workload.record.RecordFolder;
 import io.leeway.workload.record.TrafficRow;
-import java.util.ArrayList;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -20,18 +22,22 @@ final class TrafficSampler {
    *
    * @param update brings the meters up to date, if they do not keep themselves so
    */
-  static List<TrafficRow> sample(
-      Timeline timeline, List<TrafficMeter> meters, Runnable update, LongSupplier sourceBytes)
-      throws InterruptedException {
-    List<TrafficRow> rows = new ArrayList<>();
-    for (long dueUs = timeline.startUs(); dueUs <= timeline.endUs(); dueUs += PERIOD_US) {
-      Timeline.sleepUntil(dueUs);
-      if (Timeline.nowUs() < dueUs + PERIOD_US) {
-        rows.add(totals(meters, update, sourceBytes));
+  static void sample(
+      Timeline timeline,
+      List<TrafficMeter> meters,
+      Runnable update,
+      LongSupplier sourceBytes,
+      RecordFolder part)
+      throws IOException, InterruptedException {
+    try (JsonLines.Writer<TrafficRow> rows = part.traffic().writer()) {
+      for (long dueUs = timeline.startUs(); dueUs <= timeline.endUs(); dueUs += PERIOD_US) {
+        Timeline.sleepUntil(dueUs);
+        if (Timeline.nowUs() < dueUs + PERIOD_US) {
+          rows.add(totals(meters, update, sourceBytes));
+        }
       }
+      rows.add(totals(meters, update, sourceBytes));
     }
-    rows.add(totals(meters, update, sourceBytes));
-    return rows;
   }
 
   private static TrafficRow totals(

@@ -9,7 +9,9 @@ import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.SimulatedFleet;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.local.Ports;
+import io.leeway.workload.Change;
 import io.leeway.workload.Fault;
+import io.leeway.workload.Fleet;
 import io.leeway.workload.Selector;
 import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
@@ -18,6 +20,7 @@ import io.leeway.workload.files.Folders;
 import io.leeway.workload.generator.Generator;
 import io.leeway.workload.generator.Recipe;
 import io.leeway.workload.judge.Judge;
+import io.leeway.workload.record.AgentRow;
 import io.leeway.workload.record.FaultRow;
 import io.leeway.workload.record.OperationRow;
 import io.leeway.workload.record.RecordFolder;
@@ -26,9 +29,12 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +65,42 @@ class FleetRoleTest {
 
     Folders.delete(parts.folder().resolve("fleet-1"));
     assertThatThrownBy(merger::merge).hasMessageContaining("played source 3");
+  }
+
+  @Test
+  void aLostShardIsCompletedFromTheScheduleWithNothingConfirmed()
+      throws IOException, InterruptedException {
+    Workload calm = Generator.write(Recipe.of(4, 2).withQueries(1, 1, false), List.of(), folder);
+    Fleet fleet =
+        new Fleet(
+            calm.fleet().servers(),
+            List.of(new Change(7, Change.Kind.RELABEL, "s3", Map.of("pool", "new"))));
+    Workload workload =
+        new Workload(
+            calm.outline(), fleet, calm.values(), calm.operations(), List.of(), Optional.empty());
+    Timeline timeline = new Timeline(Timeline.nowUs() + 500_000, workload.outline());
+    Parts parts = new Parts(folder.resolve("parts"));
+    playShards(workload, timeline, parts);
+    writeIdleClients(timeline, parts);
+    RecordFolder lost = new RecordFolder(parts.folder().resolve("fleet-1"));
+    long notedUs = lost.openApplied(10, 2).afterUs(2, 1);
+    lost.agents().write(List.of(new AgentRow("s3", 0, 1, 2L, 3L, null, null, null)));
+    Files.delete(lost.path().resolve(ShardPart.CLOCK));
+    Path applied = lost.path().resolve("applied.u32");
+    Files.write(applied, Arrays.copyOf(Files.readAllBytes(applied), 3 * 2 * Long.BYTES));
+
+    RecordFolder record = RecordFolder.create(folder.resolve("record"));
+    Merger merger = new Merger(workload, parts, record);
+
+    assertThatThrownBy(merger::merge).hasMessageContaining("did not finish");
+    assertThat(merger.mergeDespiteLosses()).containsExactly(lost.path());
+    long dueUs = timeline.startUs() + workload.dueUs(7, 3);
+    assertThat(record.agents().read())
+        .containsExactly(
+            new AgentRow("s3", 0, 1, 2L, 3L, null, null, dueUs + workload.outline().stepUs()),
+            new AgentRow("s3", 1, dueUs, null, null, null, null, null));
+    assertThat(record.openApplied(10, 4).afterUs(2, 3)).isEqualTo(notedUs);
+    assertThat(Judge.judge(workload, record).examples()).isEmpty();
   }
 
   private static void playShards(Workload workload, Timeline timeline, Parts parts)

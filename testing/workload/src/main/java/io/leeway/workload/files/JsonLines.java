@@ -63,6 +63,10 @@ public record JsonLines<T>(Path path, Class<T> type) {
       }
     }
 
+    public void flush() throws IOException {
+      out.flush();
+    }
+
     @Override
     public void close() throws IOException {
       out.close();

@@ -19,4 +19,14 @@ public record FaultRow(
   public FaultRow(int line, long startUs, long endUs, @Nullable List<Integer> sources) {
     this(line, startUs, endUs, sources, null);
   }
+
+  /** Returns this fault for only the time that it shares with another. */
+  public FaultRow within(FaultRow other) {
+    return new FaultRow(
+        line,
+        Math.max(startUs, other.startUs),
+        Math.min(endUs, other.endUs),
+        sources,
+        catalogLeader);
+  }
 }

@@ -27,6 +27,11 @@ public record RecordFolder(Path path) {
     return Applied.create(path.resolve(APPLIED), steps, sources);
   }
 
+  /** Returns how many steps the file of handovers has room for. A lost machine's copy is short. */
+  public int appliedSteps(int sources) throws IOException {
+    return (int) (Files.size(path.resolve(APPLIED)) / (2L * Integer.BYTES * Math.max(1, sources)));
+  }
+
   public Applied openApplied(int steps, int sources) throws IOException {
     return Applied.open(path.resolve(APPLIED), steps, sources);
   }
