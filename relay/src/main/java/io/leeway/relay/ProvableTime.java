@@ -1,5 +1,7 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.time.Clock;
+import io.leeway.link.evidence.Digest;
 import io.leeway.link.Stamp;
 import io.leeway.link.evidence.Digest.Begun;
 import io.leeway.protocol.datagram.Report;
@@ -16,17 +18,19 @@ import org.jspecify.annotations.Nullable;
  * The time as a relay tells it to its agents, and what the zone's owner needs to prove it.
  *
  * <p>A relay cannot see that both its clocks have stood still. So each digest says when, by the
- * relay's monotonic clock, its readings had begun, and the owner checks that against the arrivals
- * of the relay's frames. For that check to pass, the relay takes the time to be as late as a frame
+ * relay's monotonic clock, its readings had begun, and the owner checks that against the arrival
+ * of a frame that left after the reports had come. An earlier frame proves nothing, since the relay may have stood still since. For that check to pass, the relay takes the time to be as late as a frame
  * that it sent now would arrive, and a margin later. Only liveness depends on that estimate.
  */
 final class ProvableTime {
   private final ClockSync sync;
   private final Uplink uplink;
-  private final RecentFixes told = new RecentFixes();
-  private long stampedBeatUs = Long.MIN_VALUE;
+  private final Clock clock;
+  private long stampedAtUs = Long.MIN_VALUE;
+  private long repeatAtUs = Long.MAX_VALUE;
 
-  ProvableTime(ClockSync sync, Uplink uplink) {
+  ProvableTime(Clock clock, ClockSync sync, Uplink uplink) {
+    this.clock = clock;
     this.sync = sync;
     this.uplink = uplink;
   }
@@ -45,44 +49,51 @@ final class ProvableTime {
         : new TimeFix(arrivedAtUs, now.at(arrivedAtUs));
   }
 
-  /** Notes that an agent has been told the time. */
-  void onTold(TimeFix now, Timetable timetable) {
-    told.add(now, timetable.answerLifetimeUs());
-  }
-
-  /** Returns when a credible report's readings had begun. */
-  Begun begun(Report report, TimeFix now) {
-    long atUs = now.monotonicBefore(report.instantUs());
-    // However steady the readings were, a pause after an earlier frame could hide the agent's lag.
-    long provableFromUs = atUs - ClockTimes.UNSEEN_LAG_US;
+  /**
+   * Returns when a report's readings had begun. It was sent no later than it arrived, and says how
+   * long before that they began. A pause of either host can only have made them earlier.
+   */
+  Begun begun(Report report, TimeFix arrival) {
+    long atUs = arrival.monotonicBefore(report.instantUs());
     Dating dating = report.dating();
-    if (dating != null && dating.basis() == Dating.Basis.CONFIRMED) {
-      // The agent went by a time that it was told after the instant, when this clock may have
-      // lagged.
-      long toldAtUs = told.latestBefore(report.instantUs(), atUs - ClockTimes.UNSEEN_LAG_US);
-      atUs = Math.max(atUs, toldAtUs);
-      // The agent counted back through any pause of this host, which only a later frame rules out.
-      provableFromUs = now.monotonicUs();
-      atUs -= Math.min(dating.coveredUs(), ClockTimes.UNSEEN_LAG_US);
-    } else if (dating != null) {
-      long latenessUs = Math.max(0, now.time().latestUs() - dating.sent().latestUs());
-      atUs -= dating.coveredUs() - latenessUs;
+    if (dating != null) {
+      atUs -= dating.spareUs(arrival.time());
     }
-    // No arrival can check a declared clock more finely than this, so the rest is assumed of it.
-    long assumedUs =
-        sync.believesWall() ? asProvable(now).time().latestUs() - now.time().latestUs() : 0;
-    return new Begun(atUs - assumedUs, Math.max(atUs, provableFromUs) - assumedUs);
+    if (sync.believesWall()) {
+      // No arrival can check a declared clock more finely than this, so the rest is assumed of it.
+      atUs -= asProvable(arrival).time().latestUs() - arrival.time().latestUs();
+    }
+    return new Begun(atUs, Math.max(atUs, arrival.monotonicUs()));
   }
 
-  /** Sends a stamp once the readings of each beat have begun, and returns when the next is due. */
-  long poll(TimeFix now, Timetable timetable) {
-    long latestUs = (sync.believesWall() ? asProvable(now) : now).time().latestUs();
-    long beatUs = timetable.beatAtOrBefore(latestUs);
-    if (beatUs != stampedBeatUs) {
-      stampedBeatUs = beatUs;
-      uplink.send(new Stamp(now.monotonicUs()));
+  /** Has the next digest bring a new stamp, since the owner could not use the last. */
+  void onUnproved() {
+    stampedAtUs = Long.MIN_VALUE;
+  }
+
+  /** Sends a digest, after a stamp if no earlier one can prove it. */
+  void send(Digest digest) {
+    Begun begun = digest.begun();
+    if (begun != null && begun.provableFromUs() > stampedAtUs) {
+      stamp(ClockTimes.STAMP_REPEAT_US);
     }
-    return now.monotonicUs() + timetable.beatAfter(beatUs) - latestUs;
+    uplink.send(digest);
+  }
+
+  /** Repeats a stamp if that is due, and returns when to be called again. */
+  long poll(long nowUs) {
+    if (nowUs >= repeatAtUs) {
+      stamp(4 * (repeatAtUs - stampedAtUs));
+    }
+    return repeatAtUs;
+  }
+
+  /** A stamp may be lost or slow, so it is repeated while that is quicker than being asked. */
+  private void stamp(long repeatAfterUs) {
+    stampedAtUs = clock.monotonicUs();
+    uplink.send(new Stamp(stampedAtUs));
+    long askingUs = Math.min(uplink.roundTripUs(), Timetable.LONGEST_ROUND_TRIP_US);
+    repeatAtUs = repeatAfterUs < askingUs ? stampedAtUs + repeatAfterUs : Long.MAX_VALUE;
   }
 
   private TimeFix asProvable(TimeFix now) {

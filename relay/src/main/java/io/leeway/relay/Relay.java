@@ -98,7 +98,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.port = port;
     this.time = new ClockSync(clock, config.clockError());
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
-    this.provable = new ProvableTime(time, uplink);
+    this.provable = new ProvableTime(clock, time, uplink);
     this.collectors = new ReportCollectors(clock, provable::begun, uplink::roundTripUs, port);
     this.standbyCheck = new StandbyCheck(port);
     this.stalls = new StallWatch(clock.monotonicUs());
@@ -194,8 +194,8 @@ public final class Relay implements StateMachine, Link.Listener {
             : standbyCheck.hearing(nowUs));
     nextUs = Math.min(nextUs, uplink.poll(now, nowUs));
     if (now != null && assignment != null && assignment.active()) {
-      nextUs = Math.min(nextUs, provable.poll(now, assignment.timetable()));
-      nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
+      nextUs = Math.min(nextUs, collectors.poll(now, provable::send));
+      nextUs = Math.min(nextUs, provable.poll(nowUs));
     }
     failingInputs.poll(nowUs, uplink::send);
     if (moves != null) {
@@ -336,7 +336,7 @@ public final class Relay implements StateMachine, Link.Listener {
       return;
     }
     sourceTable.locate(source, from, nowUs);
-    source.onHeard(report.sentAtUs(), nowUs);
+    source.onReport(report, nowUs);
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     SourceReport said =
         new SourceReport(
@@ -351,7 +351,7 @@ public final class Relay implements StateMachine, Link.Listener {
     source.noteReady(runs.isReady(source.id(), report.incarnation(), nowUs));
     long stalledUs = stalls.stalledUs(nowUs);
     boolean collected = collectors.onReport(source, said, now, stalledUs);
-    boolean credible = source.mayCount(report, now.time(), assigned.timetable());
+    boolean credible = source.mayCount(report, now, assigned.timetable());
     // The time that a report waited here would make the agent unsure of the time, if it were
     // echoed.
     boolean waited =
@@ -525,7 +525,10 @@ public final class Relay implements StateMachine, Link.Listener {
         }
       }
     } else if (frame instanceof Probe probe) {
-      collectors.onProbe(probe, uplink::send);
+      if (probe.requests().isEmpty()) {
+        provable.onUnproved();
+      }
+      collectors.onProbe(probe, provable::send);
     } else if (frame instanceof Recall asked) {
       uplink.send(current.checker().recall(asked));
     } else if (frame instanceof GaugeRequest request) {
@@ -542,7 +545,6 @@ public final class Relay implements StateMachine, Link.Listener {
     InetSocketAddress address = source.address();
     Order order = source.order(slots(assigned), assigned, now);
     if (address != null && order != null) {
-      provable.onTold(now, assigned.timetable());
       port.send(address, order);
     }
   }

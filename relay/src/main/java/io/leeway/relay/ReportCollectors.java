@@ -107,8 +107,8 @@ final class ReportCollectors implements ReportCollector.Requester {
       return false;
     }
     boolean isLate = !source.renew(report, now, stalledUs, timetable);
-    if (!collector.hasReportFrom(source) && source.mayCount(report, now.time(), timetable)) {
-      collector.onReadingsBegun(begun.apply(report, now));
+    if (!collector.hasReportFrom(source) && source.mayCount(report, now, timetable)) {
+      collector.onReadingsBegun(begun.apply(report, source.quickestArrival(report, now)));
       collector.onReport(source, sourceReport, isLate, clock.monotonicUs());
     }
     return true;

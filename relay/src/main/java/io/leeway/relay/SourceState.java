@@ -71,6 +71,11 @@ final class SourceState {
   private long agentClockUs;
   private long heardAtUs;
 
+  /** When the quickest message since the latest report's instant was sent and heard. */
+  private long quickestSentAtUs;
+
+  private long quickestHeardAtUs;
+
   private long awaitedUntilUs = NEVER;
 
   private int lateReports;
@@ -245,6 +250,38 @@ final class SourceState {
     agentClockUs = sentAtUs;
     heardAtUs = nowUs;
     canEcho = true;
+    quickestSentAtUs = sentAtUs;
+    quickestHeardAtUs = nowUs;
+  }
+
+  /** Notes a report as {@link #onHeard} does, but remembers a quicker message that can date it. */
+  void onReport(Report report, long nowUs) {
+    Dating dating = report.dating();
+    long sinceUs = report.sentAtUs() - quickestSentAtUs;
+    if (canEcho
+        && dating != null
+        && sinceUs >= 0
+        && sinceUs <= dating.sent().latestUs() - report.instantUs()
+        && asQuicklyAtUs(report) < nowUs) {
+      agentClockUs = report.sentAtUs();
+      heardAtUs = nowUs;
+    } else {
+      onHeard(report.sentAtUs(), nowUs);
+    }
+  }
+
+  /**
+   * Returns when the report that has just been noted would have arrived, had it been as quick as
+   * any message that its agent sent after its readings began. That dates them just as well.
+   */
+  TimeFix quickestArrival(Report report, TimeFix now) {
+    long atUs = asQuicklyAtUs(report);
+    return atUs < now.monotonicUs() ? new TimeFix(atUs, now.at(atUs)) : now;
+  }
+
+  private long asQuicklyAtUs(Report report) {
+    long sinceUs = report.sentAtUs() - quickestSentAtUs;
+    return quickestHeardAtUs + sinceUs + TimeFix.driftUs(sinceUs);
   }
 
   long heardAtUs() {
@@ -262,10 +299,12 @@ final class SourceState {
    * Returns whether a report that has just renewed the lease may be taken to be of its instant.
    * Steady readings make up for a clock that may lag, but say nothing of a lease that rests on it.
    */
-  boolean mayCount(Report report, TimeInterval arrival, Timetable timetable) {
+  boolean mayCount(Report report, TimeFix now, Timetable timetable) {
     Dating dating = report.dating();
+    TimeInterval arrival = now.time();
     return dating == null
         || (dating.coversInstant(arrival)
+            && dating.spareUs(quickestArrival(report, now).time()) >= 0
             && (dating.isCredible(arrival)
                 || !lease.restsOnStampsAt(report.instantUs(), timetable)));
   }

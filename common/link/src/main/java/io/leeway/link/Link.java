@@ -3,7 +3,7 @@ package io.leeway.link;
 import io.leeway.model.membership.Pins;
 import org.jspecify.annotations.Nullable;
 
-/** One end of a connection. Frames arrive in order, until it breaks. */
+/** One end of a connection. Frames other than {@link Stamp} arrive in order, until it breaks. */
 public interface Link {
   /** Never blocks. A link that cannot keep up is broken rather than left to drop a frame. */
   void send(Frame frame);
@@ -14,6 +14,14 @@ public interface Link {
   /** Returns the pins in the other end's present certificate, or null if the link does not tell. */
   default @Nullable Pins pins() {
     return null;
+  }
+
+  /**
+   * Returns the monotonic time by which the {@link Stamp} that is being delivered had arrived, or
+   * {@link Long#MAX_VALUE} if the link does not tell.
+   */
+  default long stampArrivedAtUs() {
+    return Long.MAX_VALUE;
   }
 
   /** Opens links. */

@@ -34,6 +34,11 @@ final class LinkDatagrams {
   private final Map<Long, Receiver> receivers = new HashMap<>();
   private @Nullable UdpSocket socket;
 
+  /** Only a machine that listens is sent stamps, and so has this. */
+  private @Nullable ArrivalTimer timer;
+
+  private long arrivedAtUs = Long.MAX_VALUE;
+
   /** Where a socket that could not be opened is wanted. */
   private @Nullable InetSocketAddress failedAt;
 
@@ -65,8 +70,21 @@ final class LinkDatagrams {
   /** Call it on the loop. */
   void start() {
     if (socket != null) {
-      socket.start(this::receive);
+      timer = new ArrivalTimer(socket, runner, this::receiveTimed);
+      timer.start();
     }
+  }
+
+  /** Delivers the datagrams that have come to a machine that listens. */
+  void drain() {
+    if (timer != null) {
+      timer.drain();
+    }
+  }
+
+  /** Returns when the datagram that is being delivered came, or {@link Long#MAX_VALUE}. */
+  long arrivedAtUs() {
+    return arrivedAtUs;
   }
 
   /** The answer to a new link's first frame. */
@@ -92,8 +110,7 @@ final class LinkDatagrams {
   void send(InetSocketAddress to, ByteBuffer datagram) {
     maybeRetry();
     if (socket == null && !closed && failedAt == null) {
-      bind(new InetSocketAddress(0));
-      start();
+      open(new InetSocketAddress(0));
     }
     if (socket != null) {
       socket.send(to, datagram);
@@ -102,6 +119,9 @@ final class LinkDatagrams {
 
   void close() {
     closed = true;
+    if (timer != null) {
+      timer.close();
+    }
     if (socket != null) {
       socket.close();
     }
@@ -109,9 +129,23 @@ final class LinkDatagrams {
 
   private void maybeRetry() {
     if (failedAt != null && !closed && retries.tryTake(Clock.SYSTEM.monotonicUs())) {
-      bind(failedAt);
-      start();
+      open(failedAt);
     }
+  }
+
+  private void open(InetSocketAddress address) {
+    bind(address);
+    if (address.getPort() != 0) {
+      start();
+    } else if (socket != null) {
+      socket.start(this::receive);
+    }
+  }
+
+  private void receiveTimed(ArrivalTimer.Arrival arrival) {
+    arrivedAtUs = arrival.atUs();
+    receive(arrival.from(), arrival.bytes());
+    arrivedAtUs = Long.MAX_VALUE;
   }
 
   /** A datagram for an unknown link is not logged: it is usually late, for one that has ended. */

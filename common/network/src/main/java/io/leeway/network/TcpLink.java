@@ -122,6 +122,11 @@ final class TcpLink implements Link, TcpConnection.Listener {
   }
 
   @Override
+  public long stampArrivedAtUs() {
+    return links.datagrams().arrivedAtUs();
+  }
+
+  @Override
   public void onMessage(SocketChannel channel, ByteBuffer bytes) {
     if (authorization == null) {
       links.newcomers().forget(channel);
@@ -138,6 +143,8 @@ final class TcpLink implements Link, TcpConnection.Listener {
         reviewCertificatesLater();
       }
     }
+    // A digest on the stream must not overtake the stamp that was sent before it.
+    links.runner().deliver(links.datagrams()::drain);
     links.runner().deliver(() -> receive(() -> endpoint.onStream(bytes)));
   }
 

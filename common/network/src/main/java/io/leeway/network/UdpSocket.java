@@ -1,5 +1,6 @@
 package io.leeway.network;
 
+import java.nio.channels.Selector;
 import io.leeway.protocol.datagram.Datagram;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.nio.NioIoOps;
@@ -80,6 +81,13 @@ final class UdpSocket {
         };
     registration = runner.loop().register(handle).syncUninterruptibly().getNow();
     setWatched(true);
+  }
+
+  /** Opens a selector on which another thread can wait for datagrams. */
+  Selector openSelector() throws IOException {
+    Selector selector = Selector.open();
+    channel.register(selector, SelectionKey.OP_READ);
+    return selector;
   }
 
   /** Sets whether a datagram that arrives wakes the loop. */

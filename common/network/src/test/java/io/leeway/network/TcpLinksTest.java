@@ -6,6 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.protocol.time.Clock;
+import io.leeway.link.Stamp;
+import java.util.concurrent.Semaphore;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.PeerHello;
@@ -223,6 +226,35 @@ class TcpLinksTest {
       echoing.expect(HELLO);
       client.expect(HELLO);
     }
+  }
+
+  @Test
+  void aStampIsTimedWhileItsReceiverIsBusy() throws Exception {
+    Semaphore isFree = new Semaphore(1);
+    BlockingQueue<Long> arrivals = new LinkedBlockingQueue<>();
+    End server =
+        new End(
+            (link, frame) -> {
+              if (frame instanceof Stamp) {
+                arrivals.add(link.stampArrivedAtUs());
+              } else {
+                isFree.acquireUninterruptibly();
+                link.send(HELLO);
+              }
+            });
+    End client = new End((link, frame) -> {});
+    Link link = client.dial(server.address(), dialled -> dialled.send(HELLO));
+    client.expect(HELLO);
+    client.runner.execute(() -> link.send(HELLO));
+    server.expect(HELLO, HELLO);
+
+    long sentAtUs = Clock.SYSTEM.monotonicUs();
+    client.runner.execute(() -> link.send(new Stamp(1)));
+    Thread.sleep(1_000);
+    long freedAtUs = Clock.SYSTEM.monotonicUs();
+    isFree.release();
+
+    assertThat(arrivals.take()).isBetween(sentAtUs, freedAtUs);
   }
 
   @Test

@@ -96,6 +96,10 @@ final class DatagramPath {
     return route;
   }
 
+  boolean isSuspended() {
+    return suspendedUntilUs != NEVER;
+  }
+
   long ackTimeoutUs() {
     return roundTrip.ackTimeoutUs();
   }

@@ -46,8 +46,7 @@ final class FrameSender {
     NumberedFrame numbered = new NumberedFrame(nextNumber++, frame.reports(), bytes);
     Route route = path.chooseRoute(nowUs);
     boolean inDatagrams = route != Route.STREAM && trySendShards(numbered, nowUs);
-    // A stamp that had to be sent again would prove nothing, so it goes both ways at once.
-    if (inDatagrams && route == Route.DATAGRAMS && !(frame instanceof Stamp)) {
+    if (inDatagrams && route == Route.DATAGRAMS) {
       unacknowledged.put(
           numbered.number(), new Unacknowledged(numbered, nowUs + path.ackTimeoutUs()));
     } else if (route == Route.STREAM && numbered.number() == nextOnStream) {

@@ -1,5 +1,7 @@
 package io.leeway.link.transport;
 
+import io.leeway.protocol.time.ClockTimes;
+import io.leeway.link.Stamp;
 import io.leeway.link.Frame;
 import io.leeway.link.transport.DatagramPath.Route;
 import io.leeway.protocol.time.Clock;
@@ -40,7 +42,9 @@ public final class LinkEndpoint {
   private final FrameSender sender;
   private long connectUs;
   private boolean accepted;
+  private boolean hasDatagrams;
   private long packetsSent;
+  private long stampRepeatedByUs = Long.MIN_VALUE;
   private long highestAcknowledged = -1;
   private long timerDueUs = Long.MAX_VALUE;
 
@@ -67,7 +71,9 @@ public final class LinkEndpoint {
 
   public void send(Frame frame) {
     long nowUs = clock.monotonicUs();
-    if (sender.send(frame, encoder.encode(frame), nowUs) && role == Role.DIALLING) {
+    if (frame instanceof Stamp stamp) {
+      sendStamp(stamp, nowUs);
+    } else if (sender.send(frame, encoder.encode(frame), nowUs) && role == Role.DIALLING) {
       path.expectAck(nowUs);
       maybeSetTimer();
     }
@@ -103,6 +109,8 @@ public final class LinkEndpoint {
     sockets.onStreamArrival(frame, bytes.remaining());
     if (frame instanceof LinkAccepted reply) {
       onAccepted(reply);
+    } else if (frame instanceof Stamp) {
+      deliver(frame);
     } else if (frame instanceof NumberedFrame numbered) {
       receiver.onStream(numbered.number(), numbered.bytes());
     } else {
@@ -120,6 +128,8 @@ public final class LinkEndpoint {
     sockets.onDatagramArrival(frame, bytes.remaining());
     if (frame instanceof Shard shard) {
       onShard(shard);
+    } else if (frame instanceof Stamp) {
+      deliver(frame);
     } else if (frame instanceof Ack ack && role == Role.DIALLING) {
       sender.onAck(ack);
       path.onAck(ack, clock.monotonicUs());
@@ -129,11 +139,27 @@ public final class LinkEndpoint {
     deliverInOrder();
   }
 
+  /**
+   * A stamp goes in a datagram, whose arrival even a busy receiver times. On a long path its first
+   * repeat takes the stream, in case datagrams have just been blocked.
+   */
+  private void sendStamp(Stamp stamp, long nowUs) {
+    boolean isRepeat = path.chooseRoute(nowUs) != Route.STREAM && nowUs < stampRepeatedByUs;
+    if (hasDatagrams && !path.isSuspended() && !isRepeat) {
+      stampRepeatedByUs = nowUs + 2 * ClockTimes.STAMP_REPEAT_US;
+      sendDatagram(stamp);
+    } else {
+      stampRepeatedByUs = Long.MIN_VALUE;
+      writeToStream(stamp);
+    }
+  }
+
   private void onAccepted(LinkAccepted reply) {
     WireReader.require(role == Role.DIALLING && !accepted, "an unexpected acceptance");
     accepted = true;
     if (reply.offersDatagrams()) {
       sockets.openDatagrams(reply);
+      hasDatagrams = true;
       path.onOffered(connectUs);
     }
   }
@@ -186,11 +212,11 @@ public final class LinkEndpoint {
     }
   }
 
-  private void writeToStream(TransportFrame frame) {
+  private void writeToStream(Frame frame) {
     sockets.writeToStream(frame, encoder.codec().encode(frame));
   }
 
-  private void sendDatagram(TransportFrame frame) {
+  private void sendDatagram(Frame frame) {
     sockets.sendDatagram(++packetsSent, frame, encoder.codec().encode(frame));
   }
 

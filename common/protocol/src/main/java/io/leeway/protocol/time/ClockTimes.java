@@ -62,6 +62,9 @@ public final class ClockTimes {
    */
   public static final long PROOF_MARGIN_US = 5_000;
 
+  /** A far relay repeats a stamp after this long, and again after four times as long. */
+  public static final long STAMP_REPEAT_US = 30_000;
+
   /**
    * A measured wall clock is used if it narrows the time by this much, as it does at a far site.
    */

@@ -70,6 +70,11 @@ public record Dating(TimeInterval sent, Basis basis, long coveredUs) {
     };
   }
 
+  /** Returns how much of the covered time is left if the report's whole delay is a lag. */
+  public long spareUs(TimeInterval arrival) {
+    return coveredUs - Math.max(0, arrival.latestUs() - sent.latestUs());
+  }
+
   /** Returns whether the report arrived more than so long after the latest time of its sending. */
   public boolean isLateBy(long delayUs, TimeInterval arrival) {
     return sent.latestUs() < arrival.earliestUs() - delayUs;

@@ -7,12 +7,13 @@ import java.util.Deque;
 public final class RecentFixes {
   private static final int MOST_KEPT = 256;
 
-  /** Each lags more than the next, since a later fix that lags no less makes it needless. */
+  /** A fix is dropped once a later one lags no less, which makes it needless. */
   private final Deque<TimeFix> fixes = new ArrayDeque<>(0);
 
-  /** Adds a fix that is no older than any other, and forgets those that are too old. */
+  /** Adds a fix, and forgets those that are too old. */
   public void add(TimeFix fix, long keptForUs) {
     while (!fixes.isEmpty()
+        && fixes.getLast().monotonicUs() <= fix.monotonicUs()
         && fixes.getLast().at(fix.monotonicUs()).latestUs() >= fix.time().latestUs()) {
       fixes.removeLast();
     }

@@ -113,10 +113,12 @@ final class RelayConnection {
     heardAtUs = nowUs;
   }
 
-  /** Has the next heartbeat tell the relay when a frame with this stamp arrived. */
-  void echoNext(long sentAtUs, long nowUs) {
-    relayClockUs = OptionalLong.of(sentAtUs);
-    stampedAtUs = nowUs;
+  /** Has the next heartbeat tell the relay when the latest of its stamps first arrived. */
+  void echoNext(long sentAtUs, long arrivedAtUs) {
+    if (relayClockUs.isEmpty() || sentAtUs > relayClockUs.getAsLong()) {
+      relayClockUs = OptionalLong.of(sentAtUs);
+      stampedAtUs = arrivedAtUs;
+    }
   }
 
   void sendRouteIfNew(Route next) {

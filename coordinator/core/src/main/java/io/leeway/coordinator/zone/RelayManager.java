@@ -410,9 +410,11 @@ public final class RelayManager {
         }
       }
     } else if (frame instanceof Stamp stamp) {
-      connection.echoNext(stamp.sentAtUs(), nowUs);
+      long arrivedAtUs = Math.min(nowUs, connection.link().stampArrivedAtUs());
+      connection.echoNext(stamp.sentAtUs(), arrivedAtUs);
       if (health.trustsClock() && ownedZone.isActive(connection)) {
-        ownedZone.onStamp(stamp.sentAtUs(), now).forEach(listener::onDigest);
+        TimeFix arrival = new TimeFix(arrivedAtUs, now.at(arrivedAtUs));
+        ownedZone.onStamp(stamp.sentAtUs(), arrival).forEach(listener::onDigest);
       }
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory, nowUs);

@@ -141,6 +141,42 @@ class WrongRateTest {
     assertIsBounded(scene.run(3 * BEAT_US));
   }
 
+  /** The relay stands still before the reports come, so that they seem to be punctual. */
+  @ParameterizedTest
+  @CsvSource({"100, 100, 0, 0", "100, 100, 3, 0", "100, 100, 0, 400", "100, 95, 0, 400", "300, 300, 0, 400", "100, 300, 0, 400"})
+  void aPauseOfARelayAtTheInstantHidesNoEarlierPauseOfItsAgents(long agentMs, long relayMs, long afterBeatMs, long heldMs) {
+    List<Host> hosts = startSharpSourceBesideItsRelays("");
+    hosts.remove(scene.source("new"));
+    scene.runPastBeat(BEAT_US / 4);
+    freeze(List.of(scene.source("new"), scene.source("a1"), scene.source("a2")), agentMs);
+    scene.runPastBeat(-10_000);
+    Runnable lift = delayFramesTo(hosts, heldMs);
+    scene.runPastBeat(afterBeatMs * 1_000);
+
+    freeze(hosts, relayMs);
+    lift.run();
+
+    scene.run(4 * BEAT_US);
+    assertIsBounded(scene.run(3 * BEAT_US));
+  }
+
+  /** The first relay lags, and confirms the agent's time after the instant. Then it dies. */
+  @ParameterizedTest
+  @CsvSource({"100, 0", "200, 0", "100, 1", "200, 1"})
+  void aTimeThatALaggingRelayConfirmedIsNotBelievedByItsSuccessor(long pauseMs, int relay) {
+    Host first = startSharpSourceBesideItsRelays("").get(relay);
+    scene.runPastBeat(BEAT_US - 50_000 - pauseMs * 1_000);
+    delayFramesTo(List.of(first), 500);
+    freeze(List.of(first, scene.source("new")), pauseMs);
+    freeze(List.of(scene.source("new")), 40);
+    scene.runPastBeat((pauseMs + 100) * 1_000);
+
+    first.kill();
+
+    scene.run(4 * BEAT_US);
+    assertIsBounded(scene.run(3 * BEAT_US));
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {120, 300})
   void aLinkThatBecomesSlowBothWaysCostsNoAnswer(long roundTripMs) {
@@ -240,15 +276,18 @@ class WrongRateTest {
    * Delays what coordinators send to the hosts in the next 20 ms, and all that queues behind it.
    */
   private void holdUpHeartbeats(List<Host> hosts, long heldMs) {
-    Runnable lift =
-        scene
+    Runnable lift = delayFramesTo(hosts, heldMs);
+    scene.run(20_000);
+    lift.run();
+  }
+
+  private Runnable delayFramesTo(List<Host> hosts, long heldMs) {
+    return scene
             .world
             .network()
             .impair(
                 (from, to) -> from instanceof CoordinatorHost && hosts.contains(to),
                 Conditions.delayed(heldMs * 1_000, 0));
-    scene.run(20_000);
-    lift.run();
   }
 
   private void moveRelaysFarAway() {
