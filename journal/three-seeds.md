@@ -13,3 +13,6 @@ A list now adds only what was given since the last whole one (`StaleListTest`).
 
 Seed 13 of the trials with freezes failed `KnownOutliers` at `6cf9af7c`, and there the check was wrong. A server at 4,885 restarted with its limit raised from 4,543 to 8,306, and its new run was heard below that.
 The answer assumed up to 8,306, and the check still went by the old limit. It now holds a run that is listed by itself to the higher of the two.
+
+Seed 3100224 of the trials with freezes failed `WhoCounts` at `f40e6863`, and there too the check was wrong. A server was retired, enrolled again, and was retired again at 19.0 s, which counted from 21.6 s. It turned ready at 19.8 s, and was paused from 21.6 s.
+The answer rightly left it out, but the check took any readiness after a retirement's commit for a new enrolment. It now allows the retirement its notice, which is less than any new enrolment takes.

@@ -41,4 +41,17 @@ That is now a planted bug. It replaces the one in which a relay overlooked a [hi
 By reading, most of that comes after a crash. A zone that moves to a far owner used to keep the sharp time of its dead one, on the strength of a monotonic clock that might have been paused. Its readings must now cover the trip to the new owner.
 A declared clock in the site avoids that. The stamps themselves are one message a beat for each zone, or two on a long path: 0.05 to 0.1% of streaming. A path that becomes slow only towards the owner costs its zone one beat.
 
+**Only a later frame is proof.** The stamp before the beat was a mistake. The argument above needs S to come after the report's arrival, and that stamp came before it.
+If a zone's agents lag by 100 ms, and their relay stands still for as long just after its stamp, the reports seem punctual and the stamp proves them. That was known issue 1504, and gave a bounded 590 where the truth was 490 (`WrongRateTest`).
+Our first try did not reproduce it, since one agent that does not lag seems early, is dated again, and so demands a later frame for its whole zone. That is why no seed had found it.
+
+Reading the argument again showed a second hole, which a test confirmed. A report that says that it is confirmed was dated by the times that the relay had told, but another relay, which lagged and then died, may have told it.
+
+Now there is one chain, with no cases. The readings began a stated time before some message left the agent. That arrived a known time before some frame left the relay, and the frame arrived at the owner. Each step goes forwards, so a pause anywhere only makes the beginning earlier.
+
+| what the rule cost | what was done |
+| --- | --- |
+| The owner is busiest when digests come, and would time them late. | A stamp goes in a datagram just before the digest, and a thread of the owner's only reads and times datagrams (`ArrivalTimer`). Moving the streams to that thread would have needed no stamp, but changes how every link is written. |
+| One stamp can be lost or slow. `aDigestThatIsOnlyLateCostsNoAnswer` and `lostPacketsNeitherCostNorDelayAnswers` failed with one that went both ways at once. | A relay repeats it after 30 and 150 ms, while that is quicker than being asked. Both tests pass unchanged. A far zone sends three messages where it sent two. |
+
 **What stays assumed.** A declared clock error is true, and a monotonic clock gains at most 200 ppm. A relay that declares its clock is still checked, to within its trip to the owner.

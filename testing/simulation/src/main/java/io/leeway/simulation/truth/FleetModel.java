@@ -2,6 +2,7 @@ package io.leeway.simulation.truth;
 
 import static io.leeway.simulation.truth.Biography.NEVER;
 
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
@@ -216,9 +217,11 @@ public final class FleetModel implements Wiretap {
 
   private boolean wasReady(Biography run, long instantUs) {
     Long readyUs = run.readyUs.lower(instantUs);
+    // A run can turn ready again between its next retirement and the beat from which that counts.
+    long noticeUs = CatalogTimes.ROSTER_NOTICE_US + longestBeatUs;
     return readyUs != null
         && !mayBeRetiredSince(
-            run, readyUs.equals(run.readyUs.first()) ? run.run.startedUs() : readyUs);
+            run, readyUs.equals(run.readyUs.first()) ? run.run.startedUs() : readyUs - noticeUs);
   }
 
   /**
