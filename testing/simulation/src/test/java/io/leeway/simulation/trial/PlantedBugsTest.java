@@ -628,7 +628,10 @@ reports[source] = said = new SourceReport(
     bugsOfTheLink().forEach(bugs::remove);
     // It has a script, but the seeds must go on reaching it too.
     bugs.add(Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE);
-    return bugs.stream();
+    // CI divides the bugs among its jobs.
+    int shards = Integer.getInteger("planted.shards", 1);
+    int shard = Integer.getInteger("planted.shard", 1);
+    return bugs.stream().filter(bug -> bug.ordinal() % shards == shard - 1);
   }
 
   @Tag("planted-bugs")
