@@ -468,6 +468,95 @@ test("health says what is safe to restart, and shows a lost relay on every page"
   await see("#pages a", "Clusterat risk");
 });
 
+test("without its catalog no coordinator is said to serve, and the dead member is to be started", async () => {
+  const status = await (await fetch(`${cluster.url}/v1/status`)).json();
+  const states = { catalog: "down", coordinator: "unhealthy" };
+  const processes = status.processes.map((one) => ({ ...one, state: states[one.role] ?? "up" }));
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, processes } }));
+  await visit("cluster");
+
+  await see("#summary", /0 of 1.*not serving: c1/);
+  await see(".processes tr", /^127\.0\.0\.1:\d+downstart it, unless it is running/);
+});
+
+test("a server that is missing for another reason than its answer's is marked", async (t) => {
+  await putForNow(t, "two", "sum(load) within 2");
+  const sources = [{ id: "s3", reason: "warming_up" }];
+  await page.route("**/two/missing", (route) => route.fulfill({ json: { sources } }));
+  await visit("queries/two");
+  await see("#detail-head", "bounded");
+  for (const agent of ["s2", "s3"]) {
+    cluster.signal(agent, "SIGSTOP");
+    t.after(() => cluster.signal(agent, "SIGCONT"));
+    await see(".explanation", agent);
+  }
+
+  await see(".explanation", "s2, s3 (warming up)");
+  await see(".incidents", /Missing: 1 to 2 at a time\. At .*: s2, s3/);
+});
+
+test("two stretches of a band are not joined across another band's points", async () => {
+  await visit("ask");
+  await page.evaluate(async () => {
+    const { chart } = await import("/console/charts/chart.js");
+    const axis = { range: [0, 100], kind: "linear" };
+    const level = (xs, y) => xs.map((x) => [x, y, y + 10]);
+    const bands = [
+      { colour: "red", opacity: 1, points: [...level([1, 9], 80), [10], ...level([90, 99], 80)] },
+      { colour: "teal", opacity: 1, points: level([11, 50, 89], 10) },
+    ];
+    const drawn = chart("two bands", { x: axis, y: axis, bands, small: true });
+    Object.assign(drawn.style, { display: "block", width: "400px", height: "100px" });
+    document.body.append(drawn);
+  });
+  const canvas = page.getByLabel("two bands").locator("canvas");
+  await canvas.screenshot();
+
+  const inked = await canvas.evaluate((drawn) => {
+    const { data } = drawn.getContext("2d").getImageData(0, 0, 400, 50);
+    const alphaAt = (x, y) => data[4 * (400 * y + x) + 3];
+    return [20, 200].map((x) => Array.from({ length: 50 }, (_, y) => alphaAt(x, y)).some(Boolean));
+  });
+  assert.deepEqual(inked, [true, false]);
+});
+
+test("the editor closes when the browser goes back", async () => {
+  await visit("cluster");
+  await page.getByRole("link", { name: "Queries" }).click();
+  await press("New query");
+  await page.goBack();
+
+  await see(".health", "Health");
+  assert.equal(await page.locator("#editor").evaluate((dialog) => dialog.open), false);
+});
+
+test("a save that gets no reply is said to be uncertain", async () => {
+  await page.route("**/queries/unsure", (route) =>
+    route.request().method() === "PUT" ? route.abort() : route.continue(),
+  );
+  await visit("queries");
+  await press("New query");
+  await page.locator("#editor [name=queryId]").fill("unsure");
+  await page.locator("#editor [name=query]").fill("sum(load) within 1");
+  await press("Save");
+
+  await see("#editor-problem", "may still take effect");
+});
+
+test("a new query does not keep the labels of the alert whose id it takes", async (t) => {
+  await putForNow(t, "taken", "max(load) > 900", { labels: { team: "edge" } });
+  await visit("queries/taken");
+  await see("#detail-head", "taken");
+  await press("New query");
+  await page.locator("#editor [name=queryId]").fill("taken");
+  await page.locator("#editor [name=query]").fill("min(load) > 901");
+  await press("Replace the query of that id");
+
+  await see("#detail-head", "901");
+  const saved = await (await fetch(`${cluster.url}/v1/queries/taken`)).json();
+  assert.deepEqual(saved.labels ?? {}, {});
+});
+
 test("a unit and a threshold are read only from a query that surely has one", async () => {
   await visit("queries");
   const read = await page.evaluate(async () => {
@@ -519,6 +608,12 @@ test("of 5,000 queries only those in view are drawn and watched", async () => {
   }
   await visit("queries/total");
   await see(".query", "z0001");
+  await page.locator(".query", { hasText: "z0001" }).focus();
+  for (const id of ids.slice(2, 40)) {
+    await page.keyboard.press("Tab");
+    await page.waitForTimeout(100);
+    await see(".query:focus", id);
+  }
   await page.locator("#query-list").evaluate((list) => list.scrollTo(0, list.scrollHeight));
 
   await see(".query", /z4999.*bounded/);

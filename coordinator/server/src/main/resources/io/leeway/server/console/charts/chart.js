@@ -14,6 +14,9 @@ import { html } from "../ui/dom.js";
 import { axisOptions, scaleOptions } from "./axes.js";
 
 const DASHES = [5, 4];
+
+/** In this mode of uPlot.join, a break lasts until its own series has a point again. */
+const EXPAND_NULLS = 2;
 const FAINT_OPACITY = 0.45;
 const SHADE_OPACITY = 0.14;
 
@@ -82,11 +85,15 @@ class Chart extends HTMLElement {
     const { x, y, bands, lines } = this.#model;
     const styles = [bands, lines].map((marks) => marks.map(({ points, ...style }) => style));
     const shape = JSON.stringify([this.#size, x.kind, y.kind, styles]);
-    const data = uPlot.join([
+    const tables = [
       [x.range, [null, null]],
       ...bands.map(({ points }) => columns(points, 3)),
       ...lines.map(({ points }) => columns(points, 2)),
-    ]);
+    ];
+    const data = uPlot.join(
+      tables,
+      tables.map((table) => table.map(() => EXPAND_NULLS)),
+    );
     if (shape === this.#shape) {
       this.#plot.setData(data);
     } else {

@@ -29,6 +29,9 @@ export const token = {
 /** Another client has written the thing that the console was about to write. */
 export class Conflict extends Error {}
 
+/** A write got no reply. */
+class Unconfirmed extends Error {}
+
 /** The sequence of the catalog's writes that the last reply gave. */
 let lastSequence = "0";
 
@@ -94,6 +97,8 @@ export async function write(method, path, body, sequence = lastSequence) {
   } catch (failure) {
     if (failure.code === "stale_write") {
       throw new Conflict("Someone else has just changed this. Look again before you go on.");
+    } else if (!(failure instanceof Refusal)) {
+      throw new Unconfirmed("The coordinator did not reply, so the change may still take effect.");
     }
     throw failure;
   }
@@ -101,6 +106,6 @@ export async function write(method, path, body, sequence = lastSequence) {
 
 /** What to tell the user of a failed call. */
 export function describe(failure) {
-  const isExplained = failure instanceof Refusal || failure instanceof Conflict;
+  const isExplained = [Refusal, Conflict, Unconfirmed].some((kind) => failure instanceof kind);
   return isExplained ? failure.message : "the coordinator did not reply";
 }

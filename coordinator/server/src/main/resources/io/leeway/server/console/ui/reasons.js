@@ -16,7 +16,8 @@ const REASONS = {
     title: "No such series",
     meaning:
       "No server that reported has the series: they do not exist yet, or a name is misspelt.",
-    advice: "Check the names. If no series should count as zero, add: or vector(0)",
+    advice:
+      "Check the names. A query that is one sum or count, with no “by”, can take none as zero: add “or vector(0)” before its bound.",
   },
   division_by_zero: {
     title: "Division by zero",
@@ -95,7 +96,7 @@ const REASONS = {
   },
   too_many_groups: {
     title: "Too many groups",
-    meaning: "The fleet has grown to make more than 1,000 groups.",
+    meaning: "There are more groups than an answer may list, so some or all of them are left out.",
     advice: "Select fewer servers, or group by fewer labels.",
   },
   over_capacity: {

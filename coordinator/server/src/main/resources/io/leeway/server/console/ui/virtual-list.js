@@ -7,6 +7,7 @@ const SPARE_ROWS = 2;
 export class VirtualList {
   #viewport;
   #rows;
+  #first = 0;
 
   constructor(viewport) {
     this.#viewport = viewport;
@@ -24,7 +25,18 @@ export class VirtualList {
     this.#rows.style.height = `${items.length * rowPx}px`;
     this.#rows.style.paddingTop = `${first * rowPx}px`;
     show(this.#rows, visible.map(rowOf));
+    this.#moveFocus(this.#first - first);
+    this.#first = first;
     return visible;
+  }
+
+  /** Rows are reused as the list scrolls, so the focus must follow its item to another row. */
+  #moveFocus(places) {
+    const rows = [...this.#rows.children];
+    const focused = rows.indexOf(document.activeElement);
+    if (focused >= 0) {
+      rows[focused + places]?.focus({ preventScroll: true });
+    }
   }
 
   scrollToTop() {

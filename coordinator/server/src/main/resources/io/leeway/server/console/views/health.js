@@ -99,8 +99,10 @@ function stateOf({ state }) {
   return badge(TONES[state] ?? "unavailable", state);
 }
 
-function care({ safe_to_restart: isSafe, reason, expires_us: expiries = {} }, status) {
-  const restart = isSafe ? "safe" : [html("span.unsafe", "not safe"), html("p.note", reason)];
+function care({ state, safe_to_restart: isSafe, reason, expires_us: expiries = {} }, status) {
+  // A process that seems down may only be out of this coordinator's reach.
+  const warning = state === "down" ? "start it, unless it is running" : "not safe";
+  const restart = isSafe ? "safe" : [html("span.unsafe", warning), html("p.note", reason)];
   return [restart, keys(expiries, status.now_us)];
 }
 

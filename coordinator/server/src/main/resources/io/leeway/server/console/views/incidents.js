@@ -22,9 +22,15 @@ export function incidents({ stretches, spikes }, unit) {
   ];
 }
 
-/** Only a count for an answer from the history, which keeps no names. */
-export function whoIsMissing({ missing, missing_sources: all = [] }) {
-  const named = all.slice(0, NAMES_SHOWN);
+/**
+ * Gives only a count for an answer from the history, which keeps no names. A server is marked if
+ * `details` give it another reason than the answer's.
+ */
+export function whoIsMissing({ missing, reason, missing_sources: all = [] }, details = []) {
+  const named = all.slice(0, NAMES_SHOWN).map((name) => {
+    const own = details.find(({ id }) => id === name)?.reason ?? reason;
+    return own === reason ? name : `${name} (${explain(own).title.toLowerCase()})`;
+  });
   if (named.length === 0) {
     return missing > 0 ? fixed(missing) : "";
   }
@@ -50,11 +56,21 @@ function ofStretch({ status, reason, usable, fromUs, untilUs, answers }) {
     return { kind: status, fromUs, title: `No answer for ${length}`, note };
   }
   const { title, meaning, advice } = explain(reason);
-  const worst = answers.reduce((a, b) => ((b.missing ?? 0) >= (a.missing ?? 0) ? b : a));
-  const missing = whoIsMissing(worst);
-  const note = missing ? `Missing: ${missing}` : meaning;
+  const note = missingDuring(answers) ?? meaning;
   const ending = usable ? ", and tolerated" : "";
   return { kind: status, fromUs, title: `${title} for ${length}${ending}`, note, advice };
+}
+
+function missingDuring(answers) {
+  const worst = answers.reduce((a, b) => ((b.missing ?? 0) >= (a.missing ?? 0) ? b : a));
+  const fewest = Math.min(...answers.map(({ missing = 0 }) => missing));
+  if (!worst.missing) {
+    return null;
+  } else if (fewest === worst.missing) {
+    return `Missing: ${whoIsMissing(worst)}`;
+  }
+  const counts = `${fixed(fewest)} to ${fixed(worst.missing)}`;
+  return `Missing: ${counts} at a time. At ${timeOfDay(worst.timestamp_us)}: ${whoIsMissing(worst)}`;
 }
 
 function ofSpike(notice, unit) {

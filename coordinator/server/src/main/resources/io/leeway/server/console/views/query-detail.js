@@ -1,6 +1,8 @@
 // One query: its answer, its band over time, what has happened to it, and its filters.
 
+import { queryPath } from "../data/api.js";
 import { board } from "../data/board.js";
+import { Poll } from "../data/poll.js";
 import { byId, html, show } from "../ui/dom.js";
 import { brief, counted, labelsText, span, timeOfDay, withUnit } from "../ui/format.js";
 import { expression, labelWarnings } from "../ui/parts.js";
@@ -14,6 +16,11 @@ import { Filters } from "./filters.js";
 import { incidents, whoIsMissing } from "./incidents.js";
 import { QueryChart } from "./query-chart.js";
 
+const MISSING_EVERY_MS = 1800;
+
+/** A longer list of the missing is not fetched, since only the first few are named. */
+const MOST_MISSING_FETCHED = 2000;
+
 const ACT_ON = {
   all: "The whole interval. The query tolerates those missing, and it meets the bound.",
   reported: "The rest. The query tolerates those missing, and that interval meets the bound.",
@@ -25,6 +32,7 @@ export class QueryDetail {
   #data;
   #editor;
   #filters = new Filters();
+  #missing = new Poll(MISSING_EVERY_MS);
   #chart = null;
 
   constructor(data, editor) {
@@ -49,11 +57,17 @@ export class QueryDetail {
     const choice = groupName && groupChoice(query.id, groupName, answer);
     show(byId("detail-head"), this.#title(query), choice, headline(query, answer, estimate, unit));
     drawBandPanel(drawn, unit);
-    show(byId("detail-more"), labelWarnings(query), answer?.reason && explanation(answer, unit));
+    const why = answer?.reason && explanation(answer, unit, this.#missingOf(query, wholeAnswer));
+    show(byId("detail-more"), labelWarnings(query), why);
     show(byId("ranking"), answer?.ranking && rankingTable(answer.ranking, unit, drawn.groups));
     show(byId("groups"), groups && groupsTable(query.id, groups, unit, drawn.groups));
     show(byId("events"), incidents(drawn.shown, unit));
     this.#filters.draw(query);
+  }
+
+  #missingOf({ id }, { missing }) {
+    const isWanted = missing > 1 && missing <= MOST_MISSING_FETCHED;
+    return isWanted ? this.#missing.read(queryPath(id, "/missing"))?.sources : undefined;
   }
 
   #title(query) {
@@ -105,7 +119,7 @@ export function headline(query, answer, estimate, unit) {
   return html("div.headline", valueOf(answer, unit), statusOf(answer), html("dl", known));
 }
 
-export function explanation(answer, unit) {
+export function explanation(answer, unit, missingDetails) {
   const { title, meaning, advice } = explain(answer.reason);
   const line = (name, text) => text && [html("dt", name), html("dd", text)];
   const reporting = counted(answer.members - answer.missing, "server");
@@ -121,7 +135,7 @@ export function explanation(answer, unit) {
     ),
     html(
       "dl.facts",
-      line("Missing", whoIsMissing(answer)),
+      line("Missing", whoIsMissing(answer, missingDetails)),
       line("All servers", answer.reported && answer.missing > 0 && wholeInterval(answer, unit)),
       line(
         "The rest",

@@ -24,6 +24,7 @@ export class QueryEditor {
   constructor({ catalog }) {
     this.#catalog = catalog;
     this.#fields.cancel.addEventListener("click", () => this.#dialog.close());
+    window.addEventListener("hashchange", () => this.#dialog.close());
     this.#form.addEventListener("input", () => (this.#failure = null));
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();

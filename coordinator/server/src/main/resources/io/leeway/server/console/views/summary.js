@@ -39,8 +39,9 @@ function sources({ sources: all, silent_sources: silent, sources_in_maintenance:
   ];
 }
 
-function coordinators({ coordinators: all }) {
-  const working = all.filter((one) => one.active && one.reachable && !one.draining);
+function coordinators({ coordinators: all, processes }) {
+  const up = processes.filter(({ role, state }) => role === "coordinator" && state === "up");
+  const working = all.filter(({ id, draining }) => !draining && up.some(({ name }) => name === id));
   const others = all.filter((one) => !working.includes(one)).map(({ id }) => id);
   return [
     `${working.length} of ${all.length}`,
