@@ -13,6 +13,22 @@ gauges were held, and of *pools*, a sum's members in one zone. [../docs/allocati
 
 An entry with no command was decided by argument, or measured with a temporary patch or script that was not kept.
 
+## Begin here
+
+These explain today's design.
+
+1. [Cells](cells.md): one pipeline for gauges and series.
+2. [Readings in every report](readings-in-every-report.md): why filters are at the relay.
+3. [Trusted code](trusted-code.md): why a mistake in allocation cannot give a wrong answer.
+4. [Who counts](who-counts.md): membership in a fleet that changes.
+5. [Time is proved](time-is-proved.md): what dates a reading.
+6. [Late is not lost](late-is-not-lost.md): stalls and overload.
+7. [Pages](pages.md): one durable row for each.
+8. [The flat data path](flat-data-path.md): how values are held.
+9. [Sharing the queries](sharing-the-queries.md): how coordinators divide the work.
+10. [The catalog's log](catalog-log.md): what is durable.
+11. [Agents remember](agents-remember.md): windows, checkpoints and questions.
+
 ## Saving messages
 
 | entry | decision |
@@ -143,8 +159,8 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [questions](questions.md) | A one-off question is a hidden query that its coordinator puts and deletes, and Prometheus's API is served by such questions. |
 | [console](console.md) | The console redraws from its data five times a second, so it cannot show an expired answer. |
 | [lost-redundancy](lost-redundancy.md) | The status surveys the cluster when it is asked, and the catalog remembers each zone's pair of relays. |
-| [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which was the only memory of what is firing until [episodes](bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |
-| [ending-alerts](ending-alerts.md) | A tolerance never overlooks a server that reported when the condition last held, and a page told a restarted coordinator who those were, until [episodes](bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |
+| [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which was the only memory of what is firing until [episodes](bugs/bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |
+| [ending-alerts](ending-alerts.md) | A tolerance never overlooks a server that reported when the condition last held, and a page told a restarted coordinator who those were, until [episodes](bugs/bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |
 | [pages](pages.md) | A page is one row of the catalog, missing members count as last heard, and the sender only mirrors rows. |
 | [explain](explain.md) | A query's cost is predicted from its members' values and noise. |
 | [edges-fail-aloud](edges-fail-aloud.md) | Arguments are UTF-8, an autoscaler gets an error and never an empty interval, and discovery takes what Prometheus takes. |
@@ -199,281 +215,4 @@ An entry with no command was decided by argument, or measured with a temporary p
 
 ## Bugs
 
-Each entry says how a bug showed, what caused it, how it was mended, which test shows it, and what the fix cost.
-
-| entry | bug |
-| --- | --- |
-| [101](bug-101-two-deleted-metrics.md) | Deleting any two metrics stopped every answer. |
-| [102](bug-102-retirement-stops-coordinators.md) | One retirement stopped every coordinator, at every start. |
-| [103](bug-103-leader-serves-a-gap.md) | A catalog leader passed on a gap in its own log, and acknowledged queries were lost. |
-| [104](bug-104-hole-in-one-disk.md) | One zeroed block on one catalog member stopped every coordinator, and lost queries. |
-| [105](bug-105-clock-ahead-freezes-roster.md) | A clock that was briefly ahead froze the roster, and later stopped every answer. *The rest is an assumption.* |
-| [106](bug-106-late-write.md) | An old write that a paused coordinator held undid an acknowledged one. *Superseded by writes-name-what-they-replace.* |
-| [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. *Ended by one-version.* |
-| [108](bug-108-folder-of-another-catalog.md) | One member on another catalog's folder erased both good copies. |
-| [109](bug-109-keys-at-once.md) | `leeway keys` commands that ran at once lost revocations and tokens. |
-| [110](bug-110-reserved-rankings.md) | Alerts overwrote and deleted a query named `servers-of:ID`. |
-| [111](bug-111-late-change-alters-the-past.md) | A change of the roster that was committed late took effect in the past. |
-| [112](bug-112-coordinator-after-accept-loss.md) | After `accept-loss`, a coordinator that was not restarted darkened its zones, and could make another's answer wrong. |
-| [113](bug-113-backup-cannot-be-restored.md) | A backup could not be restored as it was. |
-| [114](bug-114-upgrade-deletes-a-query.md) | The upgrade from 0.1.0 deleted a query. |
-| [115](bug-115-torn-write.md) | A catalog member did not start after a torn write, and its folder was never synced. |
-| [116](bug-116-name-lookup-is-fatal.md) | A name that could not be looked up at a start stopped a member or a coordinator for good. |
-| [117](bug-117-prune-from-an-empty-file.md) | `apply --prune` on an empty file deleted every query. |
-| [118](bug-118-accepted-loss-has-no-end.md) | `accept-loss` waived later roll calls, and a member that returned could undo later writes. |
-| [119](bug-119-bootstrap.md) | The packaged catalog founded an empty one if its volume was missing. |
-| [119](bug-119-settings.md) | Two changes of different settings lost one. |
-| [120](bug-120-end-of-the-log.md) | The catalog's log ended at 2^31 entries. |
-| [201](bug-201-lost-gauge.md) | A server that lost a gauge dropped out of bounded sums and rankings. |
-| [202](bug-202-meaning-of-labels.md) | Other servers' labels decided what a query's labels meant. Replaced by [compiled-once](compiled-once.md). |
-| [203](bug-203-gauge-hides-series.md) | One server's gauge hid everyone's series of the same name. Replaced by [compiled-once](compiled-once.md). |
-| [204](bug-204-put-before-the-servers.md) | A query that was put before any agent enrolled dropped its tests of labels. |
-| [205](bug-205-agents-that-share-an-id.md) | Several agents with one id were counted once, in bounded answers. |
-| [206](bug-206-ratio-of-different-servers.md) | An average or a ratio divided over different servers, and was usable. |
-| [207](bug-207-forgotten-outliers.md) | A silent server that had been heard outside its range was assumed to be inside. |
-| [208](bug-208-bucket-of-zeros.md) | A quantile was bounded at 0 when a window ended just before the bucket of zeros. |
-| [209](bug-209-late-withdrawal.md) | A Java watch kept an expired answer. |
-| [210](bug-210-slewed-and-paused-clocks.md) | A slewed clock or a paused virtual machine gave wrong bounded answers. *The rest is mended by time-is-proved.* |
-| [211](bug-211-reads-go-back.md) | Reads over HTTP went back in time. |
-| [212](bug-212-pending-and-refused-servers.md) | A server whose enrolment was pending or refused was left out of bounded answers. |
-| [213](bug-213-yaml-inventory.md) | A YAML inventory was read with other labels than it has. |
-| [214](bug-214-retirement-counts-unobserved-time.md) | Automatic retirement counted time in which nobody was looking. |
-| [215](bug-215-infinite-gauge.md) | An infinite gauge gave finite bounded answers. |
-| [216](bug-216-too-few-leaders.md) | A bounded ranking listed fewer than k leaders although more existed. |
-| [217](bug-217-sleep-and-step-back.md) | A coordinator that slept and was stepped back served an expired answer. |
-| [218](bug-218-unconfirmed-leaders.md) | A ranking's leaders kept closed intervals without the catalog. |
-| [219](bug-219-dropped-groups-linger.md) | The Prometheus query API showed groups that an answer had dropped. |
-| [220](bug-220-relabelled-server.md) | A relabelled server counted under its old labels in queries of series. |
-| [221](bug-221-lease-change-side-effects.md) | A change of the lease ended a window early, listed healthy servers as silent, and emptied a beat. |
-| [222](bug-222-missing-counted-twice.md) | `missing` could be too high, or name too few. |
-| [222](bug-222-notice-of-a-replaced-query.md) | A notice could be about a replaced query. |
-| [223](bug-223-unlabelled-leader-and-least-observation.md) | A leader with no labels had no interval in a scrape, and a quantile 0 had a value where Prometheus has none. |
-| [301](bug-301-late-totals.md) | A total that appeared late counted as one step's rise. |
-| [302](bug-302-micrometer-gauges.md) | A Micrometer gauge that threw or hung was left out. |
-| [303](bug-303-statsd-lines.md) | StatsD lines were dropped or misread. |
-| [304](bug-304-second-uplink.md) | `[host]` counted one of two uplinks. |
-| [305](bug-305-senders-with-one-resource.md) | Two OTLP senders with one resource gave one sender's gauge. *Superseded by otlp-without-guesses.* |
-| [306](bug-306-wild-total.md) | One wild value spoiled a total's rate for good. |
-| [307](bug-307-nginx-own-requests.md) | `[nginx]` took clients' requests for its own. |
-| [308](bug-308-own-up-series.md) | An input's own `up` series were dropped. |
-| [309](bug-309-stale-values.md) | Dead or stale values stayed bounded. |
-| [310](bug-310-otlp-rates.md) | Three OTLP rates were wrong. *Superseded by otlp-without-guesses.* |
-| [311](bug-311-pages-and-offsets.md) | A slow exporter, a cut page, a page that was no page, many timers and an offset each gave a wrong value. |
-| [312](bug-312-reload-empties-windows.md) | A reload emptied every window. |
-| [313](bug-313-large-reports.md) | Many grouped queries took a server out of every query. |
-| [314](bug-314-input-memory.md) | Inputs within the limits made the daemon run out of memory. |
-| [315](bug-315-host-troubles.md) | The library never recovered from a passing fault in its host. |
-| [316](bug-316-unconfirmed-retirement.md) | `retire` reported a success that nobody had confirmed. |
-| [317](bug-317-reload-and-negative-gauges.md) | A reload could end the daemon, and negative DogStatsD gauges accumulated. |
-| [401](bug-401-colliding-label-names.md) | One exporter's label names stopped every page. |
-| [402](bug-402-silence-resolves-a-page.md) | Silence resolved a page. *Replaced by [pages](pages.md).* |
-| [403](bug-403-page-lost-with-its-server.md) | A page was lost with its server. *Replaced by [pages](pages.md).* |
-| [404](bug-404-for-fires-on-spikes.md) | `for` fired on single spikes. |
-| [405](bug-405-expired-verdicts.md) | A coordinator posted verdicts that had expired. *Replaced by [pages](pages.md).* |
-| [406](bug-406-clusters-resolve-each-other.md) | Two clusters resolved each other's pages. |
-| [407](bug-407-wide-incident-never-fires.md) | An alert on each series with a `for` never fired in a wide incident. |
-| [408](bug-408-all-clear-without-a-catalog.md) | A coordinator without a catalog said that nothing was firing. |
-| [409](bug-409-former-ranking.md) | A page blamed servers by its former expression. |
-| [501](bug-501-unfinished-requests.md) | Unfinished requests with no token made a coordinator run out of memory. |
-| [502](bug-502-negative-packet-number.md) | Two datagrams under one server's key halted a relay. |
-| [503](bug-503-slow-caller-holds-a-port.md) | One connection with no certificate kept catalog members from rejoining. |
-| [504](bug-504-rankings-fill-a-relay.md) | A dozen rankings made a relay run out of memory. |
-| [505](bug-505-members-fill-a-relay.md) | Admitted queries of one gauge made a relay run out of memory. |
-| [506](bug-506-large-frames.md) | An outage, long keys or a large plan made frames that broke healthy links. |
-| [507](bug-507-zone-with-many-keys.md) | A zone with more keys than a summary holds was never covered. |
-| [508](bug-508-quantile-with-a-large-summary.md) | A quantile whose bins did not fit in a summary was open for ever. |
-| [509](bug-509-relay-fills-the-roster.md) | One relay could fill every coordinator's heap through the roster. |
-| [510](bug-510-parked-frames.md) | One relay could park 512 MB of frames on a coordinator. |
-| [511](bug-511-moves-hold-the-thread.md) | One relay could hold its coordinator's thread for seconds. |
-| [512](bug-512-keys-outlast-a-rotation.md) | A key that was never enrolled could be renewed through rotations, and a join token fetched the key of a server that was yet to be added. |
-| [513](bug-513-open-links-keep-old-certificates.md) | New pins and dropped keys did not apply to open links. |
-| [514](bug-514-foreign-sites.md) | Without security, the API obeyed any Host and Origin. |
-| [515](bug-515-deploys-take-a-zone.md) | Deploy tokens could take a whole zone out of every query. |
-| [516](bug-516-one-read-suspends-queries.md) | One read suspended queries for other coordinators, which blamed healthy servers. |
-| [517](bug-517-nan-in-a-ranking.md) | One beat of NaN made every later plan of a ranking throw. |
-| [518](bug-518-relays-learn-totals.md) | A relay is sent the answers of queries that include its zone. *It is part of the threat model.* |
-| [519](bug-519-watch-never-ends.md) | A watch hung on a refused token, or died for want of a thread. |
-| [520](bug-520-stalled-inventory.md) | `inventory load --every` hung on one stalled reply. |
-| [521](bug-521-crowding-out.md) | A token or a key could crowd out others. *Partly open.* |
-| [522](bug-522-last-known-addresses.md) | A failure of DNS or of a UDP port lasted longer than it had to. |
-| [601](bug-601-follower-leaves-a-slow-leader.md) | After a restart of all with one member far away, the catalog was without a leader for 25 s. *Open for far coordinators.* |
-| [602](bug-602-deaf-standby.md) | A relay was safe to restart although its partner could hear no agent. |
-| [603](bug-603-bystanders-on-long-links.md) | A ranking with changing leaders was too wide over long links. *Open for a confirmation that lost packets make late.* |
-| [604](bug-604-five-members-one-dead.md) | With one of five catalog members dead, two restarts in turn stopped every answer. |
-| [605](bug-605-bound-cannot-be-changed.md) | A bound could not always be changed. |
-| [606](bug-606-polls-beyond-the-budget.md) | A frequent query outgrew the budget of polls as its servers joined. *Partly open.* |
-| [607](bug-607-three-small-faults-of-cells.md) | `within_bound` was withheld at an exact fit, and cells leaked. *Open for the quantile 1 of classic histograms.* |
-| [608](bug-608-untrue-examples-and-figures.md) | The README's example was never usable. |
-| [609](bug-609-narrowed-trials.md) | The simulation had been narrowed, and never went where several bugs were. |
-| [610](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. |
-| [611](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window, and its replay of series had too few processes. *Open.* |
-| [612](bug-612-late-reading-is-called-silence.md) | A healthy server was called silent if its relay read its report late. |
-| [701](bug-701-member-deletes-its-snapshots.md) | A catalog member with no transaction log deleted its snapshots at a start. |
-| [702](bug-702-epoch-outlives-the-log.md) | A catalog member that had lost its last log could lead, and the others lost writes. |
-| [703](bug-703-dropped-write-comes-back.md) | A catalog member served a write that the others had dropped. |
-| [704](bug-704-lone-catalog-answers-first.md) | A new coordinator took a lone catalog at one member's address for its own. |
-| [710](bug-710-busy-common-pool.md) | Java requests failed while the common pool was busy. |
-| [720](bug-720-lapse-by-a-wrong-clock.md) | A lease that lapsed while the time was ahead kept its server out until that time came. |
-| [721](bug-721-agent-remembers-a-wrong-time.md) | An agent that had been told a time far ahead had unknown values until that time came. |
-| [722](bug-722-notice-of-the-future.md) | A notice could be dated in the future. |
-| [730](bug-730-hidden-gauge.md) | A server that joined changed a plain aggregate from a gauge to the series of its name. |
-| [731](bug-731-label-of-a-hidden-gauge.md) | Other servers' labels chose between a gauge and series of its name. |
-| [732](bug-732-group-without-the-label.md) | One server without a label stopped grouped quantiles and rankings. |
-| [733](bug-733-diluted-tolerance.md) | Servers without a gauge diluted a tolerated share. |
-| [734](bug-734-alert-changes-its-groups.md) | An alert's groups changed their labels when a server joined. |
-| [740](bug-740-relabelled-between-beats.md) | A relabelled server counted under its old labels between beats. |
-| [750](bug-750-split-after-silence.md) | After a silence, the first part of a split OTLP collection passed for the whole. *Superseded by otlp-without-guesses.* |
-| [800](bug-800-ranges-in-a-mixed-fleet.md) | One server without a gauge opened a sum for every silent server. |
-| [801](bug-801-members-of-an-early-query.md) | A query that was put before its servers had every server as a member. |
-| [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counted as a member of its queries. Replaced by [compiled-once](compiled-once.md). |
-| [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. |
-| [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
-| [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. |
-| [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow could outlast its incident for good. |
-| [836](bug-836-pool-of-connections.md) | An OTLP sender with a pool of connections was seldom known. *Superseded by otlp-without-guesses.* |
-| [850](bug-850-strangers-at-many-addresses.md) | Strangers at many addresses kept a host's handshakes from finishing. |
-| [851](bug-851-standby-falsely-deaf.md) | A healthy standby was called deaf, which stalled a rolling upgrade. |
-| [852](bug-852-idle-dictionaries.md) | A zone that fitted its relay was over the limit for good after its agents restarted. |
-| [853](bug-853-members-reconnect-in-a-rotation.md) | A rotation breaks the connections between the catalog's members. *Open.* |
-| [854](bug-854-many-groups-fire-at-once.md) | Alerts with many groups that fired at once held the coordinator's thread. |
-| [860](bug-860-unlabelled-server-over-its-limit.md) | One server without a label widened healthy queries of other servers. |
-| [861](bug-861-diluted-groups.md) | One server without a label made a group usable with half of its servers missing. Replaced by [compiled-once](compiled-once.md). |
-| [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stopped every group of a quantile, whatever it tolerated. Replaced by [compiled-once](compiled-once.md). |
-| [870](bug-870-feedback-while-a-server-joins.md) | A coordinator logged a failure if a server joined while a peer's partial was late. |
-| [871](bug-871-gauge-forgotten-between-beats.md) | A retired server that returned without its gauge shrank a sum before the next beat. |
-| [872](bug-872-stand-in-alone-in-its-zone.md) | With a long lease, a stand-in that was alone in its zone never went. |
-| [880](bug-880-new-server-at-a-replaced-relay.md) | A new server that reported to a replaced relay was left out of bounded answers. |
-| [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off could bring a retired server back. |
-| [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name counted only once the roster had heard of them. Replaced by [compiled-once](compiled-once.md). |
-| [915](bug-915-joins-open-every-sum.md) | Each server that joined opened its sums at both ends, so steady joins left alerts unknown. |
-| [916](bug-916-old-application-silences-a-zone.md) | The old application of a retired server silenced a healthy zone. |
-| [925](bug-925-refusal-of-a-write-that-was-made.md) | During an upgrade, a write that was made could be refused as if it had not been. |
-| [926](bug-926-read-goes-back-as-an-upgrade-ends.md) | A plain read could go back in time just as an upgrade ended. |
-| [927](bug-927-forgotten-time-keeps-a-wrong-correction.md) | An agent that was told a time far ahead, and then forgot the time, had unknown values until that time came. |
-| [930](bug-930-dating-outlasts-the-wait.md) | A relay gave up on a report that had come in time, while it was checking the report's time. |
-| [935](bug-935-short-window-of-a-wrong-clock.md) | A short maintenance window that a wrong clock had started lasted as long as the clock's error. |
-| [940](bug-940-dropped-senders.md) | A sender that fell silent while its metric was given up was taken to be gone. |
-| [945](bug-945-idle-connection-closed.md) | An OTLP sender that pushed once a minute was never known, since the agent closed its connection. *Superseded by otlp-without-guesses.* |
-| [946](bug-946-takeover-of-an-emptied-zone.md) | The relays of a zone without members took turns for no reason. |
-| [950](bug-950-end-without-a-list.md) | An episode without its list ended while a server at fault was silent. |
-| [955](bug-955-page-without-room-ended-in-ignorance.md) | A page without room stayed resolved while a server at fault was silent. |
-| [956](bug-956-post-after-a-slow-connection.md) | A post left after its answer had expired. |
-| [957](bug-957-innocent-server-at-fault-again.md) | A server stayed innocent although a coordinator had heard it at fault again. |
-| [965](bug-965-pieces-of-two-keys.md) | A piece that a thief sent before a server enrolled could become part of its report. |
-| [970](bug-970-server-without-labels.md) | A server with no labels and no gauges widened the queries of every zone. |
-| [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator could stop following the catalog after it had compacted the log. |
-| [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counted in two groups for a beat. |
-| [975](bug-975-late-reply-makes-a-member.md) | After a relay's restart, a server with a slow link was a member of queries of gauges that it lacks. |
-| [976](bug-976-late-withdrawals.md) | A Python watch withdrew answers late. *That its process runs is an assumption.* |
-| [977](bug-977-burst-of-costly-queries.md) | A burst of costly queries widens others' answers where many agents share a few cores. *Open.* |
-| [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
-| [991](bug-991-failed-snapshot-ends-the-process.md) | Closing a member during a snapshot ended the process. |
-| [992](bug-992-tolerant-ratio-between-beats.md) | A check called a tolerant ratio too wide when its readings forced that width. |
-| [1000](bug-1000-upgrade-drops-a-grouped-query.md) | An upgrade from version 5 deleted a query that was grouped by server. |
-| [1001](bug-1001-put-again-forgets-episodes.md) | Putting an outdated alert again forgot its episodes. |
-| [1002](bug-1002-firing-without-members.md) | An alert that fired over no members had no page. |
-| [1003](bug-1003-healthy-servers-blamed.md) | Pages of formulas named healthy servers. |
-| [1004](bug-1004-correction-restarts-windows.md) | A server without a label restarted the windows of every healthy server. |
-| [1005](bug-1005-brief-firing.md) | An alert with `every` that fired briefly was seldom sent. |
-| [1006](bug-1006-blank-page.md) | A blank page from an exporter resolved its pages. |
-| [1007](bug-1007-id-in-a-matching.md) | A series' label `id` in `on (...)` was taken for the server's id. |
-| [1008](bug-1008-promql-read-otherwise.md) | `Inf`, `NaN`, escapes and octal numbers were read otherwise than in PromQL. |
-| [1009](bug-1009-leader-takes-its-groups-name.md) | A ranking's leader and its group had one name in Prometheus. |
-| [1010](bug-1010-judge-forgets-the-last-reading.md) | A check rejected a right open end for a server that had long been silent. |
-| [1011](bug-1011-returning-relay-undoes-a-relabelling.md) | A relay that returned from a cut undid a relabelling. |
-| [1012](bug-1012-twins-with-different-labels.md) | Of two twins with different labels, one vanished from bounded answers. |
-| [1013](bug-1013-restart-during-a-failover.md) | An agent that restarted during a failover stayed with the replaced relay. |
-| [1020](bug-1020-unrecordable-application-silences-a-zone.md) | An application that the catalog could not take silenced its zone after a change of owner. |
-| [1021](bug-1021-upgrade-reads-gauges-as-series.md) | A rolling upgrade made the queries of a gauge that only some servers have wrong or unanswered. |
-| [1030](bug-1030-kernel-delivers-a-stale-post.md) | A post that a partition had held up was delivered when it healed. |
-| [1031](bug-1031-restore-ends-episodes.md) | A restore cleared an alert whose server was still silent. |
-| [1032](bug-1032-cut-off-coordinator-lists-sources.md) | A coordinator that was cut off called every server silent, or none missing. |
-| [1033](bug-1033-uncertain-given-as-unchanged.md) | A write that may have been made was reported as not made. |
-| [1040](bug-1040-expressions-hold-up-reports.md) | One token's new expressions held up a server's report. |
-| [1041](bug-1041-truncated-log.md) | A truncation of the access log hid failed requests. *Superseded by host-and-log-without-guesses.* |
-| [1042](bug-1042-statsd-merges.md) | StatsD took different metrics for one. |
-| [1043](bug-1043-negative-amount.md) | A negative amount made a Micrometer counter's whole total a rise. |
-| [1044](bug-1044-missing-collection.md) | A missing collection of OTLP deltas was counted as zero. *Superseded by otlp-without-guesses.* |
-| [1045](bug-1045-closed-connections.md) | `connections` counts those that their peers have closed. *Superseded by failures-from-before-the-start.* |
-| [1046](bug-1046-first-rate-of-a-moment.md) | A first rate could be that of a moment. |
-| [1050](bug-1050-previous-value-of-a-gauge.md) | An expression of a gauge and a series used the gauge's previous value. |
-| [1051](bug-1051-tag-named-bucket.md) | A timer's tag named `bucket` gave wrong bounded quantiles. |
-| [1052](bug-1052-groups-made-equal.md) | Groups that `label_replace` made equal had the reason `division_by_zero`. |
-| [1060](bug-1060-excused-forgotten.md) | A correction of its query made a long-dead server hold a page. |
-| [1061](bug-1061-sum-of-no-members.md) | A group vanished when its query came to be read as series. |
-| [1062](bug-1062-restore-undoes-labels.md) | A restore undid labels that were newer than its backup. |
-| [1063](bug-1063-metric-deleted-in-use.md) | A metric could be deleted while queries of series used it. |
-| [1064](bug-1064-old-deletion-ends-a-page.md) | A coordinator that was catching up ended a page for an old deletion. |
-| [1065](bug-1065-narrowed-range-of-a-silent-server.md) | A new or narrower range was assumed of a server that had been silent since before it. |
-| [1066](bug-1066-expected-server-applies.md) | A server of the inventory was held to the usual range after it had told of more. |
-| [1067](bug-1067-culprit-excused.md) | The first fix of 1060 excused the server at fault. |
-| [1068](bug-1068-page-outlasts-its-members.md) | The page of a condition beside `absent` outlasted all its members. |
-| [1070](bug-1070-former-owner-writes.md) | A coordinator that resumed after its eviction retired or relabelled a server on an old request. |
-| [1071](bug-1071-refused-relabelling.md) | A server whose new labels were refused counted under its old ones for good. |
-| [1072](bug-1072-only-the-standby-hears.md) | A server that reached only the standby relay was left out of bounded answers. |
-| [1073](bug-1073-own-twin-for-good.md) | A server whose twin had gone stayed missing as a duplicate for good. |
-| [1090](bug-1090-pause-without-a-witness.md) | An alert skipped its wait after the servers at fault had left. |
-| [1091](bug-1091-query-dated-ahead-at-relays.md) | A query that a wrong clock had dated ahead was never answered. |
-| [1092](bug-1092-judge-refuses-two-open-ends.md) | A check rejected two more right open ends. |
-| [1093](bug-1093-declarations-outlast-the-faults.md) | A check took a long row of writes for one that was unacknowledged. |
-| [1094](bug-1094-unchecked-marks-of-another-metric.md) | A metric that was declared again had another metric's unchecked servers. |
-| [1100](bug-1100-relay-forgets-the-newest-labels.md) | A relay forgot a server's newest labels. |
-| [1101](bug-1101-restore-hides-a-reinstalled-server.md) | A restore hid a server that had been reinstalled with other labels. |
-| [1102](bug-1102-slow-round-trip-widens-readings.md) | A slow round trip widens what readings cover. It is a cost of bug 210's fix. |
-| [1120](bug-1120-rolling-fleet-has-no-answers.md) | A growing or rolling fleet had no answers, and its alerts did not fire. |
-| [1121](bug-1121-joins-with-a-far-catalog.md) | With a far catalog, steady joins made tolerant queries unavailable. |
-| [1130](bug-1130-copies-fill-an-agent.md) | The fix of 1050 let one token's queries fill an agent's heap. |
-| [1131](bug-1131-patterns-stall-an-agent.md) | The fixes of 1004 and 1050 ran costly patterns at every evaluation. |
-| [1132](bug-1132-delta-dated-from-its-event.md) | The fix of 1044 made a rare delta unknown for good. *Superseded by otlp-without-guesses.* |
-| [1140](bug-1140-doubt-includes-the-covered-time.md) | A check took the 15 ms that every reading covers for an agent's doubt. |
-| [1141](bug-1141-slow-restart-on-shared-cores.md) | Coordinators that all restart on a few shared cores are back late. *Open.* |
-| [1142](bug-1142-backups-compared-with-episodes.md) | A check of the audit compared backups that now hold episodes. |
-| [1143](bug-1143-false-twin-after-an-outage.md) | A server that was relabelled during an outage had a stand-in for a twin. |
-| [1144](bug-1144-deep-queries-silence-agents.md) | One token's deep queries keep healthy servers silent for minutes. |
-| [1150](bug-1150-stand-in-escapes-its-servers-id.md) | Selectors by `instance` missed a server's stand-in, and the fix of 1071 forgot the server's gauges. |
-| [1200](bug-1200-upgrade-clears-an-alert.md) | A rolling upgrade cleared an alert whose server was silent. *Ended by one-version.* |
-| [1201](bug-1201-parameters-are-dropped.md) | A URL's parameters beyond the 1,024th were dropped. |
-| [1202](bug-1202-held-firings-of-groups.md) | The held firings of bug 402 lost short pages of groups. |
-| [1203](bug-1203-mark-outlasts-a-restart.md) | One restart early in a wide incident left its pages open. *Replaced by [pages](pages.md).* |
-| [1240](bug-1240-late-relabelling.md) | A relabelling that reached the catalog late undid a later restart. |
-| [1241](bug-1241-twins-after-a-failover.md) | After a failover one twin was taken for the only one. |
-| [1242](bug-1242-twins-stand-in-lacks-series.md) | A twin's stand-in lacked its server's series. |
-| [1243](bug-1243-twin-taken-for-a-restart.md) | A twin's arrival left the first server out for a beat, and ended its page. |
-| [1244](bug-1244-old-relay-keeps-a-stand-in.md) | A relay of version 5 leaves a stand-in after its server has stopped. *Ended by one-version.* |
-| [1260](bug-1260-step-of-a-senders-clock.md) | A step of the host's clock gave wrong OTLP rates. *Superseded by otlp-without-guesses.* |
-| [1261](bug-1261-rollback-counts-a-dead-process.md) | A rollback counted a dead OTLP process beside its replacement. *Superseded by otlp-without-guesses.* |
-| [1262](bug-1262-wider-zero-bucket.md) | A histogram that widened its zero bucket had its history counted again. |
-| [1263](bug-1263-unknown-start-of-a-histogram.md) | An exponential histogram with an unknown start had its history counted as a rise. |
-| [1264](bug-1264-negative-value-in-a-histogram.md) | A negative value made a histogram's whole sum a rise. |
-| [1265](bug-1265-burst-on-a-new-meter.md) | A rate of Micrometer's meters missed a burst on a new one. |
-| [1266](bug-1266-replaced-log-with-old-lines.md) | The old lines of a log that replaced another were counted again. *Superseded by host-and-log-without-guesses.* |
-| [1267](bug-1267-bursts-look-like-returns.md) | The fix of 1261 let two healthy OTLP processes keep each other unknown. *Superseded by otlp-without-guesses.* |
-| [1268](bug-1268-signed-histogram.md) | The fix of 1264 let one signed histogram make every query of its sum unknown. |
-| [1280](bug-1280-brief-firing-during-a-read.md) | A firing that ends while Alertmanager is being read is never sent. *Replaced by [pages](pages.md).* |
-| [1281](bug-1281-new-pins-remove-a-server.md) | The fix of 1071 let new pins take an unchanged server out of its queries. |
-| [1300](bug-1300-page-outlasts-a-slow-clock.md) | A page never ended if Alertmanager's clock was behind. |
-| [1301](bug-1301-ends-an-alert-of-prometheus.md) | A cluster ended an alert that Prometheus had sent. |
-| [1302](bug-1302-retired-server-of-the-inventory.md) | What was known of a retired server of the inventory was forgotten. |
-| [1303](bug-1303-mixed-coordinators-split-a-query.md) | Coordinators of two versions cannot answer a query whose label one server lacks. *Ended by one-version.* |
-| [1304](bug-1304-restore-over-an-operators-key.md) | A restore undid the labels of a server whose new key was made for its id. |
-| [1305](bug-1305-stand-in-outside-maintenance.md) | A server in maintenance widened its queries if its new labels were refused. |
-| [1306](bug-1306-offenders-share-their-members.md) | The simulation's judge miscounted the members of an alert that lists offenders. |
-| [1307](bug-1307-prune-deletes-a-ranking.md) | `apply --prune` deleted the ranking of a firing alert. |
-| [1308](bug-1308-backup-swollen-with-marks.md) | A backup just after a declaration could be too large to restore. |
-| [1309](bug-1309-range-narrowed-in-maintenance.md) | A range that was narrowed during a server's maintenance was assumed of its series. |
-| [1310](bug-1310-moved-server-kept-out.md) | The fix of 1302 kept a listed server out of a zone with other pins. |
-| [1311](bug-1311-quick-rollback.md) | A quick rollback still counted a dead OTLP process. *Superseded by otlp-without-guesses.* |
-| [1312](bug-1312-first-meter-reads-high.md) | The first meter of a Micrometer rate read many times too high. |
-| [1313](bug-1313-canary-alert-in-a-rolling-deploy.md) | The fix of 811 kept a canary's alert from firing during a rolling deploy. |
-| [1314](bug-1314-old-backup-of-a-retired-server.md) | A load stripped a retired server that the last release's backup had restored. |
-| [1315](bug-1315-twin-after-new-pins.md) | After a change of pins, a twin takes a running server out of its queries. |
-| [1316](bug-1316-held-answer-with-an-old-roster.md) | A waiting answer left with members that its coordinator knew to be out of date. |
-| [1317](bug-1317-fresh-read-checks-every-range.md) | A fresh read of any query made a narrowed range be assumed. |
-| [1318](bug-1318-peak-from-before-a-freeze.md) | A spike from before its host stood still was given as a later beat's peak. |
-| [1319](bug-1319-twins-are-not-compared.md) | A value outside its range is overlooked while its server has a twin. |
-| [1340](bug-1340-retired-server-escapes-new-pins.md) | The fix of 1281 lets a server that is being retired enrol again beyond new pins. |
-| [1341](bug-1341-old-backup-loosens-pins.md) | The fix of 1314 lets any zone enrol a restored server until the inventory is loaded. *Ended by one-version.* |
-| [1360](bug-1360-restore-brings-back-a-retired-server.md) | The fix of 1070 let a restore bring back a retired server. |
-| [1361](bug-1361-relabelled-spike-fires-the-old-alert.md) | A relabelled server's spike fired the alert of its old labels. |
-| [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. |
-| [1370](bug-1370-full-code-cache.md) | A test of a flood failed now and then, because its JVM had stopped compiling. |
+The bugs that were mended one by one have [an index of their own](bugs/README.md).

@@ -2,7 +2,7 @@
 
 *Replaced by [pages](pages.md).*
 
-Partly replaced: the catalog now remembers what has fired and whom it waits for ([bug 402](bug-402-silence-resolves-a-page.md)), and a silent beat seldom pauses a `for` ([bug 404](bug-404-for-fires-on-spikes.md)).
+Partly replaced: the catalog now remembers what has fired and whom it waits for ([bug 402](bugs/bug-402-silence-resolves-a-page.md)), and a silent beat seldom pauses a `for` ([bug 404](bugs/bug-404-for-fires-on-spikes.md)).
 
 ## The problem
 

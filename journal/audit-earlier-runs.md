@@ -11,8 +11,8 @@ Someone who wrote none of Leeway ran these, each on four cores of a machine that
 | commit | seed | what ran | result |
 | --- | --- | --- | --- |
 | 3b554832 | 9300 | R | No breach in 182,801 answers and 475 writes. It noticed all 35 forgeries. |
-| 874947d5 | 9301 | drills | 73 passed. `doubt_recovers` **failed** for 297 agents, and has been replaced ([1140](bug-1140-doubt-includes-the-covered-time.md)). |
-| 874947d5 | 9302 | series | 43 passed. `no_alert_is_lost` **failed** for one page, which came 2.3 s late after all seven coordinators restarted ([1141](bug-1141-slow-restart-on-shared-cores.md)). |
+| 874947d5 | 9301 | drills | 73 passed. `doubt_recovers` **failed** for 297 agents, and has been replaced ([1140](bugs/bug-1140-doubt-includes-the-covered-time.md)). |
+| 874947d5 | 9302 | series | 43 passed. `no_alert_is_lost` **failed** for one page, which came 2.3 s late after all seven coordinators restarted ([1141](bugs/bug-1141-slow-restart-on-shared-cores.md)). |
 | 508b5ca8 | 9303 | relapses | All 29 passed. |
 | caa08f68 | 9304 | storm | All 74 passed, over 143 faults. |
 | 874947d5 | | 42 of the 114 scripts that first showed the bugs | 41 were clean, and one showed what is left of bug 212. |
@@ -78,19 +78,19 @@ These are of 289226e4, on four cores that the tester's own scripts shared at tim
 The last whole runs were of e1920763, so they do not cover later changes, which [a later check](#the-check-of-5e2392cb) does one cluster at a time. **Neither found a wrong interval, a wrong page or a lost write.** In one region the audit passes.
 On lossy links it fails, through two open bugs that cost only time:
 
-- [601](bug-601-follower-leaves-a-slow-leader.md): after every member and coordinator restarts at once, those 300 ms from most of the catalog take 27 s to give bounded answers, against 18.
+- [601](bugs/bug-601-follower-leaves-a-slow-leader.md): after every member and coordinator restarts at once, those 300 ms from most of the catalog take 27 s to give bounded answers, against 18.
 - 603: such a coordinator now and then widens an answer as `catalog_unconfirmed`, with no fault under way.
 
-**The judge of those runs took a bug as given,** so they do not show that the members are as was promised. It counted a server without the gauge as a member ([810](bug-810-member-without-the-gauge.md)), and the clients'
+**The judge of those runs took a bug as given,** so they do not show that the members are as was promised. It counted a server without the gauge as a member ([810](bugs/bug-810-member-without-the-gauge.md)), and the clients'
 queries left out the intruders' agents, which would otherwise have widened them. The judge still lets a server that started within 2 ms after an answer's instant, which clocks cannot tell, be missing from it, if the interval is true without it.
 
 Four clusters at a time shared 16 cores, with the judging and at times a build. The machine ran other tests meanwhile.
 
 | commit | seed, links | clusters | result |
 | --- | --- | --- | --- |
-| a085b04c | 61 | the first five | 92 passed and 15 **failed**. Fourteen failed where servers without the gauge, or their stand-ins, had become members, which the judge did not know. That showed [bug 800](bug-800-ranges-in-a-mixed-fleet.md). One wrongly expected a twin to be known within 0.15 s. |
+| a085b04c | 61 | the first five | 92 passed and 15 **failed**. Fourteen failed where servers without the gauge, or their stand-ins, had become members, which the judge did not know. That showed [bug 800](bugs/bug-800-ranges-in-a-mixed-fleet.md). One wrongly expected a twin to be known within 0.15 s. |
 | 45bdf887 | 62 | attacks | `everything_recovers` **failed** by up to 0.6 s, and `doubt_recovers` for 17 agents, while five clusters and a build shared the cores. Neither failed in one region again. `warnings_are_true` **failed** by a mistake of the audit. |
-| 45bdf887 | 62 | relapses | Ten checks **failed**: seven through [bug 801](bug-801-members-of-an-early-query.md), and three by mistakes of the new cluster. |
+| 45bdf887 | 62 | relapses | Ten checks **failed**: seven through [bug 801](bugs/bug-801-members-of-an-early-query.md), and three by mistakes of the new cluster. |
 | 45bdf887 | 63, `lossy` | the first five | 108 passed. `everything_recovers` **failed** (601). So did `members_count_once` and `widened_is_true`, for a server that started 1 ms after an instant (811). |
 | bbc28c73 | 60 | relapses | The control, from before the fixes. It **did not finish**, since no coordinator was ready after the other catalog's folder. Up to then held writes undid later ones, a member was kept out, and answers stopped, which hid the later drills. |
 | a branch with 800 and 801 | 64 | relapses | `absences_end` **failed**, since it wrongly counted `too_wide` against a recovery. |
@@ -109,7 +109,7 @@ Each had four cores to itself, on a machine that ran other tests, in one region.
 | --- | --- | --- | --- |
 | 138e98be | 9101 | storm | 73 passed. `library_withdraws_in_time` **failed** for 126 answers of 28,560, all with one expiry: the Python client took 0.2 s to hand over that burst, and was up to 82 ms beyond its allowance. Seeds 44 to 48 failed alike. [The trace](audit-late-withdrawals.md) points to a wait for a processor, and none of the 126 was bounded. |
 | 138e98be | 9102 | applications | Five checks **failed** by a mistake of the new cluster: one guest had a rack that the other clients' queries select. Its own ten checks passed. |
-| 138e98be | 9103 | upheavals | Five checks **failed** through [bug 970](bug-970-server-without-labels.md). `bounded_is_true` **failed** for 10 answers while a zone's relays were slewed. Each was true of an instant at most 9 ms later, which is the rest of bug 210. The judge now allows it there, and so is [less strict](changed-checks.md). |
+| 138e98be | 9103 | upheavals | Five checks **failed** through [bug 970](bugs/bug-970-server-without-labels.md). `bounded_is_true` **failed** for 10 answers while a zone's relays were slewed. Each was true of an instant at most 9 ms later, which is the rest of bug 210. The judge now allows it there, and so is [less strict](changed-checks.md). |
 | bbc28c73 | 9104 | applications | A control. Ten checks **failed**, for bugs 202, 209, 301 to 305, 312 and 401. The check for 208 did not, so the median now jumps again after a long calm. |
 | bbc28c73 | 9105 | upheavals | A control. It **did not finish**, since the roster was frozen. Up to then the checks for 105, 210 and 502 **failed**. |
 | 3b92dbec | 9106 | upheavals | No breach. |
@@ -124,7 +124,7 @@ The drills, the relapses and the daemons' inputs were not run at 5e2392cb, the l
 
 | commit | seed | cluster | result |
 | --- | --- | --- | --- |
-| 5e1139ca | 9200 | attacks | 77 passed. `bystanders_stay_bounded` **failed** for two beats ([977](bug-977-burst-of-costly-queries.md)), `library_withdraws_in_time` for 705 answers ([976](bug-976-late-withdrawals.md)), and `doubt_recovers` for 130 agents, at up to 22 ms. Builds shared its cores. |
+| 5e1139ca | 9200 | attacks | 77 passed. `bystanders_stay_bounded` **failed** for two beats ([977](bugs/bug-977-burst-of-costly-queries.md)), `library_withdraws_in_time` for 705 answers ([976](bugs/bug-976-late-withdrawals.md)), and `doubt_recovers` for 130 agents, at up to 22 ms. Builds shared its cores. |
 | 225ce8d2 | 9201 | daemons | 16 passed. `bystanders_stay_bounded` **failed** for one beat (977). |
 | 0fac1cca | 9202 | relapses | No breach. |
 | 3fa3fa98 | 9203 | drills | No breach. |
@@ -153,8 +153,8 @@ It also uses the Java client and the command line. It found no interval that mis
 | a1832923 | 8106 | 187,031 | 555 counts of members, all bugs 810 and 811 |
 | dd5add06 | 8107 | 167,438 | 1,684 counts of members and 30 lists of groups, all bug 810 |
 | 138e98be | 9100, with 40 ms of jitter | 171,729 | 1,089 counts of members and 6 lists of groups by bug 810, and 44 counts by 811 |
-| 3b92dbec | 9108 | 167,284 | 114 counts of members, 24 lists of the missing, 2 lists of groups and one disagreement about members, while servers joined or were relabelled (811 and [972](bug-972-relabelled-server-counts-twice.md)). 8 bounded groups held the real values, but did not allow for a server that the answer named as missing (972). |
-| 5e2392cb | 9209 | 168,836 | 3 pages came back for 0.25 s, by [1030](bug-1030-kernel-delivers-a-stale-post.md), which has been mended since. 64 counts of members, in the three seconds after one server was retired while it ran and another was relabelled, which fits 811. 6 counts and 2 lists of the missing, by [975](bug-975-late-reply-makes-a-member.md). |
+| 3b92dbec | 9108 | 167,284 | 114 counts of members, 24 lists of the missing, 2 lists of groups and one disagreement about members, while servers joined or were relabelled (811 and [972](bugs/bug-972-relabelled-server-counts-twice.md)). 8 bounded groups held the real values, but did not allow for a server that the answer named as missing (972). |
+| 5e2392cb | 9209 | 168,836 | 3 pages came back for 0.25 s, by [1030](bugs/bug-1030-kernel-delivers-a-stale-post.md), which has been mended since. 64 counts of members, in the three seconds after one server was retired while it ran and another was relabelled, which fits 811. 6 counts and 2 lists of the missing, by [975](bugs/bug-975-late-reply-makes-a-member.md). |
 
 From seed 8107 on it noticed all 35 of its forgeries. Before that, two went unnoticed: one for a tolerant alert with `for`, whose check is lenient, and one that was no breach.
 
@@ -198,20 +198,20 @@ These are runs of [`leeway simulate`](../docs/guarantees.md#the-simulation). The
 
 | commit | mode | seeds | failures and their causes |
 | --- | --- | --- | --- |
-| d2f0e878 | `--series` | 1 to 120 | **2.** Seed 49 was a wrong `reported`, [bug 740](bug-740-relabelled-between-beats.md). In 46 the check went by the labels of an agent that had started 12 ms before, and not by the roster's. |
+| d2f0e878 | `--series` | 1 to 120 | **2.** Seed 49 was a wrong `reported`, [bug 740](bugs/bug-740-relabelled-between-beats.md). In 46 the check went by the labels of an agent that had started 12 ms before, and not by the roster's. |
 | 45bdf887 | plain | 1 to 1,000 | None. |
 | 45bdf887 | `--series` | 200 from 8701000 | **3.** The check had no true value for a formula over a gauge that was not yet declared. It now has, and those seeds pass. |
-| 45bdf887, with that check | `--series` | 400 from 8702000 | **1:** [bug 871](bug-871-gauge-forgotten-between-beats.md). |
-| the same | `--large` | 400 from 8703000 | **4:** [bug 870](bug-870-feedback-while-a-server-joins.md). |
+| 45bdf887, with that check | `--series` | 400 from 8702000 | **1:** [bug 871](bugs/bug-871-gauge-forgotten-between-beats.md). |
+| the same | `--large` | 400 from 8703000 | **4:** [bug 870](bugs/bug-870-feedback-while-a-server-joins.md). |
 | the same | 12 hardships, in five groups | 100 from 8705000 for each group | None. |
 | the same | `LONG_FAULTS`, `MANY_GAUGES`, `LARGE_ZONES`, `MANY_ZONES` | 12 from 8706000 for each | None. |
 | the same | `--series` with `DRIFTING_SERIES` | 60 from 8706000 | None. |
 | the same | `--series` with `DELETED_METRICS`, `CHANGING_RANGES`, `MOVED_SERVERS` and `EMPTIED_ZONES` | 60 from 8706000 | None. |
 | the same | `--large --series` | 200 from 8704000 | **2:** bug 870. |
 | the same | plain | from 8710000 | None. It was stopped after more than 1,000 of its 2,000 seeds. |
-| 4527f2e0 | `--series` | 500 from 8722000 | **1:** [bug 872](bug-872-stand-in-alone-in-its-zone.md). |
-| c0acbcb1 to cc7f277c | the four modes, and with hardships | 840 from 9350000 | **2,** both faults of the checks. The truth of 9350016 is mended. In 9350924 (`--series` with `DELETED_METRICS`, `CHANGING_RANGES` and `DRIFTING_SERIES`) `OwnRanges` rejected a right open end after a range was narrowed, and is [mended](bug-1010-judge-forgets-the-last-reading.md). |
-| between 138e98be and 488e889d | `WRONG_CLOCKS` and `FROZEN_CLOCKS` | 150 from 927000, and others while bugs were mended | **Several.** They showed bugs 927 and 935, which are mended, and [bug 992](bug-992-tolerant-ratio-between-beats.md), which was a fault of the check. Seed 9110020 (`--series` with `MOVED_SERVERS` and `ALERTS_AND_RATIOS`) recovers 0.26 s late (603). |
+| 4527f2e0 | `--series` | 500 from 8722000 | **1:** [bug 872](bugs/bug-872-stand-in-alone-in-its-zone.md). |
+| c0acbcb1 to cc7f277c | the four modes, and with hardships | 840 from 9350000 | **2,** both faults of the checks. The truth of 9350016 is mended. In 9350924 (`--series` with `DELETED_METRICS`, `CHANGING_RANGES` and `DRIFTING_SERIES`) `OwnRanges` rejected a right open end after a range was narrowed, and is [mended](bugs/bug-1010-judge-forgets-the-last-reading.md). |
+| between 138e98be and 488e889d | `WRONG_CLOCKS` and `FROZEN_CLOCKS` | 150 from 927000, and others while bugs were mended | **Several.** They showed bugs 927 and 935, which are mended, and [bug 992](bugs/bug-992-tolerant-ratio-between-beats.md), which was a fault of the check. Seed 9110020 (`--series` with `MOVED_SERVERS` and `ALERTS_AND_RATIOS`) recovers 0.26 s late (603). |
 
 Each seed that showed bug 870, 871 or 872 passes with its fix. Changes that came after these commits have had only the seeds of the tests.
 

@@ -9,4 +9,4 @@ So both uplinks were counted. A span of 0.91 s holds four bursts or five, and [t
 **The replacement.** The record now has the time at which the daemon began the input. For 2.8 s from then, an answer may be off by one burst in the least time that its rate can cover: what has passed less an interval, and at least half an interval.
 That is at most 40%, and one uplink alone would be off by 42% or more. Every other answer is held to 11% as before, and the workload is unchanged.
 
-A first form of this check took the latest sample to be 0.1 s old, which a new agent's need not be. Its first run found a bounded rate of 0, which was [bug 1046](bug-1046-first-rate-of-a-moment.md). This form refuses that too.
+A first form of this check took the latest sample to be 0.1 s old, which a new agent's need not be. Its first run found a bounded rate of 0, which was [bug 1046](bugs/bug-1046-first-rate-of-a-moment.md). This form refuses that too.

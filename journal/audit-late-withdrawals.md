@@ -10,4 +10,4 @@
 
 It was no stall of the whole machine: the audit's probe noted none, and the servers' processes logged values with no gap over 25 ms. The record has no trace of the scheduler, so the cause is inferred.
 The check and its allowance are unchanged, and the run counts as failed.
-Later runs failed alike for bounded answers, so it is open as [bug 976](bug-976-late-withdrawals.md).
+Later runs failed alike for bounded answers, so it is open as [bug 976](bugs/bug-976-late-withdrawals.md).

@@ -64,6 +64,6 @@ optimising compiler and snapshot very often, so its latencies are about half as 
 
 ## Limits
 
-- Sequential nodes are numbered with 31 bits. A catalog ended after 2.1 billion entries, and now [goes on under another node](bug-120-end-of-the-log.md).
+- Sequential nodes are numbered with 31 bits. A catalog ended after 2.1 billion entries, and now [goes on under another node](bugs/bug-120-end-of-the-log.md).
 - An append that takes over 100 ms is sent through another member too, and may then be in the log twice.
 - The catalog's ports had neither authentication nor encryption. They now use [mutual TLS](tls-and-rotation.md).

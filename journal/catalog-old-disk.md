@@ -1,7 +1,7 @@
 # A catalog member that returns with an old disk
 
-Later entries add to this one: [a gap in a leader's log](bug-103-leader-serves-a-gap.md), [a hole](bug-104-hole-in-one-disk.md), [another catalog's folder](bug-108-folder-of-another-catalog.md),
-[a torn write](bug-115-torn-write.md), [the limits of `accept-loss`](bug-118-accepted-loss-has-no-end.md), and [rejoining while one of five is away](bug-604-five-members-one-dead.md).
+Later entries add to this one: [a gap in a leader's log](bugs/bug-103-leader-serves-a-gap.md), [a hole](bugs/bug-104-hole-in-one-disk.md), [another catalog's folder](bugs/bug-108-folder-of-another-catalog.md),
+[a torn write](bugs/bug-115-torn-write.md), [the limits of `accept-loss`](bugs/bug-118-accepted-loss-has-no-end.md), and [rejoining while one of five is away](bugs/bug-604-five-members-one-dead.md).
 
 ## The problem
 

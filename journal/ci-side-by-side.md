@@ -18,3 +18,8 @@ With the redesigns' 360 more tests, on an idle machine, it took 12 min 58 s. The
 
 - A namespace with only a loopback would do. The comparison with Prometheus asks for `device!="lo"`, so each job now has a spare interface.
 - Four cores would do for the rolling restart. Twice, with other work on the same cores, its 90 s ended before every process had restarted. The benches now have eight, and the test is as it was.
+
+## Two classes that outgrew their shards
+
+At f40e6863 a run took 21 minutes. `PlantedBugsTest` took 881 s and `TrialTest` 396 s, each on half of its job's cores, in shards that began after others had ended.
+They are now four jobs that start first and use all their cores. The short scripts follow the benches, whose eight cores stood idle after 330 s.

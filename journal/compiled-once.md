@@ -3,7 +3,7 @@
 ## The problem
 
 `sum(requests{site="a", code="500"})` does not say that `site` picks servers and `code` picks series. Nor does `sum(gpu)` say whether `gpu` is a gauge or an exporter's series.
-We [guessed from the roster](server-or-series-labels.md) when a query was put, and [corrected the guess](bug-202-meaning-of-labels.md) at every change of the roster. So one server could have every other evaluate something else.
+We [guessed from the roster](server-or-series-labels.md) when a query was put, and [corrected the guess](bugs/bug-202-meaning-of-labels.md) at every change of the roster. So one server could have every other evaluate something else.
 
 The corrections caused bugs 730 to 734, 800, 801, 810, 860 to 862, 900, 970, 1004, 1061 and 1303. Two could not be mended within that design:
 
@@ -36,12 +36,12 @@ These were argued, and only the last was built.
 | A server without the label is a member of every group. | Planning is then exact, but a thousand servers that make up values of `code` would give a fleet of 60,000 sixty million memberships. |
 | A second term that counts, for every mean of a gauge. | Every fleet would pay for it at every beat. |
 | Agents send every series of a declared metric, and relays aggregate them. | One expression would serve all queries, but a server with over 500 series would be unknown. |
-| The gauge always wins over series of its name. | A server with an input could then be ruled out by a label that it lacks. But a stored `sum by (code) (inflight)` would silently become one group ([731](bug-731-label-of-a-hidden-gauge.md)). |
+| The gauge always wins over series of its name. | A server with an input could then be ruled out by a label that it lacks. But a stored `sum by (code) (inflight)` would silently become one group ([731](bugs/bug-731-label-of-a-hidden-gauge.md)). |
 | **Specialise by the server's own record, inside one subject.** | |
 
 ## What it costs
 
-- A silent server with an input is missing from the queries of every gauge or label that it lacks, unless a label that it has rules it out. [Bug 810](bug-810-member-without-the-gauge.md) asked for the opposite, and both cannot be had.
+- A silent server with an input is missing from the queries of every gauge or label that it lacks, unless a label that it has rules it out. [Bug 810](bugs/bug-810-member-without-the-gauge.md) asked for the opposite, and both cannot be had.
 - Such servers evaluate an expression or two for those queries, and count towards the limit of 1,000 groups. So `max by (instance) (gpu)` needs a selector in a large fleet.
 - A group that adds up both kinds of server has a full allowance from each, so under an absolute bound it may be probed at every beat.
 - `sum(m{site="a"})` no longer shares a term with that group of `sum by (site) (m)`. They still share their subjects and filters.

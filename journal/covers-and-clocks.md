@@ -2,7 +2,7 @@
 
 ## The problem
 
-Noisy data over long links had become much less usable since `bbc28c73`. The cause was the fix of [bug 210](bug-210-slewed-and-paused-clocks.md): every reading covered the 15 ms before its instant, in case its agent's clock lagged by as much.
+Noisy data over long links had become much less usable since `bbc28c73`. The cause was the fix of [bug 210](bugs/bug-210-slewed-and-paused-clocks.md): every reading covered the 15 ms before its instant, in case its agent's clock lagged by as much.
 A gauge that changes five times a second then spans a change on one server in thirteen, and on white noise that is too wide for most sums. A good clock on the relay did not remove it.
 
 ## The rule

@@ -15,9 +15,9 @@ These are real processes, on the same workloads at `bbc28c73` and after most of 
 | `planet`, 3104 | 99.96, 99.98 | 3.31, 3.14 | 0.98, 0.93 | **12.23**, 11.90 | 0.636, 0.633 s | 4.80, 4.48 |
 
 `weathered` was 100% usable both times. In `storm`, about 2,300 answers were not bounded at each of two beats around the first surge, and recovery from a cut took 3.6 s where it had taken 1.5.
-The host withheld 151 s of processor time from that run, and 137 s from the earlier one. A busy relay [gave up on reports while it checked their time](bug-930-dating-outlasts-the-wait.md), which is the likely cause. That is mended, as the next table shows.
+The host withheld 151 s of processor time from that run, and 137 s from the earlier one. A busy relay [gave up on reports while it checked their time](bugs/bug-930-dating-outlasts-the-wait.md), which is the likely cause. That is mended, as the next table shows.
 
-These are one run each at `3b554832`, and then at `289226e4`. Between them came the cover of small lags ([210](bug-210-slewed-and-paused-clocks.md)) and the fixes of most bugs from 1000 on.
+These are one run each at `3b554832`, and then at `289226e4`. Between them came the cover of small lags ([210](bugs/bug-210-slewed-and-paused-clocks.md)) and the fixes of most bugs from 1000 on.
 No run had an offence or an unacknowledged operation. The host withheld more processor time from the earlier commit's runs, so the ages cannot be compared.
 
 | workload, seed | bounded away from faults | reports | messages | sources send | age, p99 | central cores |

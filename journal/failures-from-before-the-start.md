@@ -16,4 +16,4 @@ And a flag may be about one device, whose series alone are missing. An exporter 
 The price is that a query on `node_zfs_*` is no longer bounded over hosts without ZFS, unless that collector is turned off there or the query's labels leave them out.
 
 **`connections` (1045)** took the sockets in `CLOSE_WAIT` of an old listing from the kernel's fresh count, and so was neither figure. Linux has no count of `ESTABLISHED` alone,
-and [a listing is dear and is not of one instant](bug-1045-closed-connections.md). The gauge is now the kernel's count, as in SNMP and the node exporter, and the listing is deleted.
+and [a listing is dear and is not of one instant](bugs/bug-1045-closed-connections.md). The gauge is now the kernel's count, as in SNMP and the node exporter, and the listing is deleted.

@@ -70,3 +70,17 @@ Each change answered a line of a profile:
 
 The stage is still far from the prototype's 0.03 cores, and what remains is mostly about keys, not values. Each partial spells its keys again, so their objects are made anew
 and looked up at each beat. A dictionary for each link between coordinators would end that. Each instant also allocates its arrays afresh, which is what makes it safe to read them late.
+
+## The first round, against the baseline
+
+`./leeway bench --series --sources 12000 --queries 5000 --seconds 80 --warmup 100 --seed 22003` ran three times on each of two commits, alternately, on a quiet machine.
+
+| | 527fb20b | f0b96d67 |
+| --- | --- | --- |
+| central cores | 13.28, 11.64, 11.60 | 3.19, 2.98, 3.45 |
+| bounded, % | 20, 31, 53 | 99.94, 99.98, 99.91 |
+| reports, % | | 6.74, 6.65, 7.09 |
+| age p99, s | | 0.50, 0.47, 0.58 |
+
+The baseline was overloaded, and had 20 to 37 offences of durability in each run, which were not traced. The new code had none.
+Its coordinators took 1.76 cores, its relays 1.22 and its agents 2.7, so 60,000 servers were still out of reach.

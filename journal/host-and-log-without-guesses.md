@@ -7,7 +7,7 @@ Now bytes count only if the 4 KB before them are still what was read last time, 
 Nothing in sysfs marks an uplink, since in a container every port is a veth, and the gateway's address need not be in the ARP table.
 So guests' ports are known by their usual names, and traffic is unknown unless exactly one member is left.
 
-**Connections.** The kernel's count includes `CLOSE_WAIT` ([1045](bug-1045-closed-connections.md)). Listing the sockets from Python took 28 ms of processor time with none, 32 ms with 1,000 and 89 ms with 18,000.
+**Connections.** The kernel's count includes `CLOSE_WAIT` ([1045](bugs/bug-1045-closed-connections.md)). Listing the sockets from Python took 28 ms of processor time with none, 32 ms with 1,000 and 89 ms with 18,000.
 
 | option | result |
 | --- | --- |

@@ -5,7 +5,7 @@
 Every figure so far was of servers that never change, and the judge took each row of `sources.csv` for a member throughout. Real fleets are replaced and relabelled all the time.
 
 Profiles at `5f83fb2f` also showed how much the bench added to what it measured. ZGC, which no package uses, took 40 to 60% of the relays' time with series. Compiling was 15 to 45% of the coordinators'
-time in the measured window. 4,000 agents on a thread added 100 ms to every age. And with series the bench fell behind at every size ([611](bug-611-false-offences.md)).
+time in the measured window. 4,000 agents on a thread added 100 ms to every age. And with series the bench fell behind at every size ([611](bugs/bug-611-false-offences.md)).
 
 ## Who is a member
 

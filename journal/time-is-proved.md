@@ -1,6 +1,6 @@
 # The time of a digest is proved
 
-**The problem.** A relay whose virtual machine was paused, while its owner's heartbeats were held up for longer, gave a wrong bounded answer ([bug 210](bug-210-slewed-and-paused-clocks.md)).
+**The problem.** A relay whose virtual machine was paused, while its owner's heartbeats were held up for longer, gave a wrong bounded answer ([bug 210](bugs/bug-210-slewed-and-paused-clocks.md)).
 That entry argued that no process can tell this from a slow link. That is true, and beside the point: nobody need tell which it was. Evidence can be dropped in both cases, and made again in a way that fits the slow link.
 
 **The rule.** A reading must have begun before its instant and ended after it. The end is safe already, since a paused clock only makes an agent wait longer. For the beginning, a frame that

@@ -1,6 +1,6 @@
 # A write names what it replaces
 
-**The problem.** A write that was held up could undo a later one ([bug 106](bug-106-late-write.md)). For clients that named no sequence, the coordinator guessed one from
+**The problem.** A write that was held up could undo a later one ([bug 106](bugs/bug-106-late-write.md)). For clients that named no sequence, the coordinator guessed one from
 the connection's age, retried up to 16 times, and the catalog kept a day of keys. Two tests still failed, and no patch could mend them: a plain request that a proxy delivers late
 is, byte for byte, a new request. The retry also made a new fault (1443). It yielded only to the same token, so one token's late write replaced another's. The console
 named no sequence, so *Change bound* undid another operator's edit and brought back a deleted query. Nothing recorded who had changed what (1445).

@@ -1,5 +1,7 @@
 package io.leeway.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,7 +17,6 @@ import org.junit.jupiter.api.Test;
 /** Checks the links in the repository's Markdown files, and the journal's index. */
 class DocumentsTest {
   private static final Path ROOT = Path.of("..");
-  private static final Path JOURNAL = ROOT.resolve("journal");
 
   /** The target of a Markdown link. One with a colon is a URL, and is not checked. */
   private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^):\\s]+)\\)");
@@ -37,16 +38,18 @@ class DocumentsTest {
     assertThat(broken).isEmpty();
   }
 
-  @Test
-  void theJournalsIndexListsEveryEntry() throws IOException {
-    Path index = JOURNAL.resolve("README.md");
+  @ParameterizedTest
+  @ValueSource(strings = {"journal", "journal/bugs"})
+  void theJournalsIndexListsEveryEntry(String folder) throws IOException {
+    Path journal = ROOT.resolve(folder);
+    Path index = journal.resolve("README.md");
     List<String> entries =
-        markdownIn(JOURNAL, 1).stream()
+        markdownIn(journal, 1).stream()
             .filter(file -> !file.equals(index))
-            .map(file -> JOURNAL.relativize(file).toString())
+            .map(file -> journal.relativize(file).toString())
             .toList();
     assertThat(entries)
-        .as("entries, each of which needs a line in journal/README.md")
+        .as("entries, each of which needs a line in %s/README.md", folder)
         .isNotEmpty()
         .isSubsetOf(find(RELATIVE_LINK, index));
   }

@@ -179,7 +179,7 @@ public record SourceConfig(
      * <p>That keeps a value from freezing when the thread that sets it dies, a gain that was not
      * measured. It is off by default because a gauge that is set only when it changes would become
      * unknown. Turn it on if a thread polls for the values. No journal entry weighs it;
-     * journal/bug-302-micrometer-gauges.md tells of such a fault.
+     * journal/bugs/bug-302-micrometer-gauges.md tells of such a fault.
      */
     public Builder maxAge(Duration age) {
       maxAgeUs = MICROSECONDS.convert(age);

@@ -52,7 +52,7 @@ public final class ApplyCommand implements Callable<Integer> {
 
   // This makes the file the whole truth about queries; there is no figure for that gain. It is off
   // by default because it deletes other teams' queries too. Turn it on if one file holds all the
-  // cluster's queries. See journal/bug-117-prune-from-an-empty-file.md.
+  // cluster's queries. See journal/bugs/bug-117-prune-from-an-empty-file.md.
   @Option(
       names = "--prune",
       description = "Also delete every query that is not in the file, whoever registered it.")
@@ -68,7 +68,7 @@ public final class ApplyCommand implements Callable<Integer> {
 
   // This lets an empty file delete everything; there is no figure for that gain. It is off by
   // default because a template that failed once deleted every query so. Turn it on by hand, to
-  // empty a cluster. See journal/bug-117-prune-from-an-empty-file.md.
+  // empty a cluster. See journal/bugs/bug-117-prune-from-an-empty-file.md.
   @Option(
       names = "--force",
       description =

@@ -47,7 +47,7 @@ public final class InventoryCommand {
     // This lets a large change through; there is no figure for that gain. It is off by default
     // because a file that is cut off looks the same, and would drop expected servers from answers.
     // Turn it on for one load, once you have checked the file. See
-    // journal/bug-213-yaml-inventory.md.
+    // journal/bugs/bug-213-yaml-inventory.md.
     @Option(
         names = "--force",
         description =

@@ -66,7 +66,7 @@ public final class CatalogCommand implements Callable<Integer> {
 
   // This gains the same, and is safe to leave on. It is off by default because only the operator
   // knows a place off the data's volume. Turn it on in a service's config, as the package does. See
-  // journal/bug-119-bootstrap.md.
+  // journal/bugs/bug-119-bootstrap.md.
   @Option(
       names = "--bootstrap-once",
       paramLabel = "FILE",

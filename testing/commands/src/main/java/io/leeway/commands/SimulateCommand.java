@@ -73,7 +73,7 @@ final class SimulateCommand implements Callable<Integer> {
 
   // Harsher trials reach what the usual ones do not, and found bugs 720 to 722. They are off by
   // default so that a seed keeps its faults. Turn them on to hunt for bugs, and after a change to
-  // what one of them strains. See journal/bug-609-narrowed-trials.md.
+  // what one of them strains. See journal/bugs/bug-609-narrowed-trials.md.
   @Option(
       names = "--hardship",
       paramLabel = "NAME",

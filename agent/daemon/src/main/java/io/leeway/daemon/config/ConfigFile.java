@@ -110,7 +110,7 @@ public final class ConfigFile {
         // goes on working would be left out of bounded answers while its agent restarts, and
         // because a stop can then take 30 s. Turn it on where the server ends with its agent, as in
         // an autoscaled group. See journal/planned-absence.md and
-        // journal/bug-316-unconfirmed-retirement.md.
+        // journal/bugs/bug-316-unconfirmed-retirement.md.
         root.flag("retire_on_stop"),
         // metrics_listen lets Prometheus watch the agent itself, a gain that was not measured. It
         // is off because it gives its counters and the inputs' names to anyone who connects. Turn

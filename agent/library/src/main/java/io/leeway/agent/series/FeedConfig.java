@@ -49,7 +49,7 @@ public record FeedConfig(
   // This keeps a failed input from vouching that it lacks a metric, which once left a server out of
   // a bounded sum. It is off by default because every query of series is then unknown on that
   // server while the input fails; neither was measured. Turn it on for an input that can gain
-  // metrics while it is not being read. See journal/bug-302-micrometer-gauges.md.
+  // metrics while it is not being read. See journal/bugs/bug-302-micrometer-gauges.md.
   public FeedConfig gainingMetricsUnread() {
     return new FeedConfig(maxAge, mayHave, labels, newCounters, true);
   }

@@ -50,7 +50,7 @@ public final class InventoryEndpoints {
   private Future<Reply> load(ApiRequest request) {
     // force lets a large change through; there is no figure for that gain. It is off by default
     // because an inventory that is cut off looks the same. Turn it on for one load that has been
-    // checked. See journal/bug-213-yaml-inventory.md.
+    // checked. See journal/bugs/bug-213-yaml-inventory.md.
     boolean forced = request.allowing("force", "id_label", "retire").flag("force");
     // retire ends the widening that an autoscaler's crashed servers cause. It is off by default
     // because a list that is kept by hand proves nothing of a silent server. Turn it on for an

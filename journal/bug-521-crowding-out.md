@@ -1,40 +1,0 @@
-# Bug 521: a token or a key could crowd out others
-
-This bug is mended in part.
-
-**How it showed.** Found by the first reviews of security and of the admitted limits, by reading: connections and their memory were limited only in all, a token's terms could overload a relay, planning a histogram was not metered, and labels could write escapes to an operator's terminal.
-
-**Cause.** Each of these was charged to nobody, or taken on trust.
-
-**Fix.** Connections are [charged to their tokens](bug-501-unfinished-requests.md), and so are [a zone's members](bug-505-members-fill-a-relay.md). Planning a histogram may take a million steps, and beyond them it gets no window.
-The command line spells out control characters (`TerminalText`).
-
-**Test.** `SharedLimitTest`, `ZoneLimitTest.oneTokenCannotTakeAllTheRoom`, `HistogramPlanningTest` and `AnswerTextTest.aServersLabelsCannotWriteEscapesToTheTerminal`.
-
-**Cost.** None that was measured.
-
-**Attack.** One server that made a token's older queries costly stopped all its newer ones, even those of a few hundred steps. `TimeShares` now sets room aside for a token's queries of up to 2,300 steps, of which 10,000 fit
-(`SlowQueriesTest.aServersKeysCostNoModestQueryThatDoesNotSelectIt`). The cost is that a token's new modest queries can displace its own newest large one.
-
-No rule that looks only at present costs can do the same for large queries. Let a query over server a and one over server b be one step over the share together. That state is reached when a has grown, and also when b has,
-and each time the other's query must stay. So the coordinators would have to agree on who grew last, through the catalog. That has not been tried.
-
-**A relay's budget.** One token's many terms of series took a relay's room for keys from another's newer term of the same size, since each term had an equal share. A plan now numbers the token that each subject is charged to (protocol version 6).
-The keys that a relay combines, and those that a digest lists, are divided among tokens first (`FairShare.byToken`). `RelayMemoryTest.aTokensQueriesLeaveRoomAtARelayForAnothers` failed before.
-It costs four bytes for each subject in a plan. A subject that two tokens need is charged to the one that needed it first.
-
-**A server's report.** A full report dropped its largest expressions, whoever needed them. An order now tells the agent the token of each expression (protocol version 6), and the report drops those of the token that takes most (`ReadingsEncoder`).
-The number is a hash of the token's name, so that it outlasts a failover. `RelayMemoryTest.aTokensQueriesLeaveRoomInAReportForAnothers` failed before. It costs four bytes for each expression in an order.
-An expression that a process of version 5 ordered is charged to no token until its agent restarts, and all such share one part.
-
-**A token's large queries.** `TimeShares` now also sets room aside for the oldest large queries with each set of selectors, up to an equal part of what the modest ones leave. A server can inflate only the sets that select it.
-`SlowQueriesTest.aServersKeysCostNoQueryThatDoesNotSelectIt` failed before. The cost is that a token's new query with another selector can displace the newest of its queries in a set that takes more than its part.
-
-**A relay's room for reports.** A relay cannot keep part of a report, since all its expressions share one dictionary. So it now tells an agent whose report it refuses to drop the token that takes most of it (`TokenSizes`),
-and asks again once a third of the common room would stay free, or after five minutes. The common room stays with the servers that came first, but the equal shares serve the other tokens. `RelayMemoryTest.aTokensQueriesLeaveRoomForAnothersAmongARelaysReports` failed before.
-The other tokens still lose that server for the beats in which it is refused.
-
-**What is left.** A set that takes more than its part can still lose the excess to a server that it does not select (`SlowQueriesTest.aServersKeysCostNoQueryOfOthersThatTakeMostOfTheShare`). By the argument above that needs the catalog,
-since a coordinator that went by its own memory of who grew would suspend other queries than one that had restarted.
-
-[SECURITY.md](../SECURITY.md#what-is-not-defended) lists other ways, which cost time, traffic or history and have no tests: the rate of requests and handshakes with no token, one long search, the shared history, and a zone that is made to resend.
