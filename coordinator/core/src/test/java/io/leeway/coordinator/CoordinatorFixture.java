@@ -100,7 +100,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
   private long usPerLook;
   private long peerSpokeAtUs;
   private long relaySpokeAtUs;
-  private long entries;
+  private final List<byte[]> entries = new ArrayList<>();
 
   /** Returns with both coordinators active, a query standing, and the rush of starting over. */
   CoordinatorFixture() {
@@ -214,7 +214,17 @@ final class CoordinatorFixture implements Clock, CatalogLog {
   @Override
   public void append(byte[] entry) {
     loggedBytes += entry.length;
-    fromLog.add(() -> coordinator.logListener().onEntry(++entries, entry));
+    fromLog.add(() -> read(entry));
+  }
+
+  /** Reads the entries that another has read, whose log was the same until then. */
+  void catchUpWith(CoordinatorFixture other) {
+    other.entries.subList(entries.size(), other.entries.size()).forEach(this::read);
+  }
+
+  private void read(byte[] entry) {
+    entries.add(entry);
+    coordinator.logListener().onEntry(entries.size(), entry);
   }
 
   @Override

@@ -129,12 +129,12 @@ public final class OutlierRegistry {
     return described;
   }
 
-  /** Takes in a partial that was made under this roster. */
-  public void learn(Partial partial, Roster roster) {
-    for (Partial.Covered covered : partial.zones()) {
+  /** Takes in the zones of a partial that was made under this roster. */
+  public void learn(long instantUs, List<Partial.Covered> zones, Roster roster) {
+    for (Partial.Covered covered : zones) {
       Zone zone = roster.zone(covered.zone());
       if (zone != null) {
-        learn(zone, partial.instantUs(), byMetric(zone, covered.outliers(), roster.metrics()));
+        learn(zone, instantUs, byMetric(zone, covered.outliers(), roster.metrics()));
       }
     }
   }

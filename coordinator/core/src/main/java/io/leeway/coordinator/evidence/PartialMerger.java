@@ -273,10 +273,13 @@ public final class PartialMerger {
   /** For each zone that somebody has spoken for. */
   public Map<Integer, BitSet> silentByZone() {
     Map<Integer, BitSet> silent = new HashMap<>();
-    for (PeerPartial peerPartial : countedPartials) {
-      peerPartial.covered.forEach(covered -> silent.put(covered.zone(), covered.silent()));
-    }
+    descriptions().forEach(covered -> silent.put(covered.zone(), covered.silent()));
     return silent;
+  }
+
+  /** Returns what the partials that count say of their zones. */
+  public List<Covered> descriptions() {
+    return Arrays.stream(countedPartials).flatMap(one -> one.covered.stream()).toList();
   }
 
   private boolean isUnsummarised(int entry) {

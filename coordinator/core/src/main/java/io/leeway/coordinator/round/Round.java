@@ -171,19 +171,25 @@ final class Round {
   void onPartial(String sender, Partial partial) {
     merger.add(sender, partial);
     recount(sender);
-    if (merger.counts(sender) && partial.rosterVersion() == roster().version()) {
-      context.outliers().learn(partial, roster());
+    if (merger.counts(sender)) {
+      learn(partial.zones());
+    } else {
+      boolean isCertain = isSettledOn(partial.rosterVersion());
+      partial.zones().stream()
+          .filter(covered -> !merger.covers(covered.zone()))
+          .forEach(covered -> learnList(covered.zone(), covered.undescribed(), isCertain));
     }
-    partial.zones().stream()
-        .filter(covered -> merger.counts(sender) || !merger.covers(covered.zone()))
-        .forEach(
-            covered ->
-                learnList(
-                    covered.zone(), covered.undescribed(), isSettledOn(partial.rosterVersion())));
     evaluator.onPartial();
     for (int row = 0; row < partial.summaries().size(); row++) {
       evaluator.onSummary(partial.summaries().term(row));
     }
+  }
+
+  /** Takes in what some partials that count say of their zones. */
+  private void learn(List<Partial.Covered> zones) {
+    context.outliers().learn(instantUs, zones, roster());
+    boolean isCertain = isSettledOn(roster().version());
+    zones.forEach(covered -> learnList(covered.zone(), covered.undescribed(), isCertain));
   }
 
   private boolean isSettledOn(long rosterVersion) {
@@ -400,6 +406,7 @@ final class Round {
 
   private void recount(@Nullable String newcomer) {
     if (merger.choose(roster().version(), context.catalog().placement()::owns, newcomer)) {
+      learn(merger.descriptions());
       evaluator.reconsiderAll();
     }
   }

@@ -39,8 +39,7 @@ class OutlierRegistryTest {
       outliers.above().set(position);
     }
     Partial.Covered zone = new Partial.Covered(0, new BitSet(), List.of(outliers));
-    registry.learn(
-        new Partial(instantUs, ROSTER.version(), true, List.of(zone), new Summaries()), ROSTER);
+    registry.learn(instantUs, List.of(zone), ROSTER);
   }
 
   private List<String> outliers() {
