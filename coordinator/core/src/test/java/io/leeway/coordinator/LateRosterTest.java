@@ -19,7 +19,6 @@ import io.leeway.model.roster.Roster;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.time.Timetable;
-import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -56,7 +55,8 @@ class LateRosterTest {
   }
 
   private static Command enrolling(String... ids) {
-    return new Command.Enrol("y", Stream.of(ids).map(id -> new Member(id, new TreeMap<>())).toList());
+    return new Command.Enrol(
+        "y", Stream.of(ids).map(id -> new Member(id, new TreeMap<>())).toList());
   }
 
   private static Partial withTheFirstSilentAbove(long beatUs, Roster roster) {
