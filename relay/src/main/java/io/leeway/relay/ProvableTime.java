@@ -1,14 +1,13 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.time.Clock;
-import io.leeway.link.evidence.Digest;
 import io.leeway.link.Stamp;
+import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.Begun;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Dating;
-import io.leeway.protocol.time.RecentFixes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
@@ -18,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * The time as a relay tells it to its agents, and what the zone's owner needs to prove it.
  *
  * <p>A relay cannot see that both its clocks have stood still. So each digest says when, by the
- * relay's monotonic clock, its readings had begun, and the owner checks that against the arrival
- * of a frame that left after the reports had come. An earlier frame proves nothing, since the relay may have stood still since. For that check to pass, the relay takes the time to be as late as a frame
- * that it sent now would arrive, and a margin later. Only liveness depends on that estimate.
+ * relay's monotonic clock, its readings had begun, and the owner checks that against the arrival of
+ * a frame that left after the reports had come. An earlier frame proves nothing, since the relay
+ * may have stood still since. For that check to pass, the relay takes the time to be as late as a
+ * frame that it sent now would arrive, and a margin later. Only liveness depends on that estimate.
  */
 final class ProvableTime {
   private final ClockSync sync;

@@ -1,7 +1,6 @@
 package io.leeway.link.transport;
 
 import io.leeway.link.Frame;
-import io.leeway.link.Stamp;
 import io.leeway.link.transport.DatagramPath.Route;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.ArrayList;

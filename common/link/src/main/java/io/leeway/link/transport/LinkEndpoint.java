@@ -1,10 +1,10 @@
 package io.leeway.link.transport;
 
-import io.leeway.protocol.time.ClockTimes;
-import io.leeway.link.Stamp;
 import io.leeway.link.Frame;
+import io.leeway.link.Stamp;
 import io.leeway.link.transport.DatagramPath.Route;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
 import java.nio.ByteBuffer;

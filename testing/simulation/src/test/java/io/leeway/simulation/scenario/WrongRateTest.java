@@ -143,8 +143,16 @@ class WrongRateTest {
 
   /** The relay stands still before the reports come, so that they seem to be punctual. */
   @ParameterizedTest
-  @CsvSource({"100, 100, 0, 0", "100, 100, 3, 0", "100, 100, 0, 400", "100, 95, 0, 400", "300, 300, 0, 400", "100, 300, 0, 400"})
-  void aPauseOfARelayAtTheInstantHidesNoEarlierPauseOfItsAgents(long agentMs, long relayMs, long afterBeatMs, long heldMs) {
+  @CsvSource({
+    "100, 100, 0, 0",
+    "100, 100, 3, 0",
+    "100, 100, 0, 400",
+    "100, 95, 0, 400",
+    "300, 300, 0, 400",
+    "100, 300, 0, 400"
+  })
+  void aPauseOfARelayAtTheInstantHidesNoEarlierPauseOfItsAgents(
+      long agentMs, long relayMs, long afterBeatMs, long heldMs) {
     List<Host> hosts = startSharpSourceBesideItsRelays("");
     hosts.remove(scene.source("new"));
     scene.runPastBeat(BEAT_US / 4);
@@ -283,11 +291,11 @@ class WrongRateTest {
 
   private Runnable delayFramesTo(List<Host> hosts, long heldMs) {
     return scene
-            .world
-            .network()
-            .impair(
-                (from, to) -> from instanceof CoordinatorHost && hosts.contains(to),
-                Conditions.delayed(heldMs * 1_000, 0));
+        .world
+        .network()
+        .impair(
+            (from, to) -> from instanceof CoordinatorHost && hosts.contains(to),
+            Conditions.delayed(heldMs * 1_000, 0));
   }
 
   private void moveRelaysFarAway() {
