@@ -16,3 +16,6 @@ The answer assumed up to 8,306, and the check still went by the old limit. It no
 
 Seed 3100224 of the trials with freezes failed `WhoCounts` at `f40e6863`, and there too the check was wrong. A server was retired, enrolled again, and was retired again at 19.0 s, which counted from 21.6 s. It turned ready at 19.8 s, and was paused from 21.6 s.
 The answer rightly left it out, but the check took any readiness after a retirement's commit for a new enrolment. It now allows the retirement its notice, which is less than any new enrolment takes.
+
+Seed 3100379 with `--series` failed `WhoCounts` at the same commit, and was a wrong answer. A relay heard a new server 24 ms before a beat, and then slept for 105 ms. Its monotonic clock put the beat before that hello, so the server was left out.
+A digest now lists every run that was heard before the relay knew that the instant had passed (`ShortSleepTest`).

@@ -69,6 +69,10 @@ final class ReportCollector {
 
   private final long instantUs;
   private final long atUs;
+
+  /** Runs that were heard by then are listed, since a halt of the clock makes {@link #atUs} early. */
+  private final long listedByUs;
+
   private final LongSupplier roundTripUs;
   private final Map<SourceState, SourceReport> reports = new LinkedHashMap<>();
 
@@ -110,7 +114,8 @@ final class ReportCollector {
    * @param atUs when the instant had certainly passed, on the monotonic clock
    * @param roundTripUs to the zone's owner
    */
-  ReportCollector(long instantUs, long atUs, LongSupplier roundTripUs) {
+  ReportCollector(long instantUs, long atUs, long nowUs, LongSupplier roundTripUs) {
+    this.listedByUs = Math.max(atUs, nowUs);
     this.roundTripUs = roundTripUs;
     this.instantUs = instantUs;
     this.atUs = atUs;
@@ -431,7 +436,7 @@ final class ReportCollector {
     Presence presence = filed.presence(twins, complete);
     Digest digest = digests().next(presence, likely, nowUs);
     UndescribedRuns undescribed =
-        session().runs().listAt(atUs, session().assignment().metrics(), nowUs);
+        session().runs().listAt(atUs, listedByUs, session().assignment().metrics(), nowUs);
     uplink.accept(digest.withBegun(begun).withUndescribed(undescribed));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;

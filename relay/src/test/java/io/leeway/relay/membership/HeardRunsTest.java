@@ -50,7 +50,7 @@ class HeardRunsTest {
 
     greet(1, inPool("p", 7), false, 0);
 
-    assertThat(runs.listAt(instantAtUs, List.of(), nowUs).named())
+    assertThat(runs.listAt(instantAtUs, instantAtUs, List.of(), nowUs).named())
         .extracting(UndescribedRun::state)
         .containsExactly(RunState.JOINING);
   }
@@ -64,7 +64,7 @@ class HeardRunsTest {
     greet(2, inPool("p", 7), false, 0);
     pass(1);
 
-    assertThat(runs.listAt(instantAtUs, List.of(), nowUs).named()).hasSize(1);
+    assertThat(runs.listAt(instantAtUs, instantAtUs, List.of(), nowUs).named()).hasSize(1);
   }
 
   @Test
@@ -203,7 +203,7 @@ class HeardRunsTest {
   }
 
   private UndescribedRuns list() {
-    return runs.listAt(nowUs, List.of(), nowUs);
+    return runs.listAt(nowUs, nowUs, List.of(), nowUs);
   }
 
   private List<RunState> states() {

@@ -3,6 +3,9 @@ package io.leeway.simulation.scenario;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.simulation.world.RelayHost;
+import io.leeway.simulation.world.Host;
+import java.util.List;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.ClockTimes;
@@ -27,6 +30,25 @@ class ShortSleepTest {
       cluster.run(SECOND_US);
       assertThat(host.isHealthy()).as("after %d us", passedUs).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {50_000, 105_000, 300_000})
+  void aRelayThatSleepsAtABeatListsTheServerThatItHeardJustBefore(long sleepUs) {
+    ScenarioCluster cluster = new ScenarioCluster();
+    cluster.runPastBeat(-20_000);
+    cluster.startRun("new", "a", 1);
+    cluster.runPastBeat(0);
+    List<RelayHost> relays = cluster.world.relaysOf("a");
+    List<Runnable> resumes = relays.stream().map(Host::pause).toList();
+    List<Runnable> restarts = relays.stream().map(relay -> relay.clock().halt()).toList();
+    cluster.run(sleepUs);
+    restarts.forEach(Runnable::run);
+    resumes.forEach(Runnable::run);
+
+    assertThat(ScenarioCluster.answersTo("all", cluster.run(SECOND_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.members() == 9);
   }
 
   /** The sleep and the step cancel to within a step that a coordinator tolerates. */
