@@ -64,9 +64,10 @@ public final class Dictionary<T> {
     }
   }
 
-  /** Reads what {@link #write} wrote. At least a byte must follow for each name. */
-  public static <T> List<T> read(WireReader in, List<T> byNumber) {
-    int count = in.length();
+  /** Reads what {@link #write} wrote, unless it has more than so many names. */
+  public static <T> List<T> read(WireReader in, List<T> byNumber, int most) {
+    int count = in.index();
+    WireReader.require(count <= most, "too many names");
     List<T> some = new ArrayList<>(count);
     while (some.size() < count) {
       int head = in.index();

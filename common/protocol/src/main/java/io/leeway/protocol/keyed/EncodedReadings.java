@@ -10,7 +10,7 @@ import java.util.List;
  * and keys by their numbers in the agent's two {@link Dictionary dictionaries}.
  *
  * @param edition of the dictionaries. It rises whenever the agent empties them
- * @param body the expressions' numbers, and then for each why it is unknown, or 0 and its values
+ * @param body the expressions' numbers, and then for each why it is unknown, or 0 and its values, unless it {@linkplain #REPEATS repeats} the one before
  */
 public record EncodedReadings(
     int edition, NewNames<Long> expressions, NewNames<Key> keys, Bytes body) {
@@ -20,8 +20,14 @@ public record EncodedReadings(
   /** An agent that would need more shares these among tokens, and drops the largest expressions. */
   public static final int MAX_BYTES = 20_000;
 
+  /** The ids of new expressions may take so many bytes besides. */
+  public static final int MAX_BYTES_OF_IDS = Long.BYTES * MAX_EXPRESSIONS;
+
   /** The most bytes that an agent spends on names before it empties its dictionaries. */
-  public static final int MAX_BYTES_OF_NAMES = 3 * MAX_BYTES;
+  public static final int MAX_BYTES_OF_NAMES = 3 * (MAX_BYTES + MAX_BYTES_OF_IDS);
+
+  /** This state is followed by how many expressions have the last reading, which has no values. */
+  static final int REPEATS = 255;
 
   /** The names that this report adds to a dictionary, and the number of the first of them. */
   public record NewNames<T>(int first, List<T> names) {
@@ -42,12 +48,12 @@ public record EncodedReadings(
 
   /** Returns about how much memory it adds at a relay. */
   public int footprint() {
-    return size() + 3 * Integer.BYTES * keys.names().size();
+    return bytesOfNames() + body.length() + 3 * Integer.BYTES * keys.names().size();
   }
 
   /** The bytes that count towards {@link #MAX_BYTES}. */
   int size() {
-    return bytesOfNames() + body.length();
+    return bytesOfNames() - Long.BYTES * expressions.names().size() + body.length();
   }
 
   /** Of the names alone. */
@@ -70,7 +76,7 @@ public record EncodedReadings(
     EncodedReadings readings =
         new EncodedReadings(
             in.index(),
-            new NewNames<>(in.index(), in.list(WireReader::fixed64)),
+            new NewNames<>(in.index(), in.list(MAX_EXPRESSIONS, WireReader::fixed64)),
             new NewNames<>(in.index(), in.list(Key::read)),
             Bytes.read(in));
     WireReader.require(readings.size() <= MAX_BYTES, "a report is too large");

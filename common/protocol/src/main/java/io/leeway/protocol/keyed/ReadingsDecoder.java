@@ -184,31 +184,35 @@ public final class ReadingsDecoder {
 
     private boolean read(List<Long> ids, Reader reader, WireReader in) {
       char[] found = ends == NO_ENDS ? new char[ids.size()] : ends;
+      int start = 0;
+      int repeats = 0;
       for (int index = 0; index < ids.size(); index++) {
+        if (repeats == 0) {
+          int next = in.position();
+          repeats = index > 0 && in.octet() == EncodedReadings.REPEATS ? in.index() : 0;
+          WireReader.require(repeats == 0 || next - start <= 2, "a reading with values is repeated");
+          start = repeats == 0 ? next : start;
+        }
+        int afterRepeats = in.position();
         boolean isWanted = reader.sink.begin(edition.unboxedIds[index]);
         if (isWanted || ends == NO_ENDS) {
+          in.moveTo(start);
           reader.read(isWanted, in);
-          found[index] = (char) in.position();
-        } else {
-          in.moveTo(ends[index]);
+          found[index] = (char) (repeats == 0 ? in.position() : afterRepeats);
         }
+        in.moveTo(found[index]);
+        repeats = Math.max(0, repeats - 1);
       }
       ends = found;
       return true;
     }
 
     private List<Long> readIdsOnly(WireReader in) {
-      edition.lastIds = List.copyOf(readIds(in));
+      edition.lastIds = List.copyOf(Dictionary.read(in, edition.expressions, EncodedReadings.MAX_EXPRESSIONS));
       edition.unboxedIds = edition.lastIds.stream().mapToLong(id -> id).toArray();
       edition.lastHeader = Arrays.copyOf(body.toArray(), in.position());
       in.skipRest();
       return edition.lastIds;
-    }
-
-    private List<Long> readIds(WireReader in) {
-      List<Long> ids = Dictionary.read(in, edition.expressions);
-      WireReader.require(ids.size() <= EncodedReadings.MAX_EXPRESSIONS, "too many expressions");
-      return ids;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.leeway.protocol.keyed;
 
+import org.jspecify.annotations.Nullable;
+
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings.NewNames;
@@ -79,7 +81,7 @@ public final class ReadingsEncoder {
   public EncodedReadings encode(Readings readings) {
     int values = readings.values().cells();
     if (sentKeys > 2 * values + SPARE_KEYS
-        || bytesOfNames > EncodedReadings.MAX_BYTES_OF_NAMES - EncodedReadings.MAX_BYTES) {
+        || bytesOfNames > EncodedReadings.MAX_BYTES_OF_NAMES - EncodedReadings.MAX_BYTES - EncodedReadings.MAX_BYTES_OF_IDS) {
       startAgain();
     }
     // A value takes a byte or more, so some reports are not worth trying.
@@ -142,11 +144,16 @@ public final class ReadingsEncoder {
     IntUnaryOperator toWire = key -> keys.numberOf(rows.keys(), key);
     WireWriter body = readings.scratch().append(numbersOf(readings));
     for (int row = 0; row < readings.size(); row++) {
-      Unknown unknown = kept.test(row) ? readings.reason(row) : Unknown.TOO_MANY_KEYS;
+      Unknown unknown = reasonOf(readings, row, kept);
       body.octet(unknown == null ? 0 : 1 + unknown.ordinal());
       if (unknown == null) {
         int bits = bitsFor(rows.size(row), values, singles);
         RowCodec.write(rows, row, RowCodec.COARSEST_BITS, bits, toWire, body);
+      }
+      int repeats = countRepeats(readings, row, kept);
+      if (repeats > 1) {
+        body.octet(EncodedReadings.REPEATS).unsigned(repeats);
+        row += repeats;
       }
     }
     return new EncodedReadings(
@@ -154,6 +161,22 @@ public final class ReadingsEncoder {
         new NewNames<>(firstExpression, expressions.from(firstExpression)),
         takeUnsentKeys(),
         Bytes.of(body.toBytes()));
+  }
+
+  private static @Nullable Unknown reasonOf(Readings readings, int row, IntPredicate kept) {
+    return kept.test(row) ? readings.reason(row) : Unknown.TOO_MANY_KEYS;
+  }
+
+  /** Returns how many of the readings after one that has no values are the same. */
+  private static int countRepeats(Readings readings, int first, IntPredicate kept) {
+    Unknown reason = reasonOf(readings, first, kept);
+    int end = first;
+    while (end < readings.size()
+        && reasonOf(readings, end, kept) == reason
+        && (reason != null || readings.values().size(end) == 0)) {
+      end++;
+    }
+    return end - first - 1;
   }
 
   private WireWriter numbersOf(Readings readings) {

@@ -1,5 +1,7 @@
 package io.leeway.protocol.keyed;
 
+import org.junit.jupiter.api.Test;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -208,5 +210,20 @@ class ReadingsCodecTest {
       boolean whole = size == Math.rint(size) && size <= 0x1p53;
       assertThat(read.hi() - read.lo()).isLessThanOrEqualTo(whole ? 0 : size / 16_384);
     }
+  }
+
+  @Test
+  void readingsWithoutValuesTakeAFewBytesHoweverManyTheyAre() {
+    Map<Long, ExpressionReading> many = new LinkedHashMap<>();
+    for (long id = 0; id < EncodedReadings.MAX_EXPRESSIONS; id++) {
+      many.put(id, new ExpressionReading(id < 100 ? null : Unknown.INPUT_FAILED, List.of()));
+    }
+    many.put(2L, ExpressionReading.of(List.of(KeyedValue.of(Key.NONE, 7, 7))));
+    many.put(50L, ExpressionReading.of(List.of(KeyedValue.of(Key.of("a"), 8, 8))));
+
+    EncodedReadings encoded = new ReadingsEncoder().encode(many);
+
+    assertThat(encoded.body().length()).isLessThan(40);
+    assertThat(Decoded.of(requireNonNull(new ReadingsDecoder().accept(encoded)))).isEqualTo(many);
   }
 }
