@@ -1,7 +1,6 @@
 package io.leeway.protocol.datagram;
 
 import io.leeway.protocol.keyed.EncodedReadings;
-
 import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
@@ -28,7 +27,8 @@ public record Fragment(
     @Nullable Dating dating)
     implements Datagram {
   /** Enough for the largest report. */
-  public static final int MAX_COUNT = (EncodedReadings.MAX_BYTES + EncodedReadings.MAX_BYTES_OF_IDS) / 1_000 + 1;
+  public static final int MAX_COUNT =
+      (EncodedReadings.MAX_BYTES + EncodedReadings.MAX_BYTES_OF_IDS) / 1_000 + 1;
 
   /** Leaves room for the longest id and the other fields. */
   private static final int BYTES = MAX_BYTES - Names.MAX_LENGTH - 30 - Dating.MAX_BYTES;

@@ -10,7 +10,8 @@ import java.util.List;
  * and keys by their numbers in the agent's two {@link Dictionary dictionaries}.
  *
  * @param edition of the dictionaries. It rises whenever the agent empties them
- * @param body the expressions' numbers, and then for each why it is unknown, or 0 and its values, unless it {@linkplain #REPEATS repeats} the one before
+ * @param body the expressions' numbers, and then for each why it is unknown, or 0 and its values,
+ *     unless it {@linkplain #REPEATS repeats} the one before
  */
 public record EncodedReadings(
     int edition, NewNames<Long> expressions, NewNames<Key> keys, Bytes body) {

@@ -190,7 +190,8 @@ public final class ReadingsDecoder {
         if (repeats == 0) {
           int next = in.position();
           repeats = index > 0 && in.octet() == EncodedReadings.REPEATS ? in.index() : 0;
-          WireReader.require(repeats == 0 || next - start <= 2, "a reading with values is repeated");
+          WireReader.require(
+              repeats == 0 || next - start <= 2, "a reading with values is repeated");
           start = repeats == 0 ? next : start;
         }
         int afterRepeats = in.position();
@@ -208,7 +209,8 @@ public final class ReadingsDecoder {
     }
 
     private List<Long> readIdsOnly(WireReader in) {
-      edition.lastIds = List.copyOf(Dictionary.read(in, edition.expressions, EncodedReadings.MAX_EXPRESSIONS));
+      edition.lastIds =
+          List.copyOf(Dictionary.read(in, edition.expressions, EncodedReadings.MAX_EXPRESSIONS));
       edition.unboxedIds = edition.lastIds.stream().mapToLong(id -> id).toArray();
       edition.lastHeader = Arrays.copyOf(body.toArray(), in.position());
       in.skipRest();

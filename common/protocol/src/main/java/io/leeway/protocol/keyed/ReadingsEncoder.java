@@ -1,7 +1,5 @@
 package io.leeway.protocol.keyed;
 
-import org.jspecify.annotations.Nullable;
-
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings.NewNames;
@@ -16,6 +14,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one agent's readings, report after report. It spells out each name once, and assumes that
@@ -81,7 +80,10 @@ public final class ReadingsEncoder {
   public EncodedReadings encode(Readings readings) {
     int values = readings.values().cells();
     if (sentKeys > 2 * values + SPARE_KEYS
-        || bytesOfNames > EncodedReadings.MAX_BYTES_OF_NAMES - EncodedReadings.MAX_BYTES - EncodedReadings.MAX_BYTES_OF_IDS) {
+        || bytesOfNames
+            > EncodedReadings.MAX_BYTES_OF_NAMES
+                - EncodedReadings.MAX_BYTES
+                - EncodedReadings.MAX_BYTES_OF_IDS) {
       startAgain();
     }
     // A value takes a byte or more, so some reports are not worth trying.

@@ -1,7 +1,5 @@
 package io.leeway.protocol.keyed;
 
-import org.junit.jupiter.api.Test;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,6 +21,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class ReadingsCodecTest {
   private static final double[] EDGES = {
