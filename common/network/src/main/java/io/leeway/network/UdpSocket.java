@@ -11,6 +11,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,13 @@ final class UdpSocket {
         };
     registration = runner.loop().register(handle).syncUninterruptibly().getNow();
     setWatched(true);
+  }
+
+  /** Opens a selector on which another thread can wait for datagrams. */
+  Selector openSelector() throws IOException {
+    Selector selector = Selector.open();
+    channel.register(selector, SelectionKey.OP_READ);
+    return selector;
   }
 
   /** Sets whether a datagram that arrives wakes the loop. */
