@@ -70,7 +70,9 @@ final class ReportCollector {
   private final long instantUs;
   private final long atUs;
 
-  /** Runs that were heard by then are listed, since a halt of the clock makes {@link #atUs} early. */
+  /**
+   * Runs that were heard by then are listed, since a halt of the clock makes {@link #atUs} early.
+   */
   private final long listedByUs;
 
   private final LongSupplier roundTripUs;

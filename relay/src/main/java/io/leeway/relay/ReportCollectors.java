@@ -223,6 +223,7 @@ final class ReportCollectors implements ReportCollector.Requester {
 
   private ReportCollector collectorFor(long instantUs, TimeFix now) {
     return byInstant.computeIfAbsent(
-        instantUs, at -> new ReportCollector(at, now.monotonicAfter(at), clock.monotonicUs(), roundTripUs));
+        instantUs,
+        at -> new ReportCollector(at, now.monotonicAfter(at), clock.monotonicUs(), roundTripUs));
   }
 }

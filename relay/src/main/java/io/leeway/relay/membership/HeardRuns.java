@@ -295,14 +295,19 @@ public final class HeardRuns {
         .anyMatch(run -> run.heardAtUs < sinceUs && run.isAlive(nowUs, timetable));
   }
 
-  /** Lists the runs that were heard by a time, for the instant that had surely passed at another. */
+  /**
+   * Lists the runs that were heard by a time, for the instant that had surely passed at another.
+   */
   public UndescribedRuns listAt(long atUs, long heardByUs, List<Metric> metrics, long nowUs) {
     List<UndescribedRun> listed = new ArrayList<>();
     boolean isCrowded = nowUs - fullAtUs < RunTimes.successionUs(timetable);
     for (RunsOfId ofId : unsettled) {
       isCrowded |= ofId.isCrowded(nowUs, timetable);
       for (Run run : ofId.runs()) {
-        if (run.knownSinceUs <= heardByUs && !run.isDescribed() && !run.leaving && !run.hasEnded()) {
+        if (run.knownSinceUs <= heardByUs
+            && !run.isDescribed()
+            && !run.leaving
+            && !run.hasEnded()) {
           RunState state = ofId.stateOf(run, servingSinceUs, nowUs, timetable);
           listed.add(run.values.compare(run.member, state, metrics));
         }

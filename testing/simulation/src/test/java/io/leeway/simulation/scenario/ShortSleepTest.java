@@ -3,14 +3,14 @@ package io.leeway.simulation.scenario;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.simulation.world.RelayHost;
-import io.leeway.simulation.world.Host;
-import java.util.List;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.WallClock;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.RelayHost;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
