@@ -107,8 +107,8 @@ final class ReportCollectors implements ReportCollector.Requester {
       return false;
     }
     boolean isLate = !source.renew(report, now, stalledUs, timetable);
-    if (!collector.hasReportFrom(source) && source.mayCount(report, now.time(), timetable)) {
-      collector.onReadingsBegun(begun.apply(report, now));
+    if (!collector.hasReportFrom(source) && source.mayCount(report, now, timetable)) {
+      collector.onReadingsBegun(begun.apply(report, source.quickestArrival(report, now)));
       collector.onReport(source, sourceReport, isLate, clock.monotonicUs());
     }
     return true;
@@ -223,6 +223,7 @@ final class ReportCollectors implements ReportCollector.Requester {
 
   private ReportCollector collectorFor(long instantUs, TimeFix now) {
     return byInstant.computeIfAbsent(
-        instantUs, at -> new ReportCollector(at, now.monotonicAfter(at), roundTripUs));
+        instantUs,
+        at -> new ReportCollector(at, now.monotonicAfter(at), clock.monotonicUs(), roundTripUs));
   }
 }
