@@ -15,3 +15,8 @@ The [last million](separate-machines.md) was of a far older design, with 5,000 q
 | age, p99 | 0.8 s | |
 | counting each report | under 6% | 3% |
 | coordinators | 16 | 8 |
+
+## The next question
+
+Does the slowest of 1,000 small machines spoil fleet-wide answers? Their own clocks, stalls and losses cannot be had on fewer. That run is of 60,000 servers with `--series --living --planet`, at an MTU of 1,500.
+It needs a rehearsal on a few machines first, since one machine has no firewall between its regions and cannot be lost.

@@ -131,6 +131,7 @@ class FleetRoleTest {
     part.notices().write(List.of());
     part.estimates().write(List.of());
     part.catalog().write(List.of());
+    part.retirements().write(List.of());
     part.operations().write(List.of(new OperationRow(0, timeline.startUs(), null, null)));
     part.writeRun(new Run(timeline.startUs(), timeline.endUs(), 0));
   }
