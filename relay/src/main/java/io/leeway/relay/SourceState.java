@@ -365,13 +365,14 @@ final class SourceState {
 
   /** Names an order's terms. A report that names others shows that the last order was lost. */
   long orderId(Assignment assignment) {
-    return Integer.toUnsignedLong(
+    int terms =
         Objects.hash(
             tracked.rulesHash(),
             assignment.timetable().leaseUs(),
             assignment.spreadUs(),
             counts(),
-            twins.isTwinned(heardAtUs)));
+            twins.isTwinned(heardAtUs));
+    return Integer.toUnsignedLong(terms) | (position < 0 ? Order.SOURCE_IS_NEW : 0);
   }
 
   /**

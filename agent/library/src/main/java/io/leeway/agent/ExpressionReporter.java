@@ -60,6 +60,10 @@ final class ExpressionReporter {
     evaluateAll();
   }
 
+  void onNewId() {
+    store.onNewId();
+  }
+
   void recover() {
     encoder.startAgain();
     evaluateAll();

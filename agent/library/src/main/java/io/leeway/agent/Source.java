@@ -343,6 +343,9 @@ public final class Source implements StateMachine {
     enrolled = order.enrolled();
     // Between beats a relay may already hold the next roster, which no answer goes by yet.
     ready = enrolled && (ready || order.echo().askedAtUs() == reportedBeatAtUs);
+    if (order.isToNewSource() && !wasEnrolled && !leaving) {
+      expressions.onNewId();
+    }
     wasEnrolled |= enrolled;
     retired = wasEnrolled && !enrolled && order.echo().askedAtUs() >= leftAtUs;
     answered = true;

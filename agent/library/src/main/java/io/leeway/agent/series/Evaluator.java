@@ -58,6 +58,7 @@ final class Evaluator {
   private volatile Request requested = new Request(List.of());
   private @Nullable Request adopted = requested;
   private LostTime lost;
+  private volatile boolean isIdNew;
 
   /** It stays set if a change throws, after which no node can be trusted. */
   private boolean isChanging;
@@ -69,7 +70,7 @@ final class Evaluator {
     this.clock = clock;
     this.server = server;
     this.budget = new WorkBudget(clock.monotonicUs());
-    this.lost = new LostTime(Long.MIN_VALUE, clock.monotonicUs());
+    this.lost = new LostTime(Long.MIN_VALUE, clock.monotonicUs(), false);
     this.graph = new Graph(clock, server, budget);
   }
 
@@ -83,6 +84,15 @@ final class Evaluator {
   /** Says whether an expression needs the metric, and takes no lock to do so. */
   boolean wants(String metric) {
     return requested.metrics().contains(metric);
+  }
+
+  /** Notes that the server's id is new, and takes no lock to do so. */
+  void onNewId() {
+    isIdNew = true;
+  }
+
+  LostTime lostTime() {
+    return lost;
   }
 
   long wallUs() {
@@ -145,7 +155,7 @@ final class Evaluator {
           earlier.forEach(graph::add);
           earlier.forEach(graph::remove);
           long lastReadUs = earlier.stream().mapToLong(Feed::readAtUs).max().orElse(lost.fromUs());
-          lost = new LostTime(lastReadUs, clock.monotonicUs());
+          lost = new LostTime(lastReadUs, clock.monotonicUs(), false);
         });
   }
 
@@ -193,6 +203,9 @@ final class Evaluator {
    */
   private void evaluate(Feed feed, Consumer<SelectorNode> change) {
     adoptRequest();
+    if (isIdNew && !lost.isOfNewServer() && lost.fromUs() == Long.MIN_VALUE) {
+      lost = new LostTime(lost.fromUs(), lost.untilUs(), true);
+    }
     budget.beginEvaluation(feed.isOfGauges());
     long nowUs = clock.monotonicUs();
     for (Root root : roots) {

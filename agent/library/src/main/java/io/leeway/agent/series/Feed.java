@@ -31,6 +31,8 @@ public final class Feed implements AutoCloseable {
   private volatile boolean listsAllItsMetrics;
   private volatile boolean hasHadTooManyMetrics;
   private long readAtUs;
+  private long firstReadAtUs;
+  private long firstSampledAtUs;
   private volatile @Nullable Recording recording;
   private volatile String lastingName = "";
   private boolean isOfEarlierRun;
@@ -146,6 +148,17 @@ public final class Feed implements AutoCloseable {
     return isOfEarlierRun;
   }
 
+  /** Whether it was first read while its server was new to a window that looks so far back. */
+  boolean mayBePartial(long reachUs) {
+    LostTime lost = evaluator.lostTime();
+    return lost.isOfNewServer() && scrapes > 0 && lost.isReachedBy(reachUs, firstReadAtUs);
+  }
+
+  /** Returns when its first samples were taken, on the input's own clock. */
+  long firstSampledAtUs() {
+    return firstSampledAtUs;
+  }
+
   /** Counts the scrapes that it has published. */
   long scrapes() {
     return scrapes;
@@ -160,7 +173,10 @@ public final class Feed implements AutoCloseable {
     kept.add(scrape, mayHaveLostScrapes ? context.afterLoss() : context);
     mayHaveLostScrapes = false;
     failed = false;
-    scrapes++;
+    if (scrapes++ == 0) {
+      firstReadAtUs = nowUs;
+      firstSampledAtUs = context.atUs();
+    }
     readAtUs = nowUs;
     listsAllItsMetrics = scrape.others().problem() == null;
     if (!hasHadTooManyMetrics && !metrics.containsAll(scrape.metrics().keySet())) {

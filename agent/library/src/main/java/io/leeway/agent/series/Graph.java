@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.LabelJoin;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -197,6 +198,9 @@ final class Graph {
     }
     if (expression instanceof LabelReplace replace) {
       return new LabelReplaceNode(replace, operands.get(0), budget);
+    }
+    if (expression instanceof LabelJoin join) {
+      return new LabelReplaceNode(join, operands.get(0), budget);
     }
     return binaryNode((Binary) expression, operands.get(0), operands.get(1));
   }

@@ -1,5 +1,8 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.PackedLabels;
+import io.leeway.protocol.expression.LabelJoin;
+import java.util.function.UnaryOperator;
 import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.Regex;
 import io.leeway.protocol.expression.Unknown;
@@ -7,25 +10,34 @@ import io.leeway.protocol.keyed.Key;
 import java.util.Arrays;
 import java.util.List;
 
-/** {@code label_replace}. Series that end up with equal labels stay apart. */
+/** {@code label_replace} or {@code label_join}. Series that end up with equal labels stay apart. */
 final class LabelReplaceNode extends Node {
-  private final LabelReplace replace;
-  private final Regex pattern;
+  private final UnaryOperator<Labels> change;
+  private final int compilingWork;
   private final Node operand;
   private final WorkBudget budget;
   private boolean tooLong;
 
   LabelReplaceNode(LabelReplace replace, Node operand, WorkBudget budget) {
     super(List.of(operand));
-    this.replace = replace;
-    this.pattern = Regex.compile(replace.pattern());
+    Regex pattern = Regex.compile(replace.pattern());
+    this.change = labels -> replace(labels, replace, pattern);
+    this.compilingWork = pattern.size();
+    this.operand = operand;
+    this.budget = budget;
+  }
+
+  LabelReplaceNode(LabelJoin join, Node operand, WorkBudget budget) {
+    super(List.of(operand));
+    this.change = labels -> join(labels, join);
+    this.compilingWork = 0;
     this.operand = operand;
     this.budget = budget;
   }
 
   /** Counts the steps that it took to compile the pattern. */
   int compilingWork() {
-    return pattern.size();
+    return compilingWork;
   }
 
   @Override
@@ -45,14 +57,28 @@ final class LabelReplaceNode extends Node {
   }
 
   private Labels relabel(Labels labels) {
+    Labels relabelled = change.apply(labels);
+    tooLong = !relabelled.equals(labels) && relabelled.length() > Key.MAX_LENGTH;
+    return relabelled;
+  }
+
+  private Labels join(Labels labels, LabelJoin join) {
+    List<String> sources = join.sources();
+    String value =
+        join.packs()
+            ? PackedLabels.pack(labels.keeping(name -> !sources.contains(name)).namesAndValues())
+            : String.join(join.separator(), sources.stream().map(labels::get).toList());
+    budget.spend(labels.size() * (1 + sources.size()) + value.length());
+    return (join.packs() ? labels.keeping(sources::contains) : labels).with(join.target(), value);
+  }
+
+  private Labels replace(Labels labels, LabelReplace replace, Regex pattern) {
     List<String> groups = pattern.groups(labels.get(replace.source()), budget::spend);
     if (groups == null) {
       return labels;
     }
     String value = LabelReplace.expand(replace.replacement(), groups);
     budget.spend(labels.size() + replace.replacement().length() + value.length());
-    Labels relabelled = labels.with(replace.target(), value);
-    tooLong = relabelled.length() > Key.MAX_LENGTH;
-    return relabelled;
+    return labels.with(replace.target(), value);
   }
 }

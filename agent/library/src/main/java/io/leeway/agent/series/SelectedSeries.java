@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.WindowCall;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.wire.WireReader;
@@ -219,6 +220,7 @@ final class SelectedSeries {
     Recording recording = feed.outlastsRestarts() && sampled ? feed.recording() : null;
     return recording != null
         && reachUs > 0
+        && !isPartial()
         && !stages[0].needsEverySample()
         && !recording.reaches(metric, lookBackUs(), feed);
   }
@@ -333,11 +335,27 @@ final class SelectedSeries {
     return feed.mayHave(metric);
   }
 
+  /** Whether its results may not be used, since its window may lack samples that there were. */
+  boolean lacksSamples(LostTime lost, long nowUs) {
+    if (isPartial() && isRelevant()) {
+      return !feed.mayBePartial(reachUs) || beganAtUs != feed.firstSampledAtUs();
+    }
+    return !lost.isOfNewServer() && mayHaveLostItsMetric(lost, nowUs);
+  }
+
+  /** An offset goes on giving a window's partial results after that window has filled. */
+  private boolean isPartial() {
+    return stages.length > 0
+        && stages[0] instanceof PartialWindow
+        && (stages[0].isPartial()
+            || (stages.length > 1 && beganAtUs > sampledAtUs - lookBackUs()));
+  }
+
   /**
    * Whether the input shows no sign of the metric, but may have had it in lost time that the window
    * reaches. An empty window must then fill, or bridge that time, as one with series must.
    */
-  boolean mayHaveLostItsMetric(LostTime lost, long nowUs) {
+  private boolean mayHaveLostItsMetric(LostTime lost, long nowUs) {
     if (!lost.isReachedBy(reachUs, nowUs)
         || isRelevant()
         || !feed.config().mayHave().test(metric)) {
@@ -346,10 +364,10 @@ final class SelectedSeries {
     // An input that starts again has no samples to bridge from, but a checkpoint lists its metrics.
     boolean isBridged =
         !feed.outlastsRestarts()
-            && stages[0] instanceof StepWindow steps
-            && !steps.needsEverySample()
+            && selection.expression() instanceof WindowCall
+            && !stages[0].needsEverySample()
             && lost.isAtMost(reachUs / LONGEST_GAP_DIVISOR);
-    return !isBridged && (problem != null || isBehind());
+    return !isBridged && (problem != null || isBehind() || isPartial());
   }
 
   /** A declared gauge is often made from the metric of its name, and must not count twice. */

@@ -158,12 +158,18 @@ record Selection(
   Stage[] newStages(long longestStepUs) {
     List<Stage> stages = new ArrayList<>();
     if (expression instanceof WindowCall call) {
-      stages.add(Windows.stageOf(call));
+      stages.add(orPartial(Windows.stageOf(call), Windows.summaryOf(call)));
     }
     if (!selector.offset().isZero()) {
-      stages.add(new Delay(MICROSECONDS.convert(selector.offset()), longestStepUs));
+      Delay delay = new Delay(MICROSECONDS.convert(selector.offset()), longestStepUs);
+      stages.add(orPartial(delay, new Summary.Nothing()));
     }
+    selector.partialReach().ifPresent(reach -> stages.add(new Youth(MICROSECONDS.convert(reach))));
     return stages.toArray(Stage[]::new);
+  }
+
+  private Stage orPartial(Stage whole, Summary untilFilled) {
+    return selector.allowsPartial() ? new PartialWindow(whole, untilFilled) : whole;
   }
 
   /** How far back it looks. */
@@ -180,7 +186,7 @@ record Selection(
   /** Makes a test of all the matchers, which runs each only once on each distinct value. */
   Predicate<Labels> compile() {
     Predicate<Labels> matches = labels -> true;
-    for (LabelMatcher matcher : selector.matchers()) {
+    for (LabelMatcher matcher : selector.tests()) {
       Predicate<String> test = matcher.compile(budget::spend);
       Map<String, Boolean> outcomes = new HashMap<>();
       matches = matches.and(it -> outcomes.computeIfAbsent(it.get(matcher.label()), test::test));

@@ -113,11 +113,11 @@ final class SelectorNode extends Node {
     }
   }
 
-  /** Makes the leaf unknown while an input that lacks the metric may have had it in lost time. */
+  /** Makes the leaf unknown while one of its windows may lack samples from lost time. */
   void allowFor(LostTime lost, long nowUs) {
     boolean mayLack = false;
     for (FeedPart selected : byFeed) {
-      mayLack |= selected.window().mayHaveLostItsMetric(lost, nowUs);
+      mayLack |= selected.window().lacksSamples(lost, nowUs);
     }
     changed |= mayLack != mayLackSamples;
     mayLackSamples = mayLack;

@@ -125,6 +125,14 @@ public final class SeriesStore {
     evaluator.restore(parts);
   }
 
+  /**
+   * Says that the roster lacked the server's id when this run began. Unless a checkpoint shows an
+   * earlier run, no samples were lost then, and the windows that allow it may be partial.
+   */
+  public void onNewId() {
+    evaluator.onNewId();
+  }
+
   // This lets a new window over a gauge be filled at once. It is off by default because the agent's
   // thread must then wake once more in each second. Turn it on where the agent has a process of its
   // own, as the daemon does. See journal/agents-remember.md.

@@ -12,6 +12,11 @@ interface Stage {
    */
   @Nullable Unknown apply(Values values, ScrapeContext scrape, SampleNotes notes);
 
+  /** Whether its last results were of a window that has not filled. */
+  default boolean isPartial() {
+    return false;
+  }
+
   /** Whether its history must start again when a total falls without having been reset. */
   default boolean readsFallsAsResets() {
     return false;

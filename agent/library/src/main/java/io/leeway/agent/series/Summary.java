@@ -51,6 +51,25 @@ interface Summary {
     }
   }
 
+  /** Keeps nothing, and so has no result. */
+  record Nothing() implements Summary {
+    @Override
+    public int fields() {
+      return 1;
+    }
+
+    @Override
+    public void describe(long timeUs, long doubtUs, Range value, Values summary) {}
+
+    @Override
+    public void merge(Values earlier, int at, Values later, int from) {}
+
+    @Override
+    public @Nullable Range result(Values summary, long nowUs) {
+      return null;
+    }
+  }
+
   /** A sum and a count. */
   record Mean() implements Summary {
     private static final int SUM = 0;

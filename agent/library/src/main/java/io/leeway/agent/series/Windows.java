@@ -28,15 +28,25 @@ final class Windows {
       case IDELTA -> new StepWindow(0, Windows::difference, false, Scale.NONE);
       case CHANGES -> new StepWindow(windowUs, Windows::change, false, Scale.NONE);
       case RESETS -> new StepWindow(windowUs, Windows::reset, false, Scale.NONE);
-      case MIN_OVER_TIME -> new SlidingWindow(windowUs, Fold.of(Arithmetic::min));
-      case MAX_OVER_TIME -> new SlidingWindow(windowUs, Fold.of(Arithmetic::max));
-      case SUM_OVER_TIME -> new SlidingWindow(windowUs, Fold.of(Arithmetic::plus));
-      case AVG_OVER_TIME -> new SlidingWindow(windowUs, new Summary.Mean());
-      case COUNT_OVER_TIME -> new SlidingWindow(windowUs, new Fold(it -> ONE, Arithmetic::plus));
-      case LAST_OVER_TIME -> new SlidingWindow(windowUs, Fold.of(LATER));
-      case PRESENT_OVER_TIME -> new SlidingWindow(windowUs, new Fold(it -> ONE, LATER));
-      case DERIV, PREDICT_LINEAR, STDDEV_OVER_TIME, STDVAR_OVER_TIME ->
-          new SlidingWindow(windowUs, new Moments(call));
+      default -> new SlidingWindow(windowUs, summaryOf(call));
+    };
+  }
+
+  /** Returns what gives the function's value for all the samples in some stretch of time. */
+  static Summary summaryOf(WindowCall call) {
+    return switch (call.function()) {
+      case RATE, IRATE, INCREASE -> new ExtrapolatedSteps(call, Windows::rise);
+      case DELTA, IDELTA -> new ExtrapolatedSteps(call, Windows::difference);
+      case CHANGES -> new ExtrapolatedSteps(call, Windows::change);
+      case RESETS -> new ExtrapolatedSteps(call, Windows::reset);
+      case MIN_OVER_TIME -> Fold.of(Arithmetic::min);
+      case MAX_OVER_TIME -> Fold.of(Arithmetic::max);
+      case SUM_OVER_TIME -> Fold.of(Arithmetic::plus);
+      case AVG_OVER_TIME -> new Summary.Mean();
+      case COUNT_OVER_TIME -> new Fold(it -> ONE, Arithmetic::plus);
+      case LAST_OVER_TIME -> Fold.of(LATER);
+      case PRESENT_OVER_TIME -> new Fold(it -> ONE, LATER);
+      case DERIV, PREDICT_LINEAR, STDDEV_OVER_TIME, STDVAR_OVER_TIME -> new Moments(call);
     };
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
 import io.leeway.protocol.wire.WireReader;
@@ -98,6 +99,7 @@ public record Page(
     Set<String> names = new HashSet<>(expression.by());
     boolean hasOnlyThose = expression.formula().labels().isEmpty();
     names.addAll(expression.formula().labels());
+    names.remove(PackedLabels.NAME);
     return hasOnlyThose ? group.keySet().equals(names) : group.keySet().containsAll(names);
   }
 

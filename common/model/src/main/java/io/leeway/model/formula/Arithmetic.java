@@ -27,8 +27,8 @@ public record Arithmetic(Operator operator, Formula left, Formula right, List<St
   /** Applies the operator to the results of the operands. */
   Vector between(Vector lefts, Vector rights) {
     return left.labels().size() >= right.labels().size()
-        ? join(lefts, rights, right.labels(), this::apply)
-        : join(rights, lefts, left.labels(), (many, one) -> apply(one, many));
+        ? join(lefts, rights, right.labels(), (many, one) -> apply(operator, many, one))
+        : join(rights, lefts, left.labels(), (many, one) -> apply(operator, one, many));
   }
 
   @Override
@@ -63,24 +63,24 @@ public record Arithmetic(Operator operator, Formula left, Formula right, List<St
     return new Vector(joined, anyMatch == null ? null : combine.apply(unlisted, anyMatch));
   }
 
-  private Sample apply(Sample a, Sample b) {
+  static Sample apply(Operator operator, Sample a, Sample b) {
     Sample both = a.withPresence(a.exists().and(b.exists()), a.passes().and(b.passes()));
     return switch (operator.kind()) {
-      case FILTER -> both.onlyIf(compare(a, b));
-      case BOOL -> both.withRange(compare(a, b).asNumber());
+      case FILTER -> both.onlyIf(compare(operator, a, b));
+      case BOOL -> both.withRange(compare(operator, a, b).asNumber());
       case ARITHMETIC, SET ->
-          givesNaN(a, b) ? both.asNaN() : both.withRange(calculate(a.range(), b.range()));
+          givesNaN(operator, a, b) ? both.asNaN() : both.withRange(calculate(operator, a.range(), b.range()));
     };
   }
 
-  private Truth compare(Sample a, Sample b) {
+  private static Truth compare(Operator operator, Sample a, Sample b) {
     if (a.isNaN() || b.isNaN()) {
       return operator.symbol().startsWith("!=") ? Truth.TRUE : Truth.FALSE;
     }
     return Truth.of(a.range(), operator, b.range());
   }
 
-  private boolean givesNaN(Sample a, Sample b) {
+  private static boolean givesNaN(Operator operator, Sample a, Sample b) {
     return a.isNaN() || b.isNaN() || (operator == Operator.DIVIDE && isZero(a) && isZero(b));
   }
 
@@ -88,7 +88,7 @@ public record Arithmetic(Operator operator, Formula left, Formula right, List<St
     return Truth.of(sample.range(), Operator.EQUAL, Range.exactly(0)) == Truth.TRUE;
   }
 
-  private @Nullable Range calculate(@Nullable Range a, @Nullable Range b) {
+  private static @Nullable Range calculate(Operator operator, @Nullable Range a, @Nullable Range b) {
     if (a == null || b == null) {
       return null;
     }

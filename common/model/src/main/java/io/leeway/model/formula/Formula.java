@@ -1,5 +1,6 @@
 package io.leeway.model.formula;
 
+import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.Regex;
@@ -16,7 +17,11 @@ public sealed interface Formula
         Formula.Time,
         Formula.Absent,
         Formula.Relabel,
+        Formula.Unpack,
         Arithmetic,
+        Join,
+        Leaders,
+        Calendar,
         Tie,
         SetOperation,
         MathFunction,
@@ -52,7 +57,7 @@ public sealed interface Formula
   /** Only {@link #evaluate} calls this. */
   Vector compute(Inputs inputs);
 
-  /** The names of the labels that its groups may have, sorted. */
+  /** The names of the labels that its groups may have, sorted. They may be {@link Labels#areOpen}. */
   List<String> labels();
 
   List<Formula> operands();
@@ -132,6 +137,31 @@ public sealed interface Formula
     @Override
     public List<String> labels() {
       return List.of();
+    }
+
+    @Override
+    public List<Formula> operands() {
+      return List.of(operand);
+    }
+  }
+
+  /** Gives each group the labels that its servers {@linkplain PackedLabels packed} into one. */
+  record Unpack(Formula operand) implements Formula {
+    @Override
+    public Vector compute(Inputs inputs) {
+      Vector packed = operand.evaluate(inputs);
+      Map<Labels, Sample> groups = new HashMap<>();
+      packed
+          .listed()
+          .forEach(
+              (name, sample) ->
+                  groups.merge(name.unpacked(), sample, (one, other) -> Sample.possible(null)));
+      return new Vector(groups, packed.unlisted());
+    }
+
+    @Override
+    public List<String> labels() {
+      return operand.labels();
     }
 
     @Override

@@ -1,5 +1,9 @@
 package io.leeway.model.formula;
 
+import static java.util.Objects.requireNonNullElse;
+import io.leeway.protocol.expression.RangeFunctions;
+import io.leeway.protocol.expression.Call;
+import io.leeway.protocol.expression.LabelChoice;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -10,7 +14,7 @@ import java.util.List;
  * An aggregate over the groups of another, such as the max of sums by site. A count of groups that
  * all fail their comparison is 0, where PromQL has no result.
  */
-public record GroupAggregate(Aggregation.Function function, List<String> labels, Formula operand)
+public record GroupAggregate(Aggregation.Function function, LabelChoice by, Formula operand)
     implements Formula {
   private static final Range ZERO = Range.exactly(0);
 
@@ -19,7 +23,12 @@ public record GroupAggregate(Aggregation.Function function, List<String> labels,
 
   @Override
   public Vector compute(Inputs inputs) {
-    return operand.evaluate(inputs).reduceBy(labels, this::reduce);
+    return operand.evaluate(inputs).reduceBy(by, this::reduce);
+  }
+
+  @Override
+  public List<String> labels() {
+    return Labels.namesKept(by, operand.labels());
   }
 
   @Override
@@ -62,9 +71,33 @@ public record GroupAggregate(Aggregation.Function function, List<String> labels,
           new Range(certain.stream().mapToDouble(Range::lo).max().orElse(hull.lo()), hull.hi());
       case MIN ->
           new Range(hull.lo(), certain.stream().mapToDouble(Range::hi).min().orElse(hull.hi()));
-      case COUNT, GROUP, STDDEV, STDVAR ->
-          throw new IllegalStateException(function + " is not supported here");
+      case STDVAR, STDDEV -> spread(certain.size() == possible.size() ? certain : List.of(), hull);
+      case COUNT, GROUP -> throw new IllegalStateException(function + " needs no values");
     };
+  }
+
+  /** Takes all the values, or none if it is not known which there are. */
+  private Range spread(List<Range> values, Range hull) {
+    if (hull.isOpen()) {
+      // An agent reports an infinite value, whose spread is NaN, as the widest range.
+      return hull.equals(Range.ALL) ? Range.ALL : ANY_NUMBER;
+    }
+    Range variance = square(hull.plus(hull.negated()));
+    if (!values.isEmpty()) {
+      Range mean = values.stream().reduce(ZERO, Range::plus).dividedBy(values.size());
+      variance =
+          values.stream()
+              .map(value -> square(value.plus(mean.negated())))
+              .reduce(ZERO, Range::plus)
+              .dividedBy(values.size());
+    }
+    return function == Aggregation.Function.STDVAR
+        ? variance
+        : requireNonNullElse(RangeFunctions.apply(Call.Function.SQRT, variance, List.of()), Range.ALL);
+  }
+
+  private static Range square(Range value) {
+    return value.times(value).max(ZERO);
   }
 
   private static Range count(Vector groups) {

@@ -1,5 +1,7 @@
 package io.leeway.model.formula;
 
+import io.leeway.protocol.expression.PackedLabels;
+import io.leeway.protocol.expression.LabelChoice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -93,6 +95,38 @@ public final class Labels implements Comparable<Labels> {
     List<String> values = new ArrayList<>(names.size());
     names.forEach(name -> values.add(get(name)));
     return of(names, values);
+  }
+
+  Labels only(LabelChoice choice) {
+    if (choice.mode() == LabelChoice.Mode.ONLY) {
+      return only(choice.labels());
+    }
+    SortedMap<String, String> kept = toMap();
+    choice.labels().forEach(kept::remove);
+    return of(kept);
+  }
+
+  /** Returns them with the {@linkplain PackedLabels packed} ones in place of their package. */
+  Labels unpacked() {
+    SortedMap<String, String> all = toMap();
+    all.remove(PackedLabels.NAME);
+    List<String> packed = PackedLabels.unpack(get(PackedLabels.NAME));
+    for (int index = 0; packed != null && index < packed.size(); index += 2) {
+      all.putIfAbsent(packed.get(index), packed.get(index + 1));
+    }
+    return packed == null ? this : of(all);
+  }
+
+  /** Returns whether some names of a formula's labels say that it may have any others too. */
+  public static boolean areOpen(List<String> names) {
+    return names.contains(PackedLabels.NAME);
+  }
+
+  /** Returns the names that groups may have after a choice, given those that they had before. */
+  static List<String> namesKept(LabelChoice choice, List<String> names) {
+    return choice.mode() == LabelChoice.Mode.ONLY
+        ? choice.labels()
+        : names.stream().filter(choice::keeps).toList();
   }
 
   Labels with(String name, String value) {

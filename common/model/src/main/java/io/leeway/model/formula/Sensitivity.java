@@ -117,7 +117,23 @@ public final class Sensitivity {
     } else if (formula instanceof Ranking ranking) {
       share(ranking.operand(), widenBehindLeaders(ranking, allowed));
     } else if (formula instanceof Arithmetic arithmetic) {
-      shareBetween(arithmetic, allowed);
+      List<String> onLeft = arithmetic.left().labels();
+      List<String> onRight = arithmetic.right().labels();
+      List<Join.Pair> pairs = new ArrayList<>(allowed.size());
+      allowed.keySet().forEach(it -> pairs.add(new Join.Pair(it.only(onLeft), it.only(onRight), it)));
+      shareBetween(arithmetic, arithmetic.operator(), pairs, allowed);
+    } else if (formula instanceof Join join) {
+      List<Join.Pair> pairs = join.pairs(resultOf(join.left()), resultOf(join.right()));
+      pairs.removeIf(pair -> !allowed.containsKey(pair.result()));
+      shareBetween(join, join.operator(), pairs, allowed);
+    } else if (formula instanceof Formula.Unpack unpack) {
+      Map<Labels, Double> packed = new HashMap<>();
+      for (Labels group : resultOf(unpack.operand()).listed().keySet()) {
+        packed.computeIfAbsent(group, first -> allowed.get(group.unpacked()));
+      }
+      share(unpack.operand(), packed);
+    } else if (formula instanceof Leaders leaders) {
+      share(leaders.operand(), allowed);
     } else if (formula instanceof Tie tie) {
       share(tie.comparison(), allowed);
     } else if (formula instanceof MathFunction function) {
@@ -127,7 +143,9 @@ public final class Sensitivity {
     } else if (formula instanceof SetOperation set) {
       share(set.left(), new HashMap<>(allowed));
       share(set.right(), set.operator() == Operator.OR ? allowed : new HashMap<>());
-    } else if (formula instanceof GroupAggregate aggregate) {
+    } else if (formula instanceof GroupAggregate aggregate
+        && aggregate.function() != Aggregation.Function.STDDEV
+        && aggregate.function() != Aggregation.Function.STDVAR) {
       share(aggregate.operand(), divide(aggregate, allowed));
     } else if (formula instanceof HistogramQuantile quantile && quantile.isOfCells()) {
       allowed.replaceAll((group, width) -> MARGIN * width);
@@ -173,7 +191,7 @@ public final class Sensitivity {
     Aggregation.Function function = aggregate.function();
     if (function != Aggregation.Function.COUNT && function != Aggregation.Function.GROUP) {
       resultOf(aggregate.operand())
-          .partition(aggregate.labels())
+          .partition(aggregate.by())
           .forEach(
               (whole, parts) -> {
                 Double width = allowed.get(whole);
@@ -186,29 +204,27 @@ public final class Sensitivity {
     return divided;
   }
 
-  private void shareBetween(Arithmetic arithmetic, Map<Labels, Double> allowed) {
-    Formula left = arithmetic.left();
-    Formula right = arithmetic.right();
-    List<String> leftLabels = left.labels();
-    List<String> rightLabels = right.labels();
+  private void shareBetween(
+      Formula both, Operator operator, List<Join.Pair> pairs, Map<Labels, Double> allowed) {
+    Formula left = both.operands().get(0);
+    Formula right = both.operands().get(1);
     double leftClaim = claimOf(left);
     double rightClaim = claimOf(right);
     boolean isLinear =
-        arithmetic.operator() == Operator.ADD || arithmetic.operator() == Operator.SUBTRACT;
+        operator == Operator.ADD || operator == Operator.SUBTRACT;
     double shareOfEach =
         (leftClaim > 0 && rightClaim > 0 && !isLinear ? MARGIN : 1) / (leftClaim + rightClaim);
     Map<Labels, Double> forLeft = new HashMap<>();
     Map<Labels, Double> forRight = new HashMap<>();
-    allowed.forEach(
-        (group, width) -> {
-          Labels onLeft = group.only(leftLabels);
-          Labels onRight = group.only(rightLabels);
-          Pair sizes = new Pair(sizeOf(resultOf(left), onLeft), sizeOf(resultOf(right), onRight));
-          Pair parts = new Pair(width * shareOfEach * leftClaim, width * shareOfEach * rightClaim);
-          Pair operandWidths = widthsOfOperands(arithmetic.operator(), width, parts, sizes);
-          forLeft.merge(onLeft, operandWidths.left(), Math::min);
-          forRight.merge(onRight, operandWidths.right(), Math::min);
-        });
+    for (Join.Pair pair : pairs) {
+      double width = Objects.requireNonNull(allowed.get(pair.result()));
+      Pair sizes =
+          new Pair(sizeOf(resultOf(left), pair.left()), sizeOf(resultOf(right), pair.right()));
+      Pair parts = new Pair(width * shareOfEach * leftClaim, width * shareOfEach * rightClaim);
+      Pair operandWidths = widthsOfOperands(operator, width, parts, sizes);
+      forLeft.merge(pair.left(), operandWidths.left(), Math::min);
+      forRight.merge(pair.right(), operandWidths.right(), Math::min);
+    }
     share(left, forLeft);
     share(right, forRight);
   }

@@ -1,5 +1,6 @@
 package io.leeway.model.formula;
 
+import io.leeway.protocol.expression.LabelChoice;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.protocol.expression.Operator;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param matched the labels in which groups must agree
  */
-public record SetOperation(Operator operator, Formula left, Formula right, List<String> matched)
+public record SetOperation(Operator operator, Formula left, Formula right, LabelChoice matched)
     implements Formula {
   @Override
   public Vector compute(Inputs inputs) {
@@ -27,7 +28,7 @@ public record SetOperation(Operator operator, Formula left, Formula right, List<
       case UNLESS -> filter(lefts, rights, Truth::not);
       // If all labels are matched, a group on the right can meet only its namesake.
       case OR ->
-          union(lefts, matched.equals(labels()) ? rights : filter(rights, lefts, Truth::not));
+          union(lefts, matchesAll() ? rights : filter(rights, lefts, Truth::not));
       default -> throw new IllegalStateException(operator + " is not a set operator");
     };
   }
@@ -48,6 +49,11 @@ public record SetOperation(Operator operator, Formula left, Formula right, List<
     return List.of(left, right);
   }
 
+  private boolean matchesAll() {
+    return matched.equals(LabelChoice.ALL)
+        || (matched.mode() == LabelChoice.Mode.ONLY && matched.labels().equals(labels()));
+  }
+
   /** Keeps the groups for which the test is true of whether they have a match. */
   private Vector filter(Vector groups, Vector others, UnaryOperator<Truth> test) {
     Map<Labels, Truth> matches = new HashMap<>();
@@ -62,7 +68,7 @@ public record SetOperation(Operator operator, Formula left, Formula right, List<
               kept.put(group, sample.onlyIf(test.apply(hasMatch)));
             });
     Sample unlisted = groups.unlisted();
-    Truth mayMatch = matched.isEmpty() ? others.presence() : others.presence().and(Truth.UNKNOWN);
+    Truth mayMatch = matched.equals(LabelChoice.NONE) ? others.presence() : others.presence().and(Truth.UNKNOWN);
     return new Vector(kept, unlisted == null ? null : unlisted.onlyIf(test.apply(mayMatch)));
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.model.formula;
 
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.Key;
 import it.unimi.dsi.fastutil.objects.ObjectArraySet;
@@ -199,12 +200,20 @@ public final class Vector {
 
   /** Divides the groups by their values of these labels. An unlisted group may be in any part. */
   Map<Labels, Vector> partition(List<String> labels) {
+    return partition(group -> group.only(labels));
+  }
+
+  Map<Labels, Vector> partition(LabelChoice choice) {
+    return partition(group -> group.only(choice));
+  }
+
+  private Map<Labels, Vector> partition(UnaryOperator<Labels> partOf) {
     Map<Labels, Map<Labels, Sample>> members = new HashMap<>();
     listed()
         .forEach(
             (group, sample) ->
                 members
-                    .computeIfAbsent(group.only(labels), key -> new HashMap<>())
+                    .computeIfAbsent(partOf.apply(group), key -> new HashMap<>())
                     .put(group, sample));
     Map<Labels, Vector> parts = new HashMap<>();
     members.forEach((key, part) -> parts.put(key, new Vector(part, unlisted)));
@@ -216,8 +225,18 @@ public final class Vector {
     if (labels.isEmpty()) {
       return samples.length == 0 && unlisted == null ? EMPTY : of(reduce.apply(this));
     }
+    return reduce(partition(labels), reduce);
+  }
+
+  Vector reduceBy(LabelChoice choice, Function<Vector, Sample> reduce) {
+    return choice.mode() == LabelChoice.Mode.ONLY
+        ? reduceBy(choice.labels(), reduce)
+        : reduce(partition(choice), reduce);
+  }
+
+  private Vector reduce(Map<Labels, Vector> parts, Function<Vector, Sample> reduce) {
     Map<Labels, Sample> reduced = new HashMap<>();
-    partition(labels).forEach((key, part) -> reduced.put(key, reduce.apply(part)));
+    parts.forEach((key, part) -> reduced.put(key, reduce.apply(part)));
     return new Vector(
         reduced, unlisted == null ? null : reduce.apply(new Vector(Map.of(), unlisted)));
   }

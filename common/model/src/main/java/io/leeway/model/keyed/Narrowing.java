@@ -1,5 +1,6 @@
 package io.leeway.model.keyed;
 
+import io.leeway.protocol.expression.LabelJoin;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
@@ -59,7 +60,7 @@ public final class Narrowing {
     } else if (part instanceof Call call) {
       return !ACROSS_SERIES.contains(call.function());
     }
-    return !(part instanceof Aggregation || part instanceof LabelReplace);
+    return !(part instanceof Aggregation || part instanceof LabelReplace || part instanceof LabelJoin);
   }
 
   /** Returns the same expression with one change to the matchers of each of its selectors. */
@@ -80,6 +81,8 @@ public final class Narrowing {
       return new Binary(binary.operator(), operands.get(0), operands.get(1), binary.matching());
     } else if (part instanceof Aggregation aggregation) {
       return new Aggregation(aggregation.function(), aggregation.by(), operands.get(0));
+    } else if (part instanceof LabelJoin join) {
+      return new LabelJoin(operands.get(0), join.target(), join.separator(), join.sources());
     } else if (part instanceof LabelReplace replace) {
       return new LabelReplace(
           operands.get(0),

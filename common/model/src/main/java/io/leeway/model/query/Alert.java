@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param threshold the test of the query's value. Null if the expression itself is the condition,
  *     as in {@code a > 1 and b > 2}
  * @param forUs how long the condition must have held before the alert fires; zero for at once
+ * @param keepUs how long its page stays open after the condition last held
  */
-public record Alert(@Nullable Threshold threshold, long forUs) {
+public record Alert(@Nullable Threshold threshold, long forUs, long keepUs) {
   /** Whether one value of one member proves that an alert on this aggregate is firing. */
   public boolean isProvedBy(double value, Aggregate aggregate) {
     return threshold != null
@@ -34,9 +35,14 @@ public record Alert(@Nullable Threshold threshold, long forUs) {
     return threshold.passes(range.lo()) ? sample.presence() : Truth.FALSE;
   }
 
-  /** Each part has a space before it. */
-  String clauses() {
-    String time = forUs % 1_000_000 == 0 ? forUs / 1_000_000 + "s" : forUs / 1_000 + "ms";
-    return (threshold == null ? "" : " " + threshold) + (forUs == 0 ? "" : " for " + time);
+  /** Each part has a space before it. Only a "for" makes an alert of what is not a condition. */
+  String clauses(boolean isOfCondition) {
+    return (threshold == null ? "" : " " + threshold)
+        + (forUs == 0 && isOfCondition ? "" : " for " + time(forUs))
+        + (keepUs == 0 ? "" : " keep_firing_for " + time(keepUs));
+  }
+
+  private static String time(long lengthUs) {
+    return lengthUs % 1_000_000 == 0 ? lengthUs / 1_000_000 + "s" : lengthUs / 1_000 + "ms";
   }
 }

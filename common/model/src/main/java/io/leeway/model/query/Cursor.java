@@ -148,12 +148,20 @@ final class Cursor {
 
   /** Such as 450ms, 1.5s or 1h30m. It is rounded down to milliseconds. */
   Duration duration() {
+    return duration(BigDecimal.ONE);
+  }
+
+  Duration durationOrZero() {
+    return duration(BigDecimal.ZERO);
+  }
+
+  private Duration duration(BigDecimal leastMs) {
     int column = column();
     BigDecimal millis = BigDecimal.ZERO;
     do {
       millis = millis.add(number("a time, such as 450ms or 10s").multiply(millisInUnit()));
     } while (isDigit(position));
-    if (millis.compareTo(BigDecimal.ONE) < 0 || millis.compareTo(LONGEST_DURATION_MS) > 0) {
+    if (millis.compareTo(leastMs) < 0 || millis.compareTo(LONGEST_DURATION_MS) > 0) {
       throw new QuerySyntaxException(
           column, "expected a time that is positive, and of a sensible size");
     }

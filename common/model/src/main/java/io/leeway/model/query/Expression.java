@@ -193,10 +193,10 @@ public final class Expression {
     return Shapes.namedLabels(syntax);
   }
 
-  /** The labels that it sets with {@code label_replace}. */
+  /** The labels that it sets with {@code label_replace} or {@code label_join}. */
   public List<String> replacedLabels() {
     return partsOfKind(Syntax.Apply.class)
-        .filter(call -> Shapes.isCallOf(call, "label_replace"))
+        .filter(Shapes::relabels)
         .map(call -> Functions.textsOf(call).get(0))
         .toList();
   }

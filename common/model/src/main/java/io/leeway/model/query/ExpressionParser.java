@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionParser {
 
   private static final int MAX_OPERANDS = 100;
-  private static final int MAX_LABELS = 8;
+  private static final int MAX_LABELS = 16;
   private static final int MAX_MATCHERS = 16;
 
   /** Longer symbols come before their prefixes. */
@@ -224,7 +224,7 @@ final class ExpressionParser {
       }
       cursor.expectSymbol("]");
     }
-    Duration offset = cursor.takeKeyword("offset") ? cursor.duration() : Duration.ZERO;
+    Duration offset = cursor.takeKeyword("offset") ? cursor.durationOrZero() : Duration.ZERO;
     if (cursor.seesSymbol("@")) {
       throw new QuerySyntaxException(cursor.column(), "a query is about now: use offset, not @");
     }

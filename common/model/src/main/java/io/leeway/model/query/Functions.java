@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import io.leeway.model.formula.Calendar;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.WindowCall;
@@ -14,23 +15,17 @@ import org.jspecify.annotations.Nullable;
 final class Functions {
   private static final String USE_BUCKETS =
       "use the histogram's NAME_bucket, NAME_sum and NAME_count series";
-  private static final String NO_CALENDAR = "silence the alert by time where it is routed";
 
   private static final Map<String, String> ADVICE =
       Map.ofEntries(
           Map.entry("count_values", "write count by (label) (...), or count(m == VALUE)"),
           Map.entry("quantile_over_time", "use histogram_quantile, or max_over_time"),
-          Map.entry("label_join", "put both labels in \"by\", or use label_replace"),
           Map.entry("timestamp", "a server whose values are old is reported as missing"),
           Map.entry("holt_winters", "use predict_linear or avg_over_time"),
           Map.entry("histogram_count", USE_BUCKETS),
           Map.entry("histogram_sum", USE_BUCKETS),
           Map.entry("histogram_avg", USE_BUCKETS),
-          Map.entry("histogram_fraction", USE_BUCKETS),
-          Map.entry("hour", NO_CALENDAR),
-          Map.entry("minute", NO_CALENDAR),
-          Map.entry("day_of_week", NO_CALENDAR),
-          Map.entry("day_of_month", NO_CALENDAR));
+          Map.entry("histogram_fraction", USE_BUCKETS));
 
   private Functions() {}
 
@@ -60,6 +55,9 @@ final class Functions {
     List<Syntax> given = call.operands();
     if (Shapes.isCallOf(call, "round") && given.size() == 1) {
       return List.of(given.get(0), new Syntax.Literal(call.column(), BigDecimal.ONE));
+    } else if (Calendar.has(call.function()) && given.isEmpty()) {
+      Syntax now = new Apply(call.column(), "time", List.of());
+      return List.of(new Apply(call.column(), "vector", List.of(now)));
     }
     int wanted = arityOf(call);
     if (given.size() != wanted) {
@@ -86,7 +84,8 @@ final class Functions {
       case "sort", "sort_desc", "absent_over_time" -> 1;
       case "histogram_quantile", "predict_linear" -> 2;
       case "label_replace" -> 5;
-      default -> overWindow(call) == null ? ofValues(call).parameters().size() : 1;
+      case "label_join" -> Math.max(3, call.operands().size());
+      default -> overWindow(call) == null && !Calendar.has(call.function()) ? ofValues(call).parameters().size() : 1;
     };
   }
 }

@@ -10,6 +10,9 @@ public enum Need {
   /** The query does not name the term, which only settles {@link Ties}. */
   WITNESS,
 
+  /** The term is no part of the formula. It counts the members whose windows are partial. */
+  PARTIAL,
+
   /**
    * The term is no part of the formula. It counts, by a label, the series of the servers that lack
    * the label. The query's groups are right only while none of those series has the label itself.

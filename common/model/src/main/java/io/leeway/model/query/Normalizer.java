@@ -1,5 +1,8 @@
 package io.leeway.model.query;
 
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
@@ -15,10 +18,15 @@ import java.util.Objects;
 
 /**
  * Rewrites an expression so that every series is inside a fleet-wide aggregate, and every such
- * aggregate lists its labels. What agents will evaluate is left as it is.
+ * aggregate lists its labels. Labels that the text does not tell are {@linkplain PackedLabels
+ * packed} into one, and a call that has the package's name unpacks them. What agents will evaluate is left as it is.
  */
 final class Normalizer {
   static final String BUCKETS = "_bucket";
+
+  /** Relays cannot work these out, unless a ranking is the whole expression. */
+  private static final List<Aggregate> NEED_EACH_SERIES =
+      List.of(Aggregate.TOPK, Aggregate.BOTTOMK, Aggregate.STDDEV, Aggregate.STDVAR);
 
   private final Schema schema;
 
@@ -26,17 +34,31 @@ final class Normalizer {
     this.schema = schema;
   }
 
-  Syntax normalize(Syntax syntax) {
+  /** Whether a ranking would give its leaders ranks, if it were the whole expression. */
+  static boolean mayRank(Reduce ranking, Schema schema) {
+    return !schema.manner().isAlert() && ranking.by().mode() == LabelChoice.Mode.ONLY;
+  }
+
+  Syntax normalizeWhole(Syntax syntax) {
+    if (Shapes.isCallOf(syntax, "sort") || Shapes.isCallOf(syntax, "sort_desc")) {
+      return normalizeWhole(Functions.argumentsOf((Apply) syntax).get(0));
+    }
+    List<String> labels = Shapes.labelsOf(syntax);
+    return syntax instanceof Reduce reduce
+            && reduce.aggregate().isRanking()
+            && labels != null
+            && !schema.manner().isAlert()
+        ? reduce.with(LabelChoice.only(labels), inside(reduce.operand()))
+        : normalize(syntax);
+  }
+
+  private Syntax normalize(Syntax syntax) {
     if (syntax instanceof Reduce reduce) {
       return aggregate(reduce);
     } else if (syntax instanceof Apply call) {
       return call(call);
     } else if (isUnaggregated(syntax)) {
       return byItsOwnLabels(syntax);
-    } else if (syntax instanceof Infix infix && matchesAcrossServers(infix)) {
-      throw infix.refusal(
-          "this matches the series of different servers: match on instance too, or put each side"
-              + " inside an aggregate");
     } else if (syntax instanceof Infix infix) {
       return infix.with(normalize(infix.left()), normalize(infix.right()));
     }
@@ -45,15 +67,35 @@ final class Normalizer {
 
   private Syntax aggregate(Reduce reduce) {
     List<String> labels = Shapes.labelsOf(reduce);
-    if (labels == null) {
+    LabelChoice by = labels == null ? reduce.by() : LabelChoice.only(labels);
+    Syntax operand = reduce.operand();
+    boolean isInnermost = Shapes.isPerServer(operand, schema);
+    if (NEED_EACH_SERIES.contains(reduce.aggregate())) {
+      return reduce.with(by, isInnermost ? packed(operand) : normalize(operand));
+    } else if (labels == null && (reduce.parameter() != null || reduce.zero() == Syntax.Zero.KEPT)) {
       throw reduce.refusal(
           "\"without\" keeps labels that cannot be known beforehand: list those to keep with \"by\"");
-    }
-    Syntax operand = reduce.operand();
-    if (reduce.aggregate() == Aggregate.SUM && operand instanceof Infix or && isOrZero(or)) {
+    } else if (labels == null && isInnermost) {
+      return unpacking(packing(reduce, List.of()));
+    } else if (labels != null && reduce.aggregate() == Aggregate.SUM && operand instanceof Infix or && isOrZero(or)) {
       return or.with(aggregate(reduce.with(reduce.by(), or.left())), or.right());
     }
-    return reduce.with(LabelChoice.only(labels), inside(operand));
+    return reduce.with(by, inside(operand));
+  }
+
+  /** Groups an aggregate that has {@code without} by a package of its labels, and some beside. */
+  private static Reduce packing(Reduce reduce, List<String> beside) {
+    int column = reduce.column();
+    List<Syntax> arguments = new ArrayList<>(List.of(reduce.operand()));
+    Stream.of(List.of(PackedLabels.NAME, ""), reduce.by().labels(), beside)
+        .flatMap(List::stream)
+        .forEach(text -> arguments.add(new Syntax.Text(column, text)));
+    List<String> keys = Stream.concat(Stream.of(PackedLabels.NAME), beside.stream()).toList();
+    return reduce.with(LabelChoice.only(keys), new Apply(column, "label_join", arguments));
+  }
+
+  private static Syntax unpacking(Syntax packed) {
+    return new Apply(packed.column(), PackedLabels.NAME, List.of(packed));
   }
 
   private static boolean isOrZero(Infix infix) {
@@ -71,11 +113,7 @@ final class Normalizer {
     int column = call.column();
     return switch (call.function()) {
       case "sort", "sort_desc" -> normalize(arguments.get(0));
-      case "histogram_quantile" ->
-          new Apply(
-              column,
-              call.function(),
-              List.of(arguments.get(0), addedAtOnce(normalize(withBuckets(arguments.get(1))))));
+      case "histogram_quantile" -> histogramQuantile(call, arguments.get(1));
       case "scalar" -> new Apply(column, "scalar", List.of(onlySeriesOf(arguments.get(0))));
       case "absent" -> absent(column, arguments.get(0), arguments.get(0));
       case "absent_over_time" ->
@@ -86,6 +124,21 @@ final class Normalizer {
               : new Apply(
                   column, call.function(), arguments.stream().map(this::normalize).toList());
     };
+  }
+
+  private Syntax histogramQuantile(Apply call, Syntax histogram) {
+    UnaryOperator<Syntax> quantileOf =
+        buckets -> new Apply(call.column(), call.function(), List.of(call.operands().get(0), buckets));
+    if (Shapes.isPerServer(call, schema)) {
+      return packed(call);
+    } else if (Shapes.isOfEachClassicHistogram(call)
+        && histogram instanceof Reduce sum
+        && sum.aggregate() == Aggregate.SUM
+        && sum.by().keeps(HistogramQuantile.EDGE)
+        && Shapes.isPerServer(sum.operand(), schema)) {
+      return unpacking(quantileOf.apply(packing(sum, List.of(HistogramQuantile.EDGE))));
+    }
+    return quantileOf.apply(addedAtOnce(normalize(withBuckets(histogram))));
   }
 
   /** As in PromQL, the result has the labels that the argument, if a selector, tests with "=". */
@@ -193,11 +246,6 @@ final class Normalizer {
         "this may merge histograms whose buckets differ: add them up in one sum by (le)");
   }
 
-  private boolean matchesAcrossServers(Infix infix) {
-    return infix.operands().stream()
-        .allMatch(side -> isUnaggregated(side) && Shapes.labelsOf(side) == null);
-  }
-
   private boolean isUnaggregated(Syntax syntax) {
     return Shapes.isPerServer(syntax, schema) && Shapes.hasUnaggregatedSeries(syntax);
   }
@@ -205,14 +253,17 @@ final class Normalizer {
   /** Each series is then a group of its own. */
   private static Syntax byItsOwnLabels(Syntax perServer) {
     List<String> labels = Shapes.labelsOf(perServer);
-    if (labels == null) {
-      throw perServer.refusal(
-          "this has a value for each series of each server: put it inside an aggregate, such as"
-              + " sum(...), max by (instance) (...) or topk(10, ...)");
-    }
+    return labels == null ? packed(perServer) : eachSeries(perServer, LabelChoice.only(labels));
+  }
+
+  private static Syntax packed(Syntax perServer) {
+    return unpacking(packing(eachSeries(perServer, LabelChoice.ALL), List.of()));
+  }
+
+  private static Reduce eachSeries(Syntax perServer, LabelChoice by) {
     // An agent does not take the max without () of two series with equal labels, so none are added.
     Syntax distinct =
         new Reduce(perServer.column(), Aggregate.MAX, null, LabelChoice.ALL, perServer);
-    return new Reduce(perServer.column(), Aggregate.SUM, null, LabelChoice.only(labels), distinct);
+    return new Reduce(perServer.column(), Aggregate.SUM, null, by, distinct);
   }
 }

@@ -80,7 +80,7 @@ public record Query(
   }
 
   private Query compiled(Schema schema, boolean wasStored) {
-    return schema.equals(expression.schema())
+    return schema.in(manner()).equals(expression.schema())
         ? this
         : QuerySyntaxException.at(
             1, () -> new QueryParser(toString(), true).query(wasStored, schema));
@@ -99,13 +99,18 @@ public record Query(
   }
 
   private boolean hasLostItsZero(Syntax.Reduce count) {
-    if (count.zero() != Syntax.Zero.COMPARED || !expression.isAnswerable()) {
+    if (count.zero() != Syntax.Zero.COMPARED || !expression.isAnswerable()
+        || Splitter.isAlertOnEachServer(expression.syntax(), expression.schema())) {
       return false;
     }
     Syntax unmarked =
         ZeroCounts.marked(
             expression.syntax(), it -> it.column() == count.column(), Syntax.Zero.SHOWN);
     return !Splitter.split(unmarked, expression.schema()).formula().equals(expression.formula());
+  }
+
+  public Manner manner() {
+    return expression.schema().manner();
   }
 
   public Query withoutTolerance() {
@@ -171,6 +176,7 @@ public record Query(
   public boolean meansTheSameAs(Query other) {
     return expression.toString().equals(other.expression.toString())
         && Objects.equals(alert, other.alert)
+        && manner().equals(other.manner())
         && (alert == null || tolerance.equals(other.tolerance));
   }
 
@@ -183,10 +189,11 @@ public record Query(
     return expression
             .syntax()
             .asOperand(isCompared ? Syntax.Precedence.COMPARISON : Syntax.Precedence.OR)
-        + (alert == null ? "" : alert.clauses())
+        + (alert == null ? "" : alert.clauses(isCompared || Shapes.isCondition(expression.syntax())))
         + " "
         + bound
         + tolerate
+        + manner().clause()
         + every
         + estimates;
   }

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  * Reads a query: PromQL, and then Leeway's clauses. Only an alert may leave out its bound.
  *
  * <pre>
- * query     = expression ["for" time] [bound] [tolerance] ["every" time] ["without" "estimates"]
- *             [schema]
+ * query     = expression ["for" time] ["keep_firing_for" time] [bound] [tolerance] [allowed]
+ *             ["every" time] ["without" "estimates"] [schema]
+ * allowed   = "allow" allowance {"," allowance}
+ * allowance = "partial" "windows" | "no" "series"
  * bound     = ("within" | "width") amount ["or" amount]
  * tolerance = "tolerate" amount ["or" amount] ["missing"]
  * amount    = number ["%"]
@@ -62,26 +64,28 @@ final class QueryParser {
    * @param given the schema to use, or null for the one that the text has
    */
   Query query(boolean wasStored, @Nullable Schema given) {
-    Syntax syntax = ZeroCounts.markCompared(expressions.expression());
-    long forUs = forUs(syntax);
-    Bound bound = bound(syntax, null);
+    Syntax written = expressions.expression();
+    boolean isAlert = Shapes.isCondition(written) || cursor.seesKeyword("for");
+    Syntax syntax = ZeroCounts.markCompared(written, isAlert);
+    long forUs = waitUs("for");
+    long keepUs = isAlert ? waitUs("keep_firing_for") : 0;
+    Bound bound = bound(syntax, isAlert ? boundOfAlert(syntax) : null);
     Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : Tolerance.NONE;
-    long everyUs = cursor.takeKeyword("every") ? timeUs(LONGEST_TIME, "an hour") : Query.EVERY_BEAT;
-    boolean withoutEstimates = cursor.takeKeyword("without");
-    if (withoutEstimates && !cursor.takeKeyword("estimates")) {
-      throw cursor.expected("\"estimates\"");
-    }
-    Schema schema = fitted(given == null ? schema() : given, syntax);
-    return finish(
-        syntax, schema, new Clauses(forUs, bound, tolerance, everyUs, withoutEstimates), wasStored);
+    Manner manner = manner(isAlert);
+    long everyUs = cursor.takeKeyword("every") ? everyUs() : Query.EVERY_BEAT;
+    boolean withoutEstimates = takeWords("without", "estimates");
+    Schema schema = fitted(given == null ? schema() : given, syntax, manner);
+    Clauses clauses = new Clauses(forUs, keepUs, bound, tolerance, everyUs, withoutEstimates);
+    return finish(syntax, schema, clauses, wasStored);
   }
 
-  /** Reads the whole text as a question: {@code expression [bound] [tolerance]}. */
+  /** Reads the whole text as a question: {@code expression [bound] [tolerance] [allowed]}. */
   Query question() {
-    Syntax syntax = ZeroCounts.markCompared(expressions.expression());
+    Syntax syntax = ZeroCounts.markCompared(expressions.expression(), false);
     boolean hasIrate = syntax.parts().anyMatch(part -> Shapes.isCallOf(part, "irate"));
     Bound bound = bound(syntax, hasIrate ? IRATE_BOUND : QUESTION_BOUND);
     Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : QUESTION_TOLERANCE;
+    Manner manner = manner(Shapes.isCondition(syntax));
     int column = cursor.column();
     if (cursor.takeKeyword("for") || cursor.takeKeyword("every")) {
       throw new QuerySyntaxException(
@@ -89,13 +93,13 @@ final class QueryParser {
     }
     return finish(
         syntax,
-        fitted(Schema.GAUGES, syntax),
-        new Clauses(0, bound, tolerance, Query.EVERY_BEAT, true),
+        fitted(Schema.GAUGES, syntax, manner),
+        new Clauses(0, 0, bound, tolerance, Query.EVERY_BEAT, true),
         false);
   }
 
   private record Clauses(
-      long forUs, Bound bound, Tolerance tolerance, long everyUs, boolean withoutEstimates) {}
+      long forUs, long keepUs, Bound bound, Tolerance tolerance, long everyUs, boolean withoutEstimates) {}
 
   private Query finish(Syntax syntax, Schema schema, Clauses clauses, boolean wasStored) {
     if (!cursor.atEnd()) {
@@ -104,11 +108,15 @@ final class QueryParser {
     Threshold threshold;
     Expression expression;
     try {
+      boolean isOnEachServer = Splitter.isAlertOnEachServer(syntax, schema);
       threshold =
-          Splitter.isAlertOnEachServer(syntax, schema) || !Ties.witnessesOf(syntax).isEmpty()
+          isOnEachServer || !Ties.witnessesOf(syntax).isEmpty()
               ? null
               : Constants.thresholdOf(syntax);
-      expression = Splitter.split(threshold == null ? syntax : syntax.operands().get(0), schema);
+      expression =
+          isOnEachServer
+              ? Splitter.splitForEachServer(syntax, schema)
+              : Splitter.split(threshold == null ? syntax : syntax.operands().get(0), schema);
     } catch (QuerySyntaxException refusal) {
       Syntax series =
           syntax.parts().filter(Syntax.Series.class::isInstance).findFirst().orElse(syntax);
@@ -118,10 +126,8 @@ final class QueryParser {
       threshold = null;
       expression = Terms.unanswerable(syntax, schema, first.metric());
     }
-    Alert alert = Shapes.isCondition(syntax) ? new Alert(threshold, clauses.forUs()) : null;
-    if (alert != null && expression.isRanking()) {
-      throw syntax.refusal("a ranking cannot be an alert: use max, min or count instead");
-    }
+    Alert alert =
+        schema.manner().isAlert() ? new Alert(threshold, clauses.forUs(), clauses.keepUs()) : null;
     return new Query(
         expression,
         alert,
@@ -139,14 +145,49 @@ final class QueryParser {
     return selector;
   }
 
-  private long forUs(Syntax syntax) {
-    int column = cursor.column();
-    if (!cursor.takeKeyword("for")) {
-      return 0;
-    } else if (!Shapes.isCondition(syntax)) {
-      throw new QuerySyntaxException(column, "\"for\" must follow a condition, such as \"> 5\"");
+  Syntax loneExpression() {
+    Syntax syntax = expressions.expression();
+    if (!cursor.atEnd()) {
+      throw cursor.expected("the end of the expression");
     }
-    return timeUs(LONGEST_FOR, "a week");
+    return syntax;
+  }
+
+  private long waitUs(String keyword) {
+    if (!cursor.takeKeyword(keyword)) {
+      return 0;
+    }
+    int column = cursor.column();
+    Duration time = cursor.durationOrZero();
+    return time.isZero() ? 0 : checkedUs(column, time, LONGEST_FOR, "a week");
+  }
+
+  private long everyUs() {
+    return checkedUs(cursor.column(), cursor.duration(), LONGEST_TIME, "an hour");
+  }
+
+  private Manner manner(boolean isAlert) {
+    boolean partialWindows = false;
+    boolean noSeries = false;
+    for (boolean more = cursor.takeKeyword("allow"); more; more = cursor.takeSymbol(",")) {
+      if (takeWords("partial", "windows")) {
+        partialWindows = true;
+      } else if (isAlert && takeWords("no", "series")) {
+        noSeries = true;
+      } else {
+        throw cursor.expected("\"partial windows\", or in an alert \"no series\"");
+      }
+    }
+    return new Manner(isAlert, partialWindows, noSeries);
+  }
+
+  /** Takes two words, of which the second must follow if the first comes. */
+  private boolean takeWords(String first, String second) {
+    boolean present = cursor.takeKeyword(first);
+    if (present && !cursor.takeKeyword(second)) {
+      throw cursor.expected('"' + second + '"');
+    }
+    return present;
   }
 
   private Schema schema() {
@@ -165,16 +206,17 @@ final class QueryParser {
   }
 
   /** Drops from a schema what makes no difference to this text, so that equal queries are equal. */
-  private static Schema fitted(Schema schema, Syntax syntax) {
+  private static Schema fitted(Schema schema, Syntax syntax, Manner manner) {
     boolean hasTwoForms =
-        Shapes.isCondition(syntax)
+        manner.isAlert()
             && !Shapes.hasUnaggregatedSeries(syntax)
             && Shapes.isPerServer(syntax, Schema.SERIES);
     boolean replacesId = syntax.parts().anyMatch(part -> Shapes.replaces(part, Schema.ID));
     return new Schema(
         schema.isDeclared() && !replacesId,
         hasTwoForms && schema.isOfSeries(),
-        schema.sharedLabel());
+        schema.sharedLabel(),
+        manner);
   }
 
   private Bound bound(Syntax syntax, @Nullable Bound unlessGiven) {
@@ -183,11 +225,13 @@ final class QueryParser {
       Bound bound = amounts(syntax.parts().anyMatch(QueryParser::isCount));
       return endToEnd ? new Bound(bound.absolute() / 2, bound.relative() / 2) : bound;
     }
-    if (unlessGiven != null) {
-      return unlessGiven;
-    } else if (!Shapes.isCondition(syntax)) {
+    if (unlessGiven == null) {
       throw cursor.expected("a bound, such as \"within 1%\", \"within 0.5\" or \"width 1\"");
     }
+    return unlessGiven;
+  }
+
+  private static Bound boundOfAlert(Syntax syntax) {
     Threshold threshold = Constants.thresholdOf(syntax);
     BigDecimal level = BigDecimal.valueOf(threshold == null ? 0 : threshold.level()).abs();
     return new Bound(level.multiply(ALERT_SHARE).doubleValue(), ALERT_SHARE.doubleValue());
@@ -244,9 +288,7 @@ final class QueryParser {
         && amount.compareTo(BigDecimal.valueOf(most)) <= 0;
   }
 
-  private long timeUs(Duration longest, String inWords) {
-    int column = cursor.column();
-    Duration time = cursor.duration();
+  private static long checkedUs(int column, Duration time, Duration longest, String inWords) {
     if (time.compareTo(SHORTEST_TIME) < 0 || time.compareTo(longest) > 0) {
       throw new QuerySyntaxException(column, "a time must be between 200ms and " + inWords);
     }

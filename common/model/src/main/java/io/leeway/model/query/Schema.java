@@ -4,15 +4,17 @@ import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Texts;
 
 /**
- * All that a query is compiled from, besides its text. No server plays a part in it.
+ * All that an expression is compiled from, besides its own text. No server plays a part in it.
  *
  * @param isDeclared whether all the query's metrics are declared
  * @param listsOffenders whether a condition on a plain aggregate by server lists only the servers
  *     for which it holds. That is chosen when the query is put, so that its pages keep their labels
  * @param sharedLabel the label by which its terms are {@linkplain Pick shared}, or empty. That too
  *     is chosen when it is put, so that no other query's coming or going changes its terms
+ * @param manner what the query's clauses say. The parser always sets it from those
  */
-public record Schema(boolean isDeclared, boolean listsOffenders, String sharedLabel) {
+public record Schema(
+    boolean isDeclared, boolean listsOffenders, String sharedLabel, Manner manner) {
   public static final Schema GAUGES = new Schema(true, false, "");
   public static final Schema SERIES = new Schema(false, true, "");
 
@@ -22,12 +24,20 @@ public record Schema(boolean isDeclared, boolean listsOffenders, String sharedLa
   /** A second name for that label in a query of declared metrics. Agents do not know it. */
   public static final String ID = "id";
 
+  public Schema(boolean isDeclared, boolean listsOffenders, String sharedLabel) {
+    this(isDeclared, listsOffenders, sharedLabel, Manner.PLAIN);
+  }
+
   public Schema withDeclared(boolean declared) {
-    return new Schema(declared, listsOffenders, sharedLabel);
+    return new Schema(declared, listsOffenders, sharedLabel, manner);
   }
 
   Schema sharing(String label) {
-    return new Schema(isDeclared, listsOffenders, label);
+    return new Schema(isDeclared, listsOffenders, label, manner);
+  }
+
+  Schema in(Manner other) {
+    return new Schema(isDeclared, listsOffenders, sharedLabel, other);
   }
 
   /** Returns whether it is written with the word "series". */

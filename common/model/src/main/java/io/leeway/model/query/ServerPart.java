@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import io.leeway.protocol.expression.LabelJoin;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;
@@ -193,8 +194,11 @@ final class ServerPart {
       List<String> texts = Functions.textsOf(call);
       return new LabelReplace(
           of(arguments.get(0)), texts.get(0), texts.get(1), texts.get(2), texts.get(3));
-    }
-    if (Shapes.isCallOf(call, "histogram_quantile")) {
+    } else if (Shapes.isCallOf(call, "label_join")) {
+      List<String> texts = Functions.textsOf(call);
+      return new LabelJoin(
+          of(arguments.get(0)), texts.get(0), texts.get(1), texts.subList(2, texts.size()));
+    } else if (Shapes.isCallOf(call, "histogram_quantile")) {
       return Call.of(
           Call.Function.HISTOGRAM_QUANTILE,
           new Constant(Constants.checkQuantile(arguments.get(0))),
@@ -214,6 +218,10 @@ final class ServerPart {
     if (gaugeLabels != null) {
       left.add(SeriesSelector.preferringGauge(gaugeLabels));
     }
-    return new SeriesSelector(series.metric(), left, series.offset());
+    SeriesSelector selector = new SeriesSelector(series.metric(), left, series.offset());
+    boolean looksBack = selector.looksBack() || !series.window().isZero();
+    return looksBack && schema.manner().allowsPartialWindows()
+        ? selector.allowingPartial()
+        : selector;
   }
 }

@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import io.leeway.protocol.expression.PackedLabels;
+import io.leeway.model.formula.Calendar;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
@@ -49,7 +51,7 @@ final class Shapes {
       return isOfEachClassicHistogram(syntax);
     }
     return !replaces(syntax, Schema.INSTANCE)
-        && !(syntax instanceof Apply call && FLEET_WIDE.contains(call.function()));
+        && !(syntax instanceof Apply call && (FLEET_WIDE.contains(call.function()) || Calendar.has(call.function())));
   }
 
   /** Returns true if every selector names the same server, and the result keeps that name. */
@@ -78,7 +80,7 @@ final class Shapes {
         .orElse("");
   }
 
-  private static boolean isOfEachClassicHistogram(Syntax quantile) {
+  static boolean isOfEachClassicHistogram(Syntax quantile) {
     return quantile.operands().size() == 2
         && labelsOf(quantile.operands().get(1)) == null
         && quantile
@@ -160,12 +162,16 @@ final class Shapes {
     };
   }
 
-  /** Whether it is a call of {@code label_replace} that sets this label. */
+  /** Whether it is a call of {@code label_replace} or {@code label_join} that sets this label. */
   static boolean replaces(Syntax syntax, String label) {
-    return isCallOf(syntax, "label_replace")
+    return relabels(syntax)
         && syntax.operands().size() > 1
         && syntax.operands().get(1) instanceof Syntax.Text target
         && target.value().equals(label);
+  }
+
+  static boolean relabels(Syntax syntax) {
+    return isCallOf(syntax, "label_replace") || isCallOf(syntax, "label_join");
   }
 
   /** The labels that its result has. Null if they depend on the series that servers have. */
@@ -174,12 +180,14 @@ final class Shapes {
       return keep(reduce.by(), labelsOf(reduce.operand()));
     } else if (syntax instanceof Infix infix) {
       return labelsOfResult(infix);
+    } else if (isCallOf(syntax, PackedLabels.NAME)) {
+      return null;
     } else if (isCallOf(syntax, "histogram_quantile") && syntax.operands().size() > 1) {
       LabelChoice allButEdge = LabelChoice.allBut(List.of(HistogramQuantile.EDGE));
       return keep(allButEdge, labelsOf(syntax.operands().get(1)));
     } else if (syntax instanceof Apply call && !call.operands().isEmpty()) {
       List<String> labels = labelsOf(call.operands().get(0));
-      boolean relabels = isCallOf(call, "label_replace") && call.operands().size() > 1;
+      boolean relabels = relabels(call) && call.operands().size() > 1;
       return relabels && call.operands().get(1) instanceof Syntax.Text target
           ? union(labels, List.of(target.value()))
           : labels;

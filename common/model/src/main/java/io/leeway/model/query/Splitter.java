@@ -1,5 +1,14 @@
 package io.leeway.model.query;
 
+import io.leeway.model.formula.Ranking;
+import io.leeway.model.formula.Calendar;
+import io.leeway.model.formula.Leaders;
+import io.leeway.model.formula.Join;
+import io.leeway.model.formula.Labels;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.Matching;
+import io.leeway.protocol.expression.PackedLabels;
+import io.leeway.protocol.expression.LabelChoice;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.formula.Arithmetic;
@@ -40,7 +49,7 @@ final class Splitter {
   /** The keys are those of the labels that could divide the members which these members lack. */
   private Splitter(Syntax syntax, Schema schema, List<String> keys) {
     this.schema = schema;
-    this.root = new Normalizer(schema).normalize(syntax);
+    this.root = new Normalizer(schema).normalizeWhole(syntax);
     List<String> named = Shapes.namedLabels(syntax);
     this.by = separableLabels(named);
     this.gaugeLabels =
@@ -53,26 +62,44 @@ final class Splitter {
 
   /** Throws {@link QuerySyntaxException}, which says what to write instead. */
   static Expression split(Syntax syntax, Schema schema) {
-    if (syntax.parts().noneMatch(Syntax.Series.class::isInstance)) {
-      throw syntax.refusal("a query must name a metric");
-    } else if (syntax.toString().contains("__name__")) {
-      throw syntax.refusal("__name__ is not a label here: write one query for each metric");
-    } else if (syntax.parts().anyMatch(Splitter::isNumberInPromql)) {
-      throw syntax.refusal("Inf and NaN are not supported: write a finite number");
-    } else if (isAlertOnEachServer(syntax, schema)) {
+    checkNames(syntax, schema);
+    if (!hasMetric(syntax)) {
+      return splitForGroup(syntax, schema, List.of(), List.of());
+    } else if (!schema.manner().isAlert() && Shapes.isPerServer(unsorted(syntax), schema) && Shapes.labelsOf(syntax) == null) {
       Terms terms = Terms.ofSeries(schema);
-      return terms.expression(syntax, terms.addOffenders(syntax, gaugeLabelsOf(syntax, schema)));
-    } else if (Shapes.isPerServer(unsorted(syntax), schema) && Shapes.labelsOf(syntax) == null) {
-      Terms terms = Terms.ofSeries(schema);
-      return terms.expression(syntax, terms.addListing(unsorted(syntax), Need.REQUIRED, null));
+      Formula listing = terms.addListing(unsorted(syntax), Need.REQUIRED, null);
+      terms.finish();
+      return terms.expression(syntax, listing);
     }
     Expression whole = splitForGroup(syntax, schema, List.of(), List.of());
-    if (whole.uses().stream().filter(use -> use.need() != Need.WITNESS).count() > MAX_TERMS) {
+    if (whole.uses().stream().filter(use -> use.need().compareTo(Need.WITNESS) < 0).count() > MAX_TERMS) {
       throw syntax.refusal("a query can have at most " + MAX_TERMS + " aggregates over servers");
     }
     // A server without labels may come at any time, so what it would be asked must be possible.
     whole.lacking(whole.by().stream().filter(Schema::mayBeOfEither).toList());
     return whole;
+  }
+
+  /** Splits an {@linkplain #isAlertOnEachServer alert on each server}. */
+  static Expression splitForEachServer(Syntax syntax, Schema schema) {
+    checkNames(syntax, schema);
+    Terms terms = Terms.ofSeries(schema);
+    Formula offenders = terms.addOffenders(syntax, gaugeLabelsOf(syntax, schema));
+    terms.finish();
+    return terms.expression(syntax, offenders);
+  }
+
+  private static void checkNames(Syntax syntax, Schema schema) {
+    String text = syntax.toString();
+    if (!hasMetric(syntax) && (Shapes.isScalar(syntax) || schema.manner().equals(Manner.PLAIN))) {
+      throw syntax.refusal("a query must name a metric");
+    } else if (text.contains("__name__")) {
+      throw syntax.refusal("__name__ is not a label here: write one query for each metric");
+    } else if (text.contains(PackedLabels.NAME) || text.contains(SeriesSelector.PARTIAL)) {
+      throw syntax.refusal("Leeway keeps __labels__ and __partial__ for its own use");
+    } else if (syntax.parts().anyMatch(Splitter::isNumberInPromql)) {
+      throw syntax.refusal("Inf and NaN are not supported: write a finite number");
+    }
   }
 
   /**
@@ -85,6 +112,7 @@ final class Splitter {
       Syntax syntax, Schema schema, List<String> keys, List<String> guarded) {
     Splitter splitter = new Splitter(syntax, schema, keys);
     Formula formula = splitter.formula(splitter.root, Need.REQUIRED);
+    splitter.terms.finish();
     if (!guarded.isEmpty()) {
       splitter.addGuards(guarded);
     }
@@ -93,7 +121,7 @@ final class Splitter {
 
   /** Whether it is a condition that agents judge, each for its own server. */
   static boolean isAlertOnEachServer(Syntax syntax, Schema schema) {
-    return Shapes.isCondition(syntax)
+    return schema.manner().isAlert()
         && Shapes.isPerServer(syntax, schema)
         && (schema.listsOffenders() || gaugeLabelsOf(syntax, schema) == null);
   }
@@ -141,11 +169,10 @@ final class Splitter {
   private Formula aggregate(Reduce reduce, Need need) {
     Aggregate aggregate = reduce.aggregate();
     List<String> keys = terms.keysAmong(reduce.by().labels());
-    if (aggregate.isRanking() && !reduce.equals(root)) {
-      throw reduce.refusal(
-          "a ranking must be the outermost part of a query: move the rest inside it");
-    } else if (aggregate == Aggregate.STDDEV || aggregate == Aggregate.STDVAR) {
-      throw reduce.refusal(aggregate + " over servers is not supported: use quantile, min and max");
+    LabelChoice kept = new LabelChoice(reduce.by().mode(), keys);
+    if (aggregate.isRanking() && !(reduce.equals(root) && Normalizer.mayRank(reduce, schema))) {
+      Ranking ranking = Terms.ranking(reduce, formula(reduce.operand(), need));
+      return new Leaders(ranking.k(), ranking.direction(), kept, ranking.operand());
     } else if (reduce.parameter() != null && !keys.isEmpty()) {
       throw refusalOfKey(reduce, keys.get(0));
     } else if (isInnermost(reduce)) {
@@ -157,7 +184,7 @@ final class Splitter {
     Formula operand = formula(reduce.operand(), need);
     return aggregate.isRanking()
         ? Terms.ranking(reduce, operand)
-        : new GroupAggregate(aggregate.onServer(), keys, operand);
+        : new GroupAggregate(aggregate.onServer(), kept, operand);
   }
 
   private Formula setOperation(Infix infix, Need need) {
@@ -169,7 +196,11 @@ final class Splitter {
     boolean mayLackRight =
         infix.operator() == Operator.UNLESS || (isFallback && hasMetric(infix.left()));
     Formula right = formula(infix.right(), mayLackRight ? Need.OPTIONAL : need);
-    return new SetOperation(infix.operator(), left, right, matchedLabels(infix, left, right));
+    LabelChoice matched =
+        Labels.areOpen(left.labels()) || Labels.areOpen(right.labels())
+            ? infix.matching().on()
+            : LabelChoice.only(matchedLabels(infix, left, right));
+    return new SetOperation(infix.operator(), left, right, matched);
   }
 
   private Formula arithmetic(Infix infix, Need need) {
@@ -179,8 +210,8 @@ final class Splitter {
     }
     Formula left = formula(infix.left(), need);
     Formula right = formula(infix.right(), need);
-    if (infix.operands().stream().noneMatch(Shapes::isScalar)) {
-      checkMatching(infix, left, right);
+    if (infix.operands().stream().noneMatch(Shapes::isScalar) && !isPlain(infix, left, right)) {
+      return join(infix, left, right);
     } else if (operator.kind() == Operator.Kind.FILTER && Shapes.isScalar(infix.left())) {
       // The result is the value of the series, on whichever side they are.
       return withTies(infix, new Arithmetic(operator.mirrored(), right, left));
@@ -198,8 +229,23 @@ final class Splitter {
     }
   }
 
-  /** Refuses what PromQL would answer with nothing, or with an error for some values. */
-  private static void checkMatching(Infix infix, Formula left, Formula right) {
+  /** Refuses an operator that matches on all labels, between groups that have different ones. */
+  private Formula join(Infix infix, Formula left, Formula right) {
+    if (infix.matching().equals(Matching.DEFAULT)
+        && !schema.manner().allowsNoSeries()
+        && !Labels.areOpen(left.labels())
+        && !Labels.areOpen(right.labels())) {
+      throw infix
+          .right()
+          .refusal(
+              "expected the same \"by\" on both sides; if the right side has fewer labels, write"
+                  + " on (its labels) group_left before it");
+    }
+    return new Join(infix.operator(), left, right, infix.matching());
+  }
+
+  /** Whether the labels alone show that each group has at most one partner, and gains no label. */
+  private static boolean isPlain(Infix infix, Formula left, Formula right) {
     List<String> matched = matchedLabels(infix, left, right);
     boolean matches =
         switch (infix.matching().cardinality()) {
@@ -207,21 +253,10 @@ final class Splitter {
           case GROUP_LEFT -> left.labels().containsAll(matched) && right.labels().equals(matched);
           case GROUP_RIGHT -> left.labels().equals(matched) && right.labels().containsAll(matched);
         };
-    if (!matches) {
-      throw infix
-          .right()
-          .refusal(
-              "expected the same \"by\" on both sides; if the right side has fewer labels, write"
-                  + " on (its labels) group_left before it");
-    }
-    for (String copied : infix.matching().copied()) {
-      if (!matched.contains(copied)
-          && (left.labels().contains(copied) || right.labels().contains(copied))) {
-        throw infix.refusal(
-            "the side that %s is to be copied from lacks it: leave it out of the list"
-                .formatted(copied));
-      }
-    }
+    List<String> all = requireNonNull(Shapes.union(left.labels(), right.labels()));
+    return matches
+        && !Labels.areOpen(all)
+        && infix.matching().copied().stream().filter(all::contains).allMatch(matched::contains);
   }
 
   private static List<String> matchedLabels(Infix infix, Formula left, Formula right) {
@@ -239,7 +274,12 @@ final class Splitter {
       case "scalar" -> orNaN(single(call, formula(arguments.get(0), need)));
       case "histogram_quantile" -> histogramQuantile(call, formula(arguments.get(1), need));
       case "label_replace" -> relabel(call, formula(arguments.get(0), need));
-      default -> mathFunction(call, need);
+      case PackedLabels.NAME -> new Formula.Unpack(formula(arguments.get(0), need));
+      case "label_join" -> throw call.refusal("write label_join inside the aggregate");
+      default ->
+          Calendar.has(call.function())
+              ? new Calendar(call.function(), formula(arguments.get(0), need))
+              : mathFunction(call, need);
     };
   }
 
@@ -252,7 +292,7 @@ final class Splitter {
 
   /** In PromQL, the scalar of no series is NaN. */
   private static Formula orNaN(Formula single) {
-    return new SetOperation(Operator.OR, single, new Formula.Fixed(Double.NaN), List.of());
+    return new SetOperation(Operator.OR, single, new Formula.Fixed(Double.NaN), LabelChoice.NONE);
   }
 
   private Formula histogramQuantile(Apply call, Formula buckets) {
@@ -329,9 +369,11 @@ final class Splitter {
     return true;
   }
 
-  /** An aggregate of aggregates is of series, since a gauge's sum is 0 even with no members. */
+  /** An aggregate of aggregates is of series, and so is an alert that allows none, since a gauge's sum is 0 even with no members. */
   private boolean areAllOfGauges(Syntax normalized) {
     return schema.isDeclared()
+        && !schema.manner().allowsNoSeries()
+        && hasMetric(normalized)
         && fleetParts(normalized)
             .filter(Reduce.class::isInstance)
             .map(Reduce.class::cast)

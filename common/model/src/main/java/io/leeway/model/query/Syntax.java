@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A PromQL expression as it was written. Its {@code toString} is its canonical text. */
 public sealed interface Syntax {
+  /** Reads an expression that has no clauses. Throws {@link QuerySyntaxException}. */
+  static Syntax parse(String text) {
+    return QuerySyntaxException.at(1, () -> new QueryParser(text, false).loneExpression());
+  }
+
   /** Where it starts in the query's text, counting from 1. */
   int column();
 

@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import java.time.Duration;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.HistogramCells;
@@ -80,15 +81,31 @@ final class Terms {
 
   /** Stands in for an expression that cannot be split. It has the members of one metric. */
   static Expression unanswerable(Syntax syntax, Schema schema, String metric) {
-    Aggregation any = Aggregation.of(Aggregation.Function.GROUP, SeriesSelector.of(metric));
     Terms terms = ofSeries(schema);
-    Term term = new Term(Reduction.MAX, any, new Selector(List.of()));
-    terms.leaf(term, new Expression.Use(Aggregate.GROUP, Need.REQUIRED), List.of());
+    terms.addAnySeries(metric, new Selector(List.of()), Need.REQUIRED);
     return terms.expression(syntax, UNKNOWN);
   }
 
   List<String> keysAmong(List<String> labels) {
     return labels.stream().filter(label -> !by.contains(label)).toList();
+  }
+
+  /** Adds the terms that follow those of the formula, and come before any guard. */
+  void finish() {
+    if (terms.isEmpty()) {
+      // An answer is made when its terms are in, so even a constant needs one.
+      Matcher nobody = new Matcher(Schema.INSTANCE, Matcher.Operator.EQUALS, "");
+      addAnySeries("up", new Selector(List.of(nobody)), Need.OPTIONAL);
+    } else if (schema.manner().allowsPartialWindows()) {
+      for (Term count : PartialWindows.countsFor(terms)) {
+        leaf(count, new Expression.Use(Aggregate.COUNT, Need.PARTIAL), List.of());
+      }
+    }
+  }
+
+  private void addAnySeries(String metric, Selector members, Need need) {
+    Aggregation any = Aggregation.of(Aggregation.Function.GROUP, SeriesSelector.of(metric));
+    leaf(new Term(Reduction.MAX, any, members), new Expression.Use(Aggregate.GROUP, need), List.of());
   }
 
   Expression expression(Syntax syntax, Formula formula) {
@@ -163,7 +180,10 @@ final class Terms {
    */
   Formula addOffenders(Syntax condition, @Nullable List<String> labelsForGauge) {
     Formula formula = addListing(condition, Need.OPTIONAL, labelsForGauge);
-    for (Syntax judged : alternativesOf(ServerPart.withoutFilters(condition))) {
+    if (schema.manner().allowsNoSeries()) {
+      return formula;
+    }
+    for (Syntax judged : alternativesOf(judgedBy(condition))) {
       Term count =
           new ServerPart(judged, schema, labelsForGauge)
               .term(Reduction.SUM, Aggregation.Function.COUNT, List.of());
@@ -184,7 +204,8 @@ final class Terms {
 
   private Formula leaf(Term term, Expression.Use use, List<String> labels) {
     terms.add(new Term(term.reduction(), term.expression(), term.selector(), gaugeLabels));
-    uses.add(use);
+    boolean mayLack = use.need() == Need.REQUIRED && schema.manner().allowsNoSeries();
+    uses.add(mayLack ? new Expression.Use(use.aggregate(), Need.OPTIONAL) : use);
     return new Formula.Leaf(terms.size() - 1, labels);
   }
 
@@ -216,6 +237,15 @@ final class Terms {
     return condition instanceof Infix infix
         && (infix.operator().symbol().startsWith("<")
             || (infix.operator().kind() != Operator.Kind.FILTER && isDownward(infix.left())));
+  }
+
+  /** An alert that is no condition has series to judge if its first selector has any. */
+  private static Syntax judgedBy(Syntax alert) {
+    if (Shapes.isCondition(alert)) {
+      return ServerPart.withoutFilters(alert);
+    }
+    Series first = (Series) alert.parts().filter(Series.class::isInstance).findFirst().orElseThrow();
+    return new Series(first.column(), first.metric(), first.selector(), Duration.ZERO, Duration.ZERO);
   }
 
   private static List<Syntax> alternativesOf(Syntax syntax) {

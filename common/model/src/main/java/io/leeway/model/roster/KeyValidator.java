@@ -1,5 +1,12 @@
 package io.leeway.model.roster;
 
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
+import io.leeway.protocol.expression.PackedLabels;
+import io.leeway.protocol.expression.LabelJoin;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.query.Schema;
@@ -33,6 +40,8 @@ public final class KeyValidator {
     for (ServerExpression part : expression.parts()) {
       if (part instanceof LabelReplace replace) {
         replaced.add(replace.target());
+      } else if (part instanceof LabelJoin join) {
+        replaced.add(join.target());
       }
     }
   }
@@ -85,14 +94,30 @@ public final class KeyValidator {
   private boolean areGroupsOf(
       Zone zone, Positions sources, List<String> labels, Rows rows, int row) {
     for (int index = 0; index < labels.size(); index++) {
-      Set<String> allowed = valuesOf(labels.get(index), zone, sources);
+      Predicate<String> allowed = testOf(labels.get(index), zone, sources);
       for (int cell = rows.start(row); allowed != null && cell < rows.end(row); cell++) {
-        if (rows.possibly(cell) > 0 && !allowed.contains(rows.keyOf(cell).values().get(index))) {
+        if (rows.possibly(cell) > 0 && !allowed.test(rows.keyOf(cell).values().get(index))) {
           return false;
         }
       }
     }
     return true;
+  }
+
+  /** Returns a test of the values that a label can have on these sources, or null if any will do. */
+  private @Nullable Predicate<String> testOf(String label, Zone zone, Positions sources) {
+    if (!label.equals(PackedLabels.NAME)) {
+      Set<String> values = valuesOf(label, zone, sources);
+      return values == null ? null : values::contains;
+    }
+    Map<String, Optional<Set<String>>> allowed = new HashMap<>();
+    BiPredicate<String, String> mayHave =
+        (name, value) ->
+            allowed
+                .computeIfAbsent(name, first -> Optional.ofNullable(valuesOf(name, zone, sources)))
+                .map(values -> values.contains(value))
+                .orElse(true);
+    return packed -> areLabels(PackedLabels.unpack(packed), mayHave);
   }
 
   /** Returns the values that a label can have on these sources, or null if it can have any. */
@@ -117,19 +142,30 @@ public final class KeyValidator {
     }
     boolean valid = key.size() == by.size();
     for (int index = 0; valid && index < key.size(); index++) {
-      valid = mayHave(server, by.get(index), key.get(index));
+      valid =
+          by.get(index).equals(PackedLabels.NAME)
+              ? areLabelsOf(server, PackedLabels.unpack(key.get(index)))
+              : mayHave(server, by.get(index), key.get(index));
     }
     return valid;
   }
 
+  private boolean areLabelsOf(Member server, @Nullable List<String> pairs) {
+    return areLabels(pairs, (name, value) -> mayHave(server, name, value));
+  }
+
   /** Names must rise and values must not be empty, or two keys could stand for one series. */
-  private boolean areLabelsOf(Member server, List<String> pairs) {
+  private static boolean areLabels(
+      @Nullable List<String> pairs, BiPredicate<String, String> mayHave) {
+    if (pairs == null) {
+      return false;
+    }
     boolean valid = pairs.size() % 2 == 0;
     for (int index = 0; valid && index < pairs.size(); index += 2) {
       String name = pairs.get(index);
       String value = pairs.get(index + 1);
       boolean rises = index == 0 || pairs.get(index - 2).compareTo(name) < 0;
-      valid = rises && !value.isEmpty() && mayHave(server, name, value);
+      valid = rises && !value.isEmpty() && mayHave.test(name, value);
     }
     return valid;
   }

@@ -54,7 +54,11 @@ class FormulaTest {
           "or on (a)",
           "/ on (a) group_left ()",
           "- on () group_right ()",
-          "> on () group_left ()");
+          "> on () group_left ()",
+          "* on (a)",
+          "< ignoring (a)",
+          "+ on (a) group_left (b)",
+          "== on (b) group_right (a)");
 
   private static final List<String> FUNCTIONS =
       List.of(
@@ -65,6 +69,10 @@ class FormulaTest {
           "avg(%s)",
           "count(%s)",
           "count by (b) (%s)",
+          "topk(2, %s)",
+          "bottomk by (a) (1, %s)",
+          "stddev(%s)",
+          "stdvar by (a) (%s)",
           "abs(%s)",
           "sqrt(%s)",
           "clamp_min(%s, 1)",

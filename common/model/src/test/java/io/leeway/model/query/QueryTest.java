@@ -53,6 +53,9 @@ class QueryTest {
       count(m > 5) > 2 for 1.5s within 1       | count(m > 5) > 2 for 1500ms within 1
           sum(m) within 1 tolerate 3 every 1s      | sum(m) within 1 tolerate 3 missing every 1000ms
           max(m) > 0 tolerate 2 or 0.50% missing   | max(m) > 0 within 5% tolerate 0.5% or 2 missing
+      a unless b for 0m                        | a unless b for 0s within 5%
+      a > 0 for 0m keep_firing_for 1m          | a > 0 keep_firing_for 60s within 5%
+      a > 0 allow no series, partial windows   | a > 0 within 5% allow partial windows, no series
           sum(m) within 1 tolerate 0               | sum(m) within 1
       """)
   void hasOneCanonicalSpelling(String text, String canonical) {
@@ -74,7 +77,8 @@ class QueryTest {
       quantile(99, m) within 1        | 10 | write 0.99
       topk(2.5, m) within 1           | 6  | a whole number from 1 to 100
       sum(m) / sum(n) by (a) within 1 | 10 | the same "by" on both
-      topk(3, m) > 5                  | 1  | cannot be an alert
+      sum(m) within 1 allow no series | 23 | or in an alert
+      sum(m) > 1 allow partial        | 25 | expected "windows"
       max(m) > 5 for 10               | 18 | expected a unit
       max(m) > 5 for 2w               | 16 | between 200ms and a week
       max(m) within 1 every 2h        | 23 | between 200ms and an hour

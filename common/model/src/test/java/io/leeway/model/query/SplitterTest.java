@@ -81,6 +81,21 @@ class SplitterTest {
         sum(count(free < bool 1){site="a"})
         sum(count(errors > bool 0))
 
+      sum without (instance) (m) within 1
+        sum(sum by (__labels__) (label_join(m, "__labels__", "", "instance")))
+
+      absent(m) or m == 0
+        max(group(m))
+        sum(sum by (__labels__) (label_join(max without () (m == 0), "__labels__", "")))
+
+      free < 1 allow no series
+        bottomk(100, min without () (free < 1))
+
+      sum(rate(m{a="b"}[1s])) / sum(rate(m[1s])) within 1 allow partial windows
+        sum(sum(rate(m{__partial__!="no", a="b"}[1s])))
+        sum(sum(rate(m{__partial__!="no"}[1s])))
+        sum(group(m{__partial__="1000"} or (group(rate(m{__partial__!="no"}[1s])) < 0)))
+
       sort_desc(time() - {__name__="boot"}) within 1
         topk(100, max without () (time() - boot))
       """;
@@ -132,19 +147,15 @@ class SplitterTest {
       delimiter = '|',
       textBlock =
           """
-      sum without (instance) (m)                  | list those to keep with "by"
-      sum(m * on (device) n)                      | match on instance too
+      quantile without (instance) (0.5, m)        | list those to keep with "by"
       clamp(sum(m), 5, 1)                         | the lower limit first
-      m / sum(m)                                  | put it inside an aggregate
       max_over_time(sum(m)[1h:])                  | put the window on the metric
       rate(sum(m))                                | write it inside the aggregate
       sum(m[1m])                                  | a window needs a function
       sum(rate(m))                                | write rate(metric[1m])
       sum(rate(m[$interval]))                     | replace the dashboard's variable
-      sum(rate(m[2d]))                            | at most 24h
+      sum(rate(m[36d]))                           | at most 35d
       sum(m @ 5)                                  | use offset
-      stddev(m)                                   | use quantile, min and max
-      topk(3, m) * 8                              | move the rest inside it
       quantile by (disk) (0.5, m)                 | only by labels of servers
       quantile(0.5, sum by (disk) (m))            | use min, max or avg
       histogram_quantile(0.9, rate(m[1m])) | add up the buckets first
@@ -157,7 +168,9 @@ class SplitterTest {
       sum(m) or 0                                 | write vector(0)
       sum(m) ^ 2                                  | or inside an aggregate
       sum(hour())                                 | must name a metric
-      sum(m) for 5s                               | must follow a condition
+      sum by (__labels__) (m)                     | for its own use
+      sum(m{__partial__="5"})                     | for its own use
+      label_join(sum(m), "a", "", "b")            | inside the aggregate
       sum by (__name__) (m or n)                  | one query for each metric
       absent(m{a="x", a!="y"})                    | leave out the other tests of a
       histogram_quantile(0.9, sum(m_bucket))      | keep the buckets apart
@@ -167,7 +180,6 @@ class SplitterTest {
       histogram_quantile(0.9, max by (le) (sum by (le, a) (m)))       | in one sum by (le)
       histogram_quantile(0.9, sum by (le) (sum by (le, a) (m) * 2))   | in one sum by (le)
       histogram_quantile(0.9, sum by (le) (m) or sum by (le) (n))     | in one sum by (le)
-      sum by (a, b) (m) * ignoring (b) group_left (b) sum by (a) (n)  | leave it out of the list
       """)
   void whatCannotBeAnsweredIsRefusedWithWhatToWriteInstead(String text, String advice) {
     assertThatThrownBy(() -> ofSeries(text + " within 1"))

@@ -29,6 +29,11 @@ public record Order(
     List<MoveRule> rules,
     boolean twinned)
     implements Datagram {
+  /**
+   * This bit of the id says that the zone's roster lacks the source, so that no earlier run's
+   * samples count. It is in the id because an agent that does not know it just repeats it there.
+   */
+  public static final long SOURCE_IS_NEW = 1L << 32;
 
   public Order(
       String source,
@@ -40,6 +45,10 @@ public record Order(
       long id,
       List<MoveRule> rules) {
     this(source, incarnation, echo, timetable, offsetUs, enrolled, id, rules, false);
+  }
+
+  public boolean isToNewSource() {
+    return (id & SOURCE_IS_NEW) != 0;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.leeway.protocol.expression;
 
+import java.util.Optional;
 import static io.leeway.protocol.expression.Texts.require;
 import static java.util.stream.Collectors.joining;
 
@@ -17,9 +18,14 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
     implements ServerExpression {
 
   /** The most that a window and an offset may come to, together. */
-  public static final Duration LONGEST_HISTORY = Duration.ofHours(24);
+  public static final Duration LONGEST_HISTORY = Duration.ofDays(35);
+
+  /** The label by which selectors are marked for partial windows. */
+  public static final String PARTIAL = "__partial__";
 
   private static final String GAUGE = "__gauge__";
+  private static final LabelMatcher MAY_BE_PARTIAL =
+      new LabelMatcher(PARTIAL, LabelMatcher.Kind.NOT_EQUAL, "no");
   private static final Pattern SIMPLE_PATTERN = Pattern.compile("[\\w|:/.*+-]{0,100}");
   private static final String IF = "if";
 
@@ -27,7 +33,7 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
     Texts.checkName(metric);
     require(
         !offset.isNegative() && offset.compareTo(LONGEST_HISTORY) <= 0,
-        "an offset must be between 0s and 24h");
+        "an offset must be between 0s and 35d");
     offset = Duration.ofMillis(offset.toMillis());
     matchers =
         matchers.stream().distinct().sorted(Comparator.comparing(LabelMatcher::text)).toList();
@@ -44,6 +50,45 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
   public static LabelMatcher preferringGauge(List<String> labels) {
     String condition = Stream.concat(Stream.of(IF), labels.stream()).collect(joining(" "));
     return new LabelMatcher(GAUGE, LabelMatcher.Kind.NOT_EQUAL, condition);
+  }
+
+  /**
+   * Returns the same selector, whose window or offset may be partial on a new server. The mark is a
+   * test that every series passes, so an agent that does not know it waits for the window to fill.
+   */
+  public SeriesSelector allowingPartial() {
+    return with(MAY_BE_PARTIAL, offset);
+  }
+
+  public boolean allowsPartial() {
+    return matchers.contains(MAY_BE_PARTIAL);
+  }
+
+  /**
+   * Returns a selector of the same series as they are now, which has them only while looking so far
+   * back would be partial. The mark is a test that every series fails, so an agent that does not
+   * know it has none.
+   */
+  public SeriesSelector whilePartial(Duration reach) {
+    String millis = Long.toString(reach.toMillis());
+    return with(new LabelMatcher(PARTIAL, LabelMatcher.Kind.EQUAL, millis), Duration.ZERO);
+  }
+
+  /** Returns the time that was given to {@link #whilePartial}, if it was. */
+  public Optional<Duration> partialReach() {
+    return matchers.stream()
+        .filter(mark -> mark.label().equals(PARTIAL) && mark.value().matches("\\d{1,12}"))
+        .map(mark -> Duration.ofMillis(Long.parseLong(mark.value())))
+        .findFirst();
+  }
+
+  /** Returns the matchers but for the marks of partial windows. */
+  public List<LabelMatcher> tests() {
+    return matchers.stream().filter(matcher -> !matcher.label().equals(PARTIAL)).toList();
+  }
+
+  private SeriesSelector with(LabelMatcher mark, Duration ago) {
+    return new SeriesSelector(metric, Stream.concat(tests().stream(), Stream.of(mark)).toList(), ago);
   }
 
   /** Whether it {@linkplain #preferringGauge asks for the gauge} of a server with these labels. */

@@ -29,7 +29,8 @@ public final class ServerExpressionCodec {
     CALL,
     BINARY,
     AGGREGATION,
-    LABEL_REPLACE
+    LABEL_REPLACE,
+    LABEL_JOIN
   }
 
   private int partsLeft = MAX_PARTS;
@@ -70,6 +71,9 @@ public final class ServerExpressionCodec {
     } else if (expression instanceof Aggregation aggregation) {
       writeChoice(aggregation.by(), out.choice(Kind.AGGREGATION).choice(aggregation.function()));
       writePart(aggregation.operand(), out);
+    } else if (expression instanceof LabelJoin join) {
+      writePart(join.operand(), out.choice(Kind.LABEL_JOIN));
+      out.text(join.target()).text(join.separator()).texts(join.sources());
     } else {
       LabelReplace replace = (LabelReplace) expression;
       writePart(replace.operand(), out.choice(Kind.LABEL_REPLACE));
@@ -103,6 +107,7 @@ public final class ServerExpressionCodec {
           new Aggregation(in.choice(Aggregation.Function.values()), readChoice(in), readPart(in));
       case LABEL_REPLACE ->
           new LabelReplace(readPart(in), in.text(), in.text(), in.text(), in.text());
+      case LABEL_JOIN -> new LabelJoin(readPart(in), in.text(), in.text(), in.texts());
     };
   }
 
@@ -127,7 +132,7 @@ public final class ServerExpressionCodec {
   }
 
   private static Duration readDuration(WireReader in) {
-    return Duration.ofMillis(in.index());
+    return Duration.ofMillis(in.unsigned());
   }
 
   private static Matching readMatching(WireReader in) {

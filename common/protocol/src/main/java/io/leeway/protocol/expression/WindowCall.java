@@ -44,7 +44,7 @@ public record WindowCall(
   public WindowCall {
     Duration longest = SeriesSelector.LONGEST_HISTORY.minus(selector.offset());
     require(window.compareTo(Duration.ofSeconds(1)) >= 0, "a window must be at least 1s");
-    require(window.compareTo(longest) <= 0, "a window, with its offset, may be at most 24h");
+    require(window.compareTo(longest) <= 0, "a window, with its offset, may be at most 35d");
     require(Double.isFinite(horizonS), "predict_linear needs a finite number of seconds");
     window = Duration.ofMillis(window.toMillis());
     horizonS = function == Function.PREDICT_LINEAR ? horizonS : 0;

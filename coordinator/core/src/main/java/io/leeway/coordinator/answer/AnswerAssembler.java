@@ -1,5 +1,7 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.formula.Truth;
+import io.leeway.protocol.expression.PackedLabels;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
@@ -47,6 +49,11 @@ public final class AnswerAssembler {
     if (query.alert() == null) {
       return assemble(parts, Part::evaluation);
     }
+    if (parts.isEmpty() && query.manner().allowsNoSeries()) {
+      Result none = Result.ofUnlisted(Truth.FALSE, Truth.FALSE, Coverage.NONE);
+      AlertDecision clear = AlertDecision.of(AlertState.CLEAR, Basis.ALL);
+      return answer(none.withAlert(clear), List.of(), UnlistedAlerts.NONE);
+    }
     boolean hasData = hasData(parts);
     if (!hasData && expression.isOfGauges() && parts.stream().allMatch(this::hasAllLabels)) {
       // A sum of no members is 0, but that is more likely a mistake in the selector than good news.
@@ -80,7 +87,7 @@ public final class AnswerAssembler {
   public Answer withMembersOf(List<Part> disjoint, Answer answer) {
     Coverage once = coverageOf(disjoint);
     boolean tolerated = answer.result().coverage().tolerated();
-    Coverage coverage = new Coverage(once.members(), once.missing(), tolerated, once.excluded());
+    Coverage coverage = new Coverage(once.members(), once.missing(), tolerated, once.excluded(), once.partial());
     return answer(answer.result().withCoverage(coverage), answer.groups(), answer.unlisted());
   }
 
@@ -116,7 +123,7 @@ public final class AnswerAssembler {
 
   /** Whether every term that the query needs has data in some group. */
   private boolean hasData(List<Part> parts) {
-    boolean any = parts.stream().anyMatch(part -> !part.evaluation().values().isEmpty());
+    boolean any = standing.query().manner().allowsNoSeries() || parts.stream().anyMatch(part -> !part.evaluation().values().isEmpty());
     for (int term = 0; term < expression.uses().size(); term++) {
       int index = term;
       boolean has = parts.stream().anyMatch(part -> part.evaluation().hasData(index));
@@ -206,6 +213,7 @@ public final class AnswerAssembler {
     SortedMap<String, String> labels = value.labels().toMap();
     expression.labelsOfSeries().forEach(name -> labels.putIfAbsent(name, ""));
     expression.by().forEach(name -> labels.putIfAbsent(name, ""));
+    labels.remove(PackedLabels.NAME);
     labels.putAll(part.labels());
     return Collections.unmodifiableSortedMap(labels);
   }

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.query.Need;
+import io.leeway.model.query.Query;
 import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
@@ -12,9 +14,15 @@ import java.util.List;
  * @param tolerated whether no more are missing than the query tolerates; so true if none are
  * @param excluded how many selected sources are not members, because they are in maintenance or do
  *     not have the metric. For a formula it is the greatest of its terms'
+ * @param partial how many new members count with partial windows. It too is the greatest of a
+ *     formula's terms'
  */
-public record Coverage(int members, MissingMembers missing, boolean tolerated, int excluded) {
+public record Coverage(int members, MissingMembers missing, boolean tolerated, int excluded, int partial) {
   static final Coverage NONE = new Coverage(0, MissingMembers.NONE, true, 0);
+
+  public Coverage(int members, MissingMembers missing, boolean tolerated, int excluded) {
+    this(members, missing, tolerated, excluded, 0);
+  }
 
   static Coverage of(int members, MissingMembers missing, Tolerance tolerance) {
     return new Coverage(members, missing, tolerance.allows(missing.count(), members), 0);
@@ -29,20 +37,23 @@ public record Coverage(int members, MissingMembers missing, boolean tolerated, i
     List<MissingMembers> missing = new ArrayList<>(groups.size());
     boolean tolerated = true;
     int excluded = 0;
+    int partial = 0;
     for (Coverage group : groups) {
       members += group.members;
       missing.add(group.missing);
       tolerated &= group.tolerated;
       excluded += group.excluded;
+      partial += group.partial;
     }
-    return new Coverage(members, MissingMembers.ofDisjoint(missing), tolerated, excluded);
+    return new Coverage(members, MissingMembers.ofDisjoint(missing), tolerated, excluded, partial);
   }
 
   /**
    * Of a formula that has so many members in its terms together. A share must hold for each term
    * too, or a large denominator could hide that most of a numerator is missing.
    */
-  static Coverage ofTerms(List<Operand> terms, int inAny, Tolerance tolerance) {
+  static Coverage ofTerms(List<Operand> terms, int inAny, Query query) {
+    Tolerance tolerance = query.tolerance();
     if (terms.size() == 1) {
       return of(inAny, terms.get(0).missingMembers(), tolerance);
     }
@@ -50,10 +61,15 @@ public record Coverage(int members, MissingMembers missing, boolean tolerated, i
     terms.forEach(term -> ofEach.add(term.missingMembers()));
     MissingMembers missing = MissingMembers.ofOverlapping(ofEach, inAny);
     boolean tolerated = tolerance.allows(missing.count(), inAny);
-    for (Operand term : terms) {
+    int partial = 0;
+    for (int index = 0; index < terms.size(); index++) {
+      Operand term = terms.get(index);
+      if (query.expression().uses().get(index).need() == Need.PARTIAL) {
+        partial = Math.max(partial, term.countOfServers());
+      }
       tolerated &= tolerance.allows(term.missingMembers().count(), term.members());
     }
-    return new Coverage(inAny, missing, tolerated, 0);
+    return new Coverage(inAny, missing, tolerated, 0, partial);
   }
 
   /**

@@ -84,7 +84,7 @@ public final class Evaluation {
         IntStream.range(0, terms.size())
             .mapToObj(index -> Operand.of(terms.get(index), query.expression(), index))
             .toList();
-    Coverage coverage = Coverage.ofTerms(operands, members, query.tolerance());
+    Coverage coverage = Coverage.ofTerms(operands, members, query);
     return coverage.isComplete()
         ? unavailable(reason)
         : unavailable(reason).map(result -> result.withCoverage(coverage));

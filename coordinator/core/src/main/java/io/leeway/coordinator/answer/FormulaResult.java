@@ -81,7 +81,7 @@ final class FormulaResult {
     this.parts = expression.parts();
     // A part finds its labels by asking the parts inside it.
     meter.charge((long) parts.size() * parts.size() / 2);
-    this.coverage = Coverage.ofTerms(operands, members, query.tolerance());
+    this.coverage = Coverage.ofTerms(operands, members, query);
     this.overAll = evaluate(Operand::overAll, false);
     this.overReported = coverage.isComplete() ? overAll : evaluate(Operand::overReported, false);
     boolean hasBuckets = expression.hasHistogram() && !expression.isRanking();
@@ -189,7 +189,8 @@ final class FormulaResult {
     }
     // A condition can be decided without a value, as "a / b > 1 and b > 0" is where b is zero.
     boolean needsValue = expression.isOfGauges() && alert.threshold() != null;
-    if (needsValue || reported == null || condition.overTolerated() == Truth.UNKNOWN) {
+    boolean isDecidable = reported == null ? query.manner().allowsNoSeries() : !needsValue;
+    if (!isDecidable || condition.overTolerated() == Truth.UNKNOWN) {
       return new Value(labels, result, null);
     }
     Result open = measure(Range.ALL, null, List.of());

@@ -96,6 +96,13 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
         && use.need() == Need.REQUIRED;
   }
 
+  /** Returns the most that a term can have counted, if each server adds one to it or nothing. */
+  int countOfServers() {
+    KeyedSummary count = result.overReported();
+    int cell = count.find(Key.NONE);
+    return cell == count.rest() ? 0 : (int) Math.min(count.hi(cell), count.possibly(cell));
+  }
+
   int members() {
     return result.members();
   }

@@ -141,7 +141,7 @@ class PromqlFuzzTest {
     Map<StandingQuery, Question> accepted = new LinkedHashMap<>();
     for (int i = 0; i < QUERIES_PER_SEED; i++) {
       Question question = promql.next();
-      StandingQuery standing = cluster.put(question.text() + " within 5% or 0.05");
+      StandingQuery standing = cluster.put(question.text() + promql.clausesFor(question));
       if (standing == null) {
         count(Outcome.REFUSED);
       } else {

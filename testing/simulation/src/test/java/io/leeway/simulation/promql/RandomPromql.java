@@ -45,7 +45,7 @@ final class RandomPromql {
       return new Question(ranking + ", " + ranked + ")", ranked);
     }
     return new Question(
-        switch (random.count(0, 10)) {
+        switch (random.count(0, 13)) {
           case 0, 1 -> ofEachServer(depth);
           case 2 -> condition(ofEachServer(depth));
           case 3 -> condition(overServers(depth, labels()));
@@ -55,9 +55,43 @@ final class RandomPromql {
           }
           case 5 -> absence(depth);
           case 6 -> histogramQuantile(random.of(0.7) ? List.of() : labels());
+          case 11, 12, 13 -> withOpenLabels(depth);
           default -> overServers(depth, labels());
         },
         null);
+  }
+
+  /** Some questions are put as a rule file's alerts are. */
+  String clausesFor(Question question) {
+    String bound = " within 5% or 0.05";
+    return question.ranked() == null && random.of(0.2)
+        ? " for 0s" + bound + pick("", " allow no series", " allow partial windows, no series")
+        : bound;
+  }
+
+  /** An expression over several servers whose labels its text does not tell. */
+  private String withOpenLabels(int depth) {
+    String without = list(" without", with(labels(), "instance"));
+    if (depth == 0) {
+      return switch (random.count(0, 5)) {
+        case 0 -> join(ofEachServer(0), operator(), scalar(0));
+        case 1 -> "histogram_quantile(0.9, sum" + without + " (" + RandomFleet.HISTOGRAM + "))";
+        default -> aggregate(without, ofEachServer(random.count(0, 1)));
+      };
+    }
+    String operand = random.of(0.5) ? ofEachServer(depth - 1) : withOpenLabels(depth - 1);
+    List<String> on = labels();
+    return switch (random.count(0, 9)) {
+      case 0 -> ofEachValue(withOpenLabels(depth - 1));
+      case 1 -> aggregate(pick(without, list(" by", on)), withOpenLabels(depth - 1));
+      case 2, 3 -> manyToOne(operand, on, overServers(depth - 1, on));
+      case 4 -> join(operand, setOperator() + anyMatching(on), anything(depth - 1));
+      case 5 -> join(aggregate(without, operand), operator(), aggregate(without, operand));
+      case 6 -> relabelled(withOpenLabels(depth - 1), label());
+      case 7 -> join(pick("topk", "bottomk") + pick(without, list(" by", on)) + " (2, " + operand + ")", " *", "2");
+      case 8 -> "round(" + pick("stddev", "stdvar") + list(" by", on) + " (" + operand + "), 0.0009765625)";
+      default -> join("c{instance=\"s0\"}", operator() + " on (job)", "up{instance=\"s1\"}");
+    };
   }
 
   /** An expression whose series each come from one server, as a rule. */
@@ -72,7 +106,10 @@ final class RandomPromql {
     String operand = ofEachServer(depth - 1);
     return switch (random.count(0, 7)) {
       case 0, 1 -> ofEachValue(operand);
-      case 2 -> relabelled(operand, label());
+      case 2 ->
+          random.of(0.8)
+              ? relabelled(operand, label())
+              : "label_join(%s, \"%s\", \"-\", \"%s\", \"%s\")".formatted(operand, label(), label(), label());
       case 3 -> aggregate(list(" by", with(labels(), "instance")), operand);
       case 4 ->
           random.of(0.9)
@@ -202,7 +239,7 @@ final class RandomPromql {
   private String ofEachValue(String operand) {
     return switch (random.count(0, 5)) {
       case 0 ->
-          pick("abs", "ceil", "floor", "round", "sgn", "sqrt", "ln", "-", "sort")
+          pick("abs", "ceil", "floor", "round", "sgn", "sqrt", "ln", "-", "sort", "minute")
               + "("
               + operand
               + ")";

@@ -59,6 +59,7 @@ final class Facts {
       case "reported" -> covers(result.reported(), parseDouble(words[1]), parseDouble(words[1]));
       case "members" -> result.members() == Integer.parseInt(words[1]);
       case "excluded" -> result.coverage().excluded() == Integer.parseInt(words[1]);
+      case "partial" -> result.coverage().partial() == Integer.parseInt(words[1]);
       case "missing" ->
           result.missing() == rest.size() && result.missingSources().containsAll(rest);
       case "groups" -> answer.groups().size() == Integer.parseInt(words[1]);
