@@ -71,6 +71,15 @@ class PartialWindowTest extends StoreFixture {
   }
 
   @Test
+  void aWindowThatMayBePartialFillsBesideOneThatMayNot() {
+    ServerExpression mean = sum(partial(Function.AVG_OVER_TIME, 0));
+    scrape("x 5");
+    want(mean, over(Function.AVG_OVER_TIME, 100));
+    IntStream.range(0, 102).forEach(second -> scrape("x 5"));
+    assertThat(read(mean)).isEqualTo("5.0");
+  }
+
+  @Test
   void aNewServerThatHasLostSamplesWaitsToo() {
     store.onNewId();
     want(RATE);

@@ -59,6 +59,7 @@ final class Installation {
   private final Map<String, Server> servers = new HashMap<>();
   private final Map<String, Runnable> cuts = new HashMap<>();
   private final Map<String, List<Page.Line>> pages = new HashMap<>();
+  private final Set<String> scraped = new TreeSet<>();
   private final Set<String> notices = new TreeSet<>();
 
   Installation() {
@@ -104,7 +105,9 @@ final class Installation {
     servers.put(id, new Server(host, truth.values().open(id, nowUs()), new HashMap<>()));
     if (pages.containsKey(id)) {
       host.addInput();
-      world.timeline().every(PAGE_EVERY_US, () -> publish(id));
+      if (scraped.add(id)) {
+        world.timeline().every(PAGE_EVERY_US, () -> publish(id));
+      }
     }
     host.start();
     metrics.stream()
