@@ -1,12 +1,12 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.expression.LabelJoin;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.Constant;
+import io.leeway.protocol.expression.LabelJoin;
 import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.expression.Operator;

@@ -1,14 +1,14 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.expression.LabelJoin;
-import java.util.function.UnaryOperator;
 import io.leeway.protocol.expression.LabelReplace;
+import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.expression.Regex;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** {@code label_replace} or {@code label_join}. Series that end up with equal labels stay apart. */
 final class LabelReplaceNode extends Node {

@@ -1,8 +1,8 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.expression.WindowCall;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -347,8 +347,7 @@ final class SelectedSeries {
   private boolean isPartial() {
     return stages.length > 0
         && stages[0] instanceof PartialWindow
-        && (stages[0].isPartial()
-            || (stages.length > 1 && beganAtUs > sampledAtUs - lookBackUs()));
+        && (stages[0].isPartial() || (stages.length > 1 && beganAtUs > sampledAtUs - lookBackUs()));
   }
 
   /**

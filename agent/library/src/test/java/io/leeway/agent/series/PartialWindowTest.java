@@ -39,7 +39,8 @@ class PartialWindowTest extends StoreFixture {
     scrape("x " + (first + 30));
 
     assertIsCloseTo(partial(function, 0), expected, 1e-9);
-    assertThat(read(over(function, 100))).isEqualTo(function == Function.IRATE ? "10.0" : "WINDOW_FILLING");
+    assertThat(read(over(function, 100)))
+        .isEqualTo(function == Function.IRATE ? "10.0" : "WINDOW_FILLING");
   }
 
   @ParameterizedTest

@@ -1,8 +1,8 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
+import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;

@@ -69,7 +69,9 @@ public record Arithmetic(Operator operator, Formula left, Formula right, List<St
       case FILTER -> both.onlyIf(compare(operator, a, b));
       case BOOL -> both.withRange(compare(operator, a, b).asNumber());
       case ARITHMETIC, SET ->
-          givesNaN(operator, a, b) ? both.asNaN() : both.withRange(calculate(operator, a.range(), b.range()));
+          givesNaN(operator, a, b)
+              ? both.asNaN()
+              : both.withRange(calculate(operator, a.range(), b.range()));
     };
   }
 
@@ -88,7 +90,8 @@ public record Arithmetic(Operator operator, Formula left, Formula right, List<St
     return Truth.of(sample.range(), Operator.EQUAL, Range.exactly(0)) == Truth.TRUE;
   }
 
-  private static @Nullable Range calculate(Operator operator, @Nullable Range a, @Nullable Range b) {
+  private static @Nullable Range calculate(
+      Operator operator, @Nullable Range a, @Nullable Range b) {
     if (a == null || b == null) {
       return null;
     }

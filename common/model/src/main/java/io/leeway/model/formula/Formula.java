@@ -1,8 +1,8 @@
 package io.leeway.model.formula;
 
-import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.LabelReplace;
+import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.expression.Regex;
 import io.leeway.protocol.number.Range;
 import java.util.HashMap;
@@ -57,7 +57,9 @@ public sealed interface Formula
   /** Only {@link #evaluate} calls this. */
   Vector compute(Inputs inputs);
 
-  /** The names of the labels that its groups may have, sorted. They may be {@link Labels#areOpen}. */
+  /**
+   * The names of the labels that its groups may have, sorted. They may be {@link Labels#areOpen}.
+   */
   List<String> labels();
 
   List<Formula> operands();

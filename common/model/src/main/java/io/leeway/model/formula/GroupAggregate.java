@@ -1,12 +1,12 @@
 package io.leeway.model.formula;
 
-import static java.util.Objects.requireNonNullElse;
-import io.leeway.protocol.expression.RangeFunctions;
-import io.leeway.protocol.expression.Call;
-import io.leeway.protocol.expression.LabelChoice;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Call;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.RangeFunctions;
 import io.leeway.protocol.number.Range;
 import java.util.List;
 
@@ -93,7 +93,8 @@ public record GroupAggregate(Aggregation.Function function, LabelChoice by, Form
     }
     return function == Aggregation.Function.STDVAR
         ? variance
-        : requireNonNullElse(RangeFunctions.apply(Call.Function.SQRT, variance, List.of()), Range.ALL);
+        : requireNonNullElse(
+            RangeFunctions.apply(Call.Function.SQRT, variance, List.of()), Range.ALL);
   }
 
   private static Range square(Range value) {

@@ -1,26 +1,25 @@
 package io.leeway.model.formula;
 
-import java.util.stream.IntStream;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Matching.Cardinality;
 import io.leeway.protocol.expression.Operator;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An operator between groups that are paired by any of PromQL's matchings. {@link Arithmetic} is
- * the quicker way for operands whose labels make the pairs obvious. Prometheus fails a query in which a
- * group has several partners, or two results have equal labels. So nothing is known while that may
- * be so, as it may while either side has unlisted groups.
+ * the quicker way for operands whose labels make the pairs obvious. Prometheus fails a query in
+ * which a group has several partners, or two results have equal labels. So nothing is known while
+ * that may be so, as it may while either side has unlisted groups.
  */
 public record Join(Operator operator, Formula left, Formula right, Matching matching)
     implements Formula {
@@ -64,7 +63,8 @@ public record Join(Operator operator, Formula left, Formula right, Matching matc
       Formula plainer = Labels.areOpen(left.labels()) ? right : left;
       return Labels.namesKept(matching.on(), plainer.labels());
     }
-    return Stream.concat((isMirrored() ? right : left).labels().stream(), matching.copied().stream())
+    return Stream.concat(
+            (isMirrored() ? right : left).labels().stream(), matching.copied().stream())
         .distinct()
         .sorted()
         .toList();

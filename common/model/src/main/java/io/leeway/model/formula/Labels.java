@@ -1,7 +1,7 @@
 package io.leeway.model.formula;
 
-import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.PackedLabels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

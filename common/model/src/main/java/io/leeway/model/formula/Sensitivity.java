@@ -120,7 +120,9 @@ public final class Sensitivity {
       List<String> onLeft = arithmetic.left().labels();
       List<String> onRight = arithmetic.right().labels();
       List<Join.Pair> pairs = new ArrayList<>(allowed.size());
-      allowed.keySet().forEach(it -> pairs.add(new Join.Pair(it.only(onLeft), it.only(onRight), it)));
+      allowed
+          .keySet()
+          .forEach(it -> pairs.add(new Join.Pair(it.only(onLeft), it.only(onRight), it)));
       shareBetween(arithmetic, arithmetic.operator(), pairs, allowed);
     } else if (formula instanceof Join join) {
       List<Join.Pair> pairs = join.pairs(resultOf(join.left()), resultOf(join.right()));
@@ -210,8 +212,7 @@ public final class Sensitivity {
     Formula right = both.operands().get(1);
     double leftClaim = claimOf(left);
     double rightClaim = claimOf(right);
-    boolean isLinear =
-        operator == Operator.ADD || operator == Operator.SUBTRACT;
+    boolean isLinear = operator == Operator.ADD || operator == Operator.SUBTRACT;
     double shareOfEach =
         (leftClaim > 0 && rightClaim > 0 && !isLinear ? MARGIN : 1) / (leftClaim + rightClaim);
     Map<Labels, Double> forLeft = new HashMap<>();

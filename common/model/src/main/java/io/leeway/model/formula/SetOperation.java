@@ -1,8 +1,8 @@
 package io.leeway.model.formula;
 
-import io.leeway.protocol.expression.LabelChoice;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Operator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,8 +27,7 @@ public record SetOperation(Operator operator, Formula left, Formula right, Label
       case AND -> filter(lefts, rights, UnaryOperator.identity());
       case UNLESS -> filter(lefts, rights, Truth::not);
       // If all labels are matched, a group on the right can meet only its namesake.
-      case OR ->
-          union(lefts, matchesAll() ? rights : filter(rights, lefts, Truth::not));
+      case OR -> union(lefts, matchesAll() ? rights : filter(rights, lefts, Truth::not));
       default -> throw new IllegalStateException(operator + " is not a set operator");
     };
   }
@@ -68,7 +67,8 @@ public record SetOperation(Operator operator, Formula left, Formula right, Label
               kept.put(group, sample.onlyIf(test.apply(hasMatch)));
             });
     Sample unlisted = groups.unlisted();
-    Truth mayMatch = matched.equals(LabelChoice.NONE) ? others.presence() : others.presence().and(Truth.UNKNOWN);
+    Truth mayMatch =
+        matched.equals(LabelChoice.NONE) ? others.presence() : others.presence().and(Truth.UNKNOWN);
     return new Vector(kept, unlisted == null ? null : unlisted.onlyIf(test.apply(mayMatch)));
   }
 

@@ -1,7 +1,7 @@
 package io.leeway.model.formula;
 
-import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.keyed.Key;
 import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.AbstractMap;

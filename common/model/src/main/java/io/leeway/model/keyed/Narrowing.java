@@ -1,10 +1,10 @@
 package io.leeway.model.keyed;
 
-import io.leeway.protocol.expression.LabelJoin;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.LabelJoin;
 import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.NumericLabels;
@@ -60,7 +60,9 @@ public final class Narrowing {
     } else if (part instanceof Call call) {
       return !ACROSS_SERIES.contains(call.function());
     }
-    return !(part instanceof Aggregation || part instanceof LabelReplace || part instanceof LabelJoin);
+    return !(part instanceof Aggregation
+        || part instanceof LabelReplace
+        || part instanceof LabelJoin);
   }
 
   /** Returns the same expression with one change to the matchers of each of its selectors. */

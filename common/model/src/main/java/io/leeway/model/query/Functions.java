@@ -85,7 +85,10 @@ final class Functions {
       case "histogram_quantile", "predict_linear" -> 2;
       case "label_replace" -> 5;
       case "label_join" -> Math.max(3, call.operands().size());
-      default -> overWindow(call) == null && !Calendar.has(call.function()) ? ofValues(call).parameters().size() : 1;
+      default ->
+          overWindow(call) == null && !Calendar.has(call.function())
+              ? ofValues(call).parameters().size()
+              : 1;
     };
   }
 }

@@ -1,8 +1,5 @@
 package io.leeway.model.query;
 
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
-import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
@@ -11,15 +8,19 @@ import io.leeway.model.query.Syntax.Series;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.PackedLabels;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Rewrites an expression so that every series is inside a fleet-wide aggregate, and every such
  * aggregate lists its labels. Labels that the text does not tell are {@linkplain PackedLabels
- * packed} into one, and a call that has the package's name unpacks them. What agents will evaluate is left as it is.
+ * packed} into one, and a call that has the package's name unpacks them. What agents will evaluate
+ * is left as it is.
  */
 final class Normalizer {
   static final String BUCKETS = "_bucket";
@@ -72,12 +73,16 @@ final class Normalizer {
     boolean isInnermost = Shapes.isPerServer(operand, schema);
     if (NEED_EACH_SERIES.contains(reduce.aggregate())) {
       return reduce.with(by, isInnermost ? packed(operand) : normalize(operand));
-    } else if (labels == null && (reduce.parameter() != null || reduce.zero() == Syntax.Zero.KEPT)) {
+    } else if (labels == null
+        && (reduce.parameter() != null || reduce.zero() == Syntax.Zero.KEPT)) {
       throw reduce.refusal(
           "\"without\" keeps labels that cannot be known beforehand: list those to keep with \"by\"");
     } else if (labels == null && isInnermost) {
       return unpacking(packing(reduce, List.of()));
-    } else if (labels != null && reduce.aggregate() == Aggregate.SUM && operand instanceof Infix or && isOrZero(or)) {
+    } else if (labels != null
+        && reduce.aggregate() == Aggregate.SUM
+        && operand instanceof Infix or
+        && isOrZero(or)) {
       return or.with(aggregate(reduce.with(reduce.by(), or.left())), or.right());
     }
     return reduce.with(by, inside(operand));
@@ -128,7 +133,8 @@ final class Normalizer {
 
   private Syntax histogramQuantile(Apply call, Syntax histogram) {
     UnaryOperator<Syntax> quantileOf =
-        buckets -> new Apply(call.column(), call.function(), List.of(call.operands().get(0), buckets));
+        buckets ->
+            new Apply(call.column(), call.function(), List.of(call.operands().get(0), buckets));
     if (Shapes.isPerServer(call, schema)) {
       return packed(call);
     } else if (Shapes.isOfEachClassicHistogram(call)

@@ -99,7 +99,8 @@ public record Query(
   }
 
   private boolean hasLostItsZero(Syntax.Reduce count) {
-    if (count.zero() != Syntax.Zero.COMPARED || !expression.isAnswerable()
+    if (count.zero() != Syntax.Zero.COMPARED
+        || !expression.isAnswerable()
         || Splitter.isAlertOnEachServer(expression.syntax(), expression.schema())) {
       return false;
     }
@@ -189,7 +190,9 @@ public record Query(
     return expression
             .syntax()
             .asOperand(isCompared ? Syntax.Precedence.COMPARISON : Syntax.Precedence.OR)
-        + (alert == null ? "" : alert.clauses(isCompared || Shapes.isCondition(expression.syntax())))
+        + (alert == null
+            ? ""
+            : alert.clauses(isCompared || Shapes.isCondition(expression.syntax())))
         + " "
         + bound
         + tolerate

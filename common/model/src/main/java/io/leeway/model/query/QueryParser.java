@@ -99,7 +99,12 @@ final class QueryParser {
   }
 
   private record Clauses(
-      long forUs, long keepUs, Bound bound, Tolerance tolerance, long everyUs, boolean withoutEstimates) {}
+      long forUs,
+      long keepUs,
+      Bound bound,
+      Tolerance tolerance,
+      long everyUs,
+      boolean withoutEstimates) {}
 
   private Query finish(Syntax syntax, Schema schema, Clauses clauses, boolean wasStored) {
     if (!cursor.atEnd()) {

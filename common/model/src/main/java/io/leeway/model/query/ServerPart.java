@@ -1,6 +1,5 @@
 package io.leeway.model.query;
 
-import io.leeway.protocol.expression.LabelJoin;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;
@@ -12,6 +11,7 @@ import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.LabelJoin;
 import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.Operator;

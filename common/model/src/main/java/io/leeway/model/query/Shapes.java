@@ -1,6 +1,5 @@
 package io.leeway.model.query;
 
-import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.model.formula.Calendar;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.query.Syntax.Apply;
@@ -10,6 +9,7 @@ import io.leeway.model.query.Syntax.Series;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.PackedLabels;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -51,7 +51,8 @@ final class Shapes {
       return isOfEachClassicHistogram(syntax);
     }
     return !replaces(syntax, Schema.INSTANCE)
-        && !(syntax instanceof Apply call && (FLEET_WIDE.contains(call.function()) || Calendar.has(call.function())));
+        && !(syntax instanceof Apply call
+            && (FLEET_WIDE.contains(call.function()) || Calendar.has(call.function())));
   }
 
   /** Returns true if every selector names the same server, and the result keeps that name. */

@@ -1,29 +1,29 @@
 package io.leeway.model.query;
 
-import io.leeway.model.formula.Ranking;
-import io.leeway.model.formula.Calendar;
-import io.leeway.model.formula.Leaders;
-import io.leeway.model.formula.Join;
-import io.leeway.model.formula.Labels;
-import io.leeway.protocol.expression.SeriesSelector;
-import io.leeway.protocol.expression.Matching;
-import io.leeway.protocol.expression.PackedLabels;
-import io.leeway.protocol.expression.LabelChoice;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.formula.Arithmetic;
+import io.leeway.model.formula.Calendar;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.GroupAggregate;
 import io.leeway.model.formula.HistogramQuantile;
+import io.leeway.model.formula.Join;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Leaders;
 import io.leeway.model.formula.MathFunction;
+import io.leeway.model.formula.Ranking;
 import io.leeway.model.formula.SetOperation;
 import io.leeway.model.formula.Tie;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;
 import io.leeway.protocol.expression.Call;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.expression.Regex;
+import io.leeway.protocol.expression.SeriesSelector;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,14 +65,17 @@ final class Splitter {
     checkNames(syntax, schema);
     if (!hasMetric(syntax)) {
       return splitForGroup(syntax, schema, List.of(), List.of());
-    } else if (!schema.manner().isAlert() && Shapes.isPerServer(unsorted(syntax), schema) && Shapes.labelsOf(syntax) == null) {
+    } else if (!schema.manner().isAlert()
+        && Shapes.isPerServer(unsorted(syntax), schema)
+        && Shapes.labelsOf(syntax) == null) {
       Terms terms = Terms.ofSeries(schema);
       Formula listing = terms.addListing(unsorted(syntax), Need.REQUIRED, null);
       terms.finish();
       return terms.expression(syntax, listing);
     }
     Expression whole = splitForGroup(syntax, schema, List.of(), List.of());
-    if (whole.uses().stream().filter(use -> use.need().compareTo(Need.WITNESS) < 0).count() > MAX_TERMS) {
+    if (whole.uses().stream().filter(use -> use.need().compareTo(Need.WITNESS) < 0).count()
+        > MAX_TERMS) {
       throw syntax.refusal("a query can have at most " + MAX_TERMS + " aggregates over servers");
     }
     // A server without labels may come at any time, so what it would be asked must be possible.
@@ -369,7 +372,10 @@ final class Splitter {
     return true;
   }
 
-  /** An aggregate of aggregates is of series, and so is an alert that allows none, since a gauge's sum is 0 even with no members. */
+  /**
+   * An aggregate of aggregates is of series, and so is an alert that allows none, since a gauge's
+   * sum is 0 even with no members.
+   */
   private boolean areAllOfGauges(Syntax normalized) {
     return schema.isDeclared()
         && !schema.manner().allowsNoSeries()

@@ -1,6 +1,5 @@
 package io.leeway.model.query;
 
-import java.time.Duration;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.HistogramCells;
@@ -20,6 +19,7 @@ import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +105,10 @@ final class Terms {
 
   private void addAnySeries(String metric, Selector members, Need need) {
     Aggregation any = Aggregation.of(Aggregation.Function.GROUP, SeriesSelector.of(metric));
-    leaf(new Term(Reduction.MAX, any, members), new Expression.Use(Aggregate.GROUP, need), List.of());
+    leaf(
+        new Term(Reduction.MAX, any, members),
+        new Expression.Use(Aggregate.GROUP, need),
+        List.of());
   }
 
   Expression expression(Syntax syntax, Formula formula) {
@@ -244,8 +247,10 @@ final class Terms {
     if (Shapes.isCondition(alert)) {
       return ServerPart.withoutFilters(alert);
     }
-    Series first = (Series) alert.parts().filter(Series.class::isInstance).findFirst().orElseThrow();
-    return new Series(first.column(), first.metric(), first.selector(), Duration.ZERO, Duration.ZERO);
+    Series first =
+        (Series) alert.parts().filter(Series.class::isInstance).findFirst().orElseThrow();
+    return new Series(
+        first.column(), first.metric(), first.selector(), Duration.ZERO, Duration.ZERO);
   }
 
   private static List<Syntax> alternativesOf(Syntax syntax) {

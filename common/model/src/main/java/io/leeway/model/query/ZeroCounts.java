@@ -23,7 +23,10 @@ final class ZeroCounts {
   /** Marks each count whose zero could change the outcome of a comparison, or fire an alert. */
   static Syntax markCompared(Syntax syntax, boolean isAlert) {
     boolean firesOnAnyValue = isAlert && !Shapes.isCondition(syntax);
-    List<Integer> compared = (firesOnAnyValue ? aggregatesIn(syntax) : comparedParts(syntax)).map(Syntax::column).toList();
+    List<Integer> compared =
+        (firesOnAnyValue ? aggregatesIn(syntax) : comparedParts(syntax))
+            .map(Syntax::column)
+            .toList();
     return marked(
         syntax,
         count -> count.zero() == Zero.SHOWN && compared.contains(count.column()),

@@ -1,25 +1,25 @@
 package io.leeway.model.roster;
 
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
-import io.leeway.protocol.expression.PackedLabels;
-import io.leeway.protocol.expression.LabelJoin;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.query.Schema;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.LabelJoin;
 import io.leeway.protocol.expression.LabelReplace;
+import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.Rows;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,7 +104,9 @@ public final class KeyValidator {
     return true;
   }
 
-  /** Returns a test of the values that a label can have on these sources, or null if any will do. */
+  /**
+   * Returns a test of the values that a label can have on these sources, or null if any will do.
+   */
   private @Nullable Predicate<String> testOf(String label, Zone zone, Positions sources) {
     if (!label.equals(PackedLabels.NAME)) {
       Set<String> values = valuesOf(label, zone, sources);

@@ -1,6 +1,5 @@
 package io.leeway.protocol.expression;
 
-import java.util.Optional;
 import static io.leeway.protocol.expression.Texts.require;
 import static java.util.stream.Collectors.joining;
 
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -88,7 +88,8 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
   }
 
   private SeriesSelector with(LabelMatcher mark, Duration ago) {
-    return new SeriesSelector(metric, Stream.concat(tests().stream(), Stream.of(mark)).toList(), ago);
+    return new SeriesSelector(
+        metric, Stream.concat(tests().stream(), Stream.of(mark)).toList(), ago);
   }
 
   /** Whether it {@linkplain #preferringGauge asks for the gauge} of a server with these labels. */

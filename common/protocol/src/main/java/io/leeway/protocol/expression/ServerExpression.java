@@ -10,7 +10,14 @@ import java.util.List;
  * the expression has no meaning.
  */
 public sealed interface ServerExpression
-    permits Constant, SeriesSelector, WindowCall, Call, Binary, Aggregation, LabelReplace, LabelJoin {
+    permits Constant,
+        SeriesSelector,
+        WindowCall,
+        Call,
+        Binary,
+        Aggregation,
+        LabelReplace,
+        LabelJoin {
 
   /** The canonical text, which is valid PromQL. */
   String text();

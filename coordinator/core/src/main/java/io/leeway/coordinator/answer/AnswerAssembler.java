@@ -1,18 +1,18 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.formula.Truth;
-import io.leeway.protocol.expression.PackedLabels;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Pages;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.GroupOwners;
 import io.leeway.model.roster.Grouping;
+import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -87,7 +87,8 @@ public final class AnswerAssembler {
   public Answer withMembersOf(List<Part> disjoint, Answer answer) {
     Coverage once = coverageOf(disjoint);
     boolean tolerated = answer.result().coverage().tolerated();
-    Coverage coverage = new Coverage(once.members(), once.missing(), tolerated, once.excluded(), once.partial());
+    Coverage coverage =
+        new Coverage(once.members(), once.missing(), tolerated, once.excluded(), once.partial());
     return answer(answer.result().withCoverage(coverage), answer.groups(), answer.unlisted());
   }
 
@@ -123,7 +124,9 @@ public final class AnswerAssembler {
 
   /** Whether every term that the query needs has data in some group. */
   private boolean hasData(List<Part> parts) {
-    boolean any = standing.query().manner().allowsNoSeries() || parts.stream().anyMatch(part -> !part.evaluation().values().isEmpty());
+    boolean any =
+        standing.query().manner().allowsNoSeries()
+            || parts.stream().anyMatch(part -> !part.evaluation().values().isEmpty());
     for (int term = 0; term < expression.uses().size(); term++) {
       int index = term;
       boolean has = parts.stream().anyMatch(part -> part.evaluation().hasData(index));

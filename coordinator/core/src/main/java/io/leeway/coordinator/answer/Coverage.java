@@ -17,7 +17,8 @@ import java.util.List;
  * @param partial how many new members count with partial windows. It too is the greatest of a
  *     formula's terms'
  */
-public record Coverage(int members, MissingMembers missing, boolean tolerated, int excluded, int partial) {
+public record Coverage(
+    int members, MissingMembers missing, boolean tolerated, int excluded, int partial) {
   static final Coverage NONE = new Coverage(0, MissingMembers.NONE, true, 0);
 
   public Coverage(int members, MissingMembers missing, boolean tolerated, int excluded) {

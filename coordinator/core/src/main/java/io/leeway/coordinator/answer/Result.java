@@ -137,7 +137,9 @@ public record Result(
   public Result withExcluded(int excluded) {
     return excluded == coverage.excluded()
         ? this
-        : withCoverage(new Coverage(members(), coverage.missing(), coverage.tolerated(), excluded, coverage.partial()));
+        : withCoverage(
+            new Coverage(
+                members(), coverage.missing(), coverage.tolerated(), excluded, coverage.partial()));
   }
 
   public Result withCoverage(Coverage other) {

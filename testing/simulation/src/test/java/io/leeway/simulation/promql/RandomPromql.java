@@ -88,8 +88,18 @@ final class RandomPromql {
       case 4 -> join(operand, setOperator() + anyMatching(on), anything(depth - 1));
       case 5 -> join(aggregate(without, operand), operator(), aggregate(without, operand));
       case 6 -> relabelled(withOpenLabels(depth - 1), label());
-      case 7 -> join(pick("topk", "bottomk") + pick(without, list(" by", on)) + " (2, " + operand + ")", " *", "2");
-      case 8 -> "round(" + pick("stddev", "stdvar") + list(" by", on) + " (" + operand + "), 0.0009765625)";
+      case 7 ->
+          join(
+              pick("topk", "bottomk") + pick(without, list(" by", on)) + " (2, " + operand + ")",
+              " *",
+              "2");
+      case 8 ->
+          "round("
+              + pick("stddev", "stdvar")
+              + list(" by", on)
+              + " ("
+              + operand
+              + "), 0.0009765625)";
       default -> join("c{instance=\"s0\"}", operator() + " on (job)", "up{instance=\"s1\"}");
     };
   }
@@ -109,7 +119,8 @@ final class RandomPromql {
       case 2 ->
           random.of(0.8)
               ? relabelled(operand, label())
-              : "label_join(%s, \"%s\", \"-\", \"%s\", \"%s\")".formatted(operand, label(), label(), label());
+              : "label_join(%s, \"%s\", \"-\", \"%s\", \"%s\")"
+                  .formatted(operand, label(), label(), label());
       case 3 -> aggregate(list(" by", with(labels(), "instance")), operand);
       case 4 ->
           random.of(0.9)
