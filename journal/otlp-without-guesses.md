@@ -63,8 +63,9 @@ It lost one second part and was late with the next, so two collections lacked th
 
 | rule | what it covers | what it costs |
 | --- | --- | --- |
-| A sender that has surely split is refused until it closes that connection. | Every later split, even one whose late part has only new series. | Nothing for an SDK. New settings need a restart, which closes the connection. |
-| A lost series is awaited for 10 s after the second collection that lacks it. | A first split whose second part is lost, and then a late one. | 10 s more of doubt for a metric that loses a series. |
+| A lost series is awaited for 10 s after the second collection that lacks it. | A lost part and then a late one, even from a sender that never split before. | 10 s more of doubt for a metric that loses a series. |
+| If it comes back meanwhile, its metric's windows start again. | Seed 91103, where an offset later read the collection that had lost its second part. | The windows of a metric whose series flaps. |
+| A sender that has surely split twice on a connection is refused until it closes that. | Every later split, even one whose late part has only new series. | Nothing for an SDK. New settings need a restart, which closes the connection. |
 
-Together they lower the share of that test's readings that are known from 61% to 52%. Awaiting each series of such a sender for `forget_after` would keep more known, but leaves its new series uncovered.
-Two requests that only have no series in common still cost `max_silence` alone, because a healthy sender whose one gauge changes its label sends those.
+Refusing for good after the first split was tried (a6cfabf00). A sender that splits one collection in 25 was then known so seldom that the test's honest senders fell to 39.5% of readings known, below its 40%.
+Two requests that only have no series in common are no sure split, because a healthy sender whose one gauge changes its label sends those.

@@ -77,6 +77,7 @@ final class Point {
 
   // These describe the step to the latest data point.
   private boolean hasAppeared;
+  private boolean wasAwaited;
   private boolean hasRestarted;
   private boolean startedAfterGap;
   private boolean seemsToGoOn;
@@ -101,6 +102,7 @@ final class Point {
     boolean movesItsStart = data.hasStart() && startNs > 0 && !keepsItsStart;
     boolean overlaps = movesItsStart && data.startNs() < timeNs - SLACK_NS;
     hasAppeared = !hasValue || lastCollection < collection - 1;
+    wasAwaited = hasAppeared && awaitedUntilUs(collection - 1, missedAgainAtUs) > nowUs;
     // Some gauges start anew after every collection, which shows no restart.
     boolean startsAfterGap = movesItsStart && data.startNs() > timeNs + SLACK_NS;
     hasRestarted = isTotal ? movesItsStart : startsAfterGap && !startedAfterGap;
@@ -154,6 +156,11 @@ final class Point {
     }
     missedAgainAtUs = collection == lastCollection + 2 ? nowUs : missedAgainAtUs;
     return collection == lastCollection + 1 ? Long.MAX_VALUE : missedAgainAtUs + Sender.EXPORT_US;
+  }
+
+  /** Whether it has just come back so soon that it may have been in a part that was lost. */
+  boolean wasAwaited() {
+    return wasAwaited;
   }
 
   boolean hasRestarted() {

@@ -134,7 +134,12 @@ final class Sender implements AutoCloseable {
     }
     SenderSeries.Changes changes = series.take(collection, maxBytes, scrape, lastReceipt);
     Map<String, Long> awaited = config.wholeCollections() ? Map.of() : changes.shrunk();
-    held.add(new Held(scrape.build(), clock.timeOf(collection), heardAtUs + QUIET_US, awaited));
+    TimeInterval madeAt = clock.timeOf(collection);
+    if (!config.wholeCollections() && !changes.regained().isEmpty()) {
+      TimeInterval justBefore = new TimeInterval(madeAt.earliestUs() - 1, madeAt.earliestUs() - 1);
+      held.add(new Held(emptying(changes.regained()), justBefore, heardAtUs + QUIET_US, awaited));
+    }
+    held.add(new Held(scrape.build(), madeAt, heardAtUs + QUIET_US, awaited));
     return isFirst || mayBeReturning || changes.hasRestarted();
   }
 
@@ -206,6 +211,14 @@ final class Sender implements AutoCloseable {
       feed.close();
     }
     doubted.close();
+  }
+
+  /** Makes a scrape that empties the windows of some metrics, and leaves those of the others. */
+  private Scrape emptying(Set<String> names) {
+    Scrape.Builder scrape = new Scrape.Builder(metric -> true);
+    names.forEach(name -> SenderSeries.markUnknown(name, Unknown.WINDOW_FILLING, scrape));
+    series.names().forEach(name -> Histogram.metricsOf(name).forEach(scrape::withhold));
+    return scrape.build();
   }
 
   private Set<String> shrunkAt(long nowUs) {

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks that a resource's requests are those of one process that sends whole collections in order.
  * After any sign of a second process or of a part, all are refused for {@code max_silence}, in
- * which time that would show again. A sender that has surely split a collection may split any other
- * unseen, so it is refused for as long as it keeps that connection. A collection that is only late
- * is refused alone.
+ * which time that would show again. A sender that has surely split twice on one
+ * connection is refused for as long as it keeps that. A collection that is only late is refused
+ * alone.
  */
 final class SenderConduct {
   private static final int REPEATS_NOTICED = 32;
@@ -33,6 +33,8 @@ final class SenderConduct {
 
   /** The last connection that has surely carried a part of a collection. */
   private @Nullable Connection splitOn;
+
+  private boolean hasSplitAgain;
 
   private @Nullable Refusal refusal;
   private long refusedUntilUs = Long.MIN_VALUE;
@@ -75,7 +77,7 @@ final class SenderConduct {
     }
     if (last.atUs() <= refusedUntilUs) {
       return refusal;
-    } else if (splitOn != null && splitOn.isOpen()) {
+    } else if (hasSplitAgain && splitOn != null && splitOn.isOpen()) {
       return Refusal.IN_PARTS;
     }
     return isLate ? Refusal.OUT_OF_ORDER : null;
@@ -135,6 +137,7 @@ final class SenderConduct {
             && series.length > 0
             && Arrays.stream(series).allMatch(hash -> Arrays.binarySearch(before, hash) < 0);
     if (areApart && collection.timeUs() <= newestTimeUs && collection.isDated()) {
+      hasSplitAgain = splitOn == collection.arrival().connection();
       splitOn = collection.arrival().connection();
     }
     return areApart || (collection.timeUs() == newestTimeUs && collection.isDated());

@@ -7,6 +7,7 @@ import io.leeway.agent.series.Scrape;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.protocol.expression.Unknown;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +39,10 @@ final class SenderSeries {
    * What a collection showed, besides its values.
    *
    * @param shrunk the metrics that lack a series, and until when a part may yet bring one
+   * @param regained the metrics with a series that has come back while it was awaited
    * @param hasRestarted whether a series has started again since then
    */
-  record Changes(Map<String, Long> shrunk, boolean hasRestarted) {}
+  record Changes(Map<String, Long> shrunk, Set<String> regained, boolean hasRestarted) {}
 
   Set<String> names() {
     return firstScopes.keySet();
@@ -149,6 +151,7 @@ final class SenderSeries {
 
   private Changes collect(Scrape.Builder scrape, long nowUs) {
     Map<String, Long> shrunk = new HashMap<>();
+    Set<String> regained = new HashSet<>();
     boolean hasRestarted = false;
     pointBytes = 0;
     for (Point point : points.entries()) {
@@ -158,11 +161,14 @@ final class SenderSeries {
         if (point.mayBeOlderThan(lastTimeUs)) {
           point.names().forEach(scrape::mayRevealOldCounters);
         }
+        if (point.wasAwaited()) {
+          regained.add(point.metric());
+        }
         hasRestarted |= point.hasRestarted();
       } else if (point.awaitedUntilUs(collections, nowUs) > nowUs) {
         shrunk.merge(point.metric(), point.awaitedUntilUs(collections, nowUs), Math::max);
       }
     }
-    return new Changes(shrunk, hasRestarted);
+    return new Changes(shrunk, regained, hasRestarted);
   }
 }

@@ -105,10 +105,11 @@ class ExactReferenceTest {
     assertThat(values).as("values that were known").isPositive();
   }
 
-  /** A sender that has split before loses one second part, and is late with the next. */
-  @Test
-  void aSplittingHistoryThatOnceFailedPasses() {
-    runSplitting(91054, false, true);
+  /** A second part is lost, and then the next is late or the next collection is whole. */
+  @ParameterizedTest
+  @ValueSource(longs = {91054, 91103})
+  void splittingHistoriesThatOnceFailedPass(long seed) {
+    runSplitting(seed, false, true);
   }
 
   private void runSplitting(long seed, boolean setsTraps, boolean isUnreliable) {

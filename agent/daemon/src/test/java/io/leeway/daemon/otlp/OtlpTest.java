@@ -92,7 +92,7 @@ class OtlpTest extends OtlpFixture {
     pushAfter(10, "a", gauge(100, "x", 1), gauge(100, "y", 1));
     pushAfter(5, "a", gauge(105, "x", 9));
     pushAfter(5, "a", gauge(110, "x", 1), gauge(110, "y", 1));
-    assertThat(probe.read(peak)).isEqualTo("9.0");
+    assertThat(probe.read(peak)).as("the peak is still on its way").isEqualTo("WINDOW_FILLING");
     pushAfter(1, "a", gauge(105, "y", 20));
     assertThat(probe.read(peak)).isEqualTo("INPUT_FAILED");
     pushAfter(5, "a", gauge(116, "x", 1), gauge(116, "y", 1));
