@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.PeerHello;
+import io.leeway.link.Stamp;
+import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.io.IOException;
 import java.net.BindException;
@@ -20,6 +22,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -223,6 +226,35 @@ class TcpLinksTest {
       echoing.expect(HELLO);
       client.expect(HELLO);
     }
+  }
+
+  @Test
+  void aStampIsTimedWhileItsReceiverIsBusy() throws Exception {
+    Semaphore isFree = new Semaphore(1);
+    BlockingQueue<Long> arrivals = new LinkedBlockingQueue<>();
+    End server =
+        new End(
+            (link, frame) -> {
+              if (frame instanceof Stamp) {
+                arrivals.add(link.stampArrivedAtUs());
+              } else {
+                isFree.acquireUninterruptibly();
+                link.send(HELLO);
+              }
+            });
+    End client = new End((link, frame) -> {});
+    Link link = client.dial(server.address(), dialled -> dialled.send(HELLO));
+    client.expect(HELLO);
+    client.runner.execute(() -> link.send(HELLO));
+    server.expect(HELLO, HELLO);
+
+    long sentAtUs = Clock.SYSTEM.monotonicUs();
+    client.runner.execute(() -> link.send(new Stamp(1)));
+    Thread.sleep(1_000);
+    long freedAtUs = Clock.SYSTEM.monotonicUs();
+    isFree.release();
+
+    assertThat(arrivals.take()).isBetween(sentAtUs, freedAtUs);
   }
 
   @Test
