@@ -10,9 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks that a resource's requests are those of one process that sends whole collections in order.
  * After any sign of a second process or of a part, all are refused for {@code max_silence}, in
- * which time that would show again. A sender that has surely split twice on one
- * connection is refused for as long as it keeps that. A collection that is only late is refused
- * alone.
+ * which time that would show again. A sender that has surely split twice on one connection is
+ * refused for as long as it keeps that. A collection that is only late is refused alone.
  */
 final class SenderConduct {
   private static final int REPEATS_NOTICED = 32;
