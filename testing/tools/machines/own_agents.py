@@ -9,6 +9,8 @@ import json
 from commands import Machine
 from plan import Seat
 
+CPU_GAUGE = "cpu_pct --unit % --min 0 --max 100 --resolution 0.01".split()
+
 
 def make_keys(machine: Machine) -> None:
     for zone in sorted({_zone_of(seat) for seat in machine.plan.seats("own-relay")}):
@@ -41,6 +43,7 @@ def put_queries(machine: Machine) -> list[object]:
     servers = ",".join(f"https://{it.address}" for it in machine.plan.seats("own-coordinator"))
     access = ["--server", servers, "--ca", machine.keys / "ca.pem"]
     access += ["--token-file", machine.keys / "admin.token"]
+    machine.call("query", ["metric", "add", *CPU_GAUGE, "--timeout", "30s", *access])
     for name, text in machine.plan.own_queries.items():
         machine.call("query", ["query", "add", name, text, "--timeout", "30s", *access])
     return ["watch", "--json", *machine.plan.own_queries, *access]
