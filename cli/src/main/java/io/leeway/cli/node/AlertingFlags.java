@@ -39,7 +39,13 @@ final class AlertingFlags {
           "How long beyond its 'for' an alert may stay unknown before that is an alert too. Default: ${DEFAULT-VALUE}.")
   Duration unknownAfter;
 
+  @Option(
+      names = "--external-url",
+      paramLabel = "URL",
+      description = "Where people reach the console, for the links in pages. Default: this coordinator's address.")
+  URI externalUrl = URI.create("");
+
   AlertingOptions toOptions() {
-    return new AlertingOptions(alertmanagers, labels, unknownAfter);
+    return new AlertingOptions(alertmanagers, labels, unknownAfter, externalUrl.toString());
   }
 }

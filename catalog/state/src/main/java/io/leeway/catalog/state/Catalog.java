@@ -467,7 +467,7 @@ public final class Catalog {
   }
 
   private static Catalog read(WireReader in, RosterScanner scanner) {
-    in.requireVersion(Versions.STORED, Versions.STORED);
+    in.requireVersion(Versions.OLDEST_UNCONVERTED, Versions.STORED);
     Catalog catalog =
         new Catalog(
             in.unsigned(), Settings.read(in), RosterHistory.read(in), Placement.read(in), scanner);

@@ -35,7 +35,7 @@ final class Conversion {
   }
 
   static boolean isOld(byte[] snapshot) {
-    return snapshot.length > 0 && Byte.toUnsignedInt(snapshot[0]) < Versions.STORED;
+    return snapshot.length > 0 && Byte.toUnsignedInt(snapshot[0]) < Versions.OLDEST_UNCONVERTED;
   }
 
   void takeOldSnapshot(byte[] snapshot) {
@@ -51,7 +51,7 @@ final class Conversion {
   /** Takes an entry and returns true, unless the entry is for today's catalog. */
   boolean takeEntry(byte[] entry) {
     int version = LogEntry.versionOf(entry);
-    if (version >= Versions.STORED) {
+    if (version >= Versions.OLDEST_UNCONVERTED) {
       isPastCut = true;
       return false;
     } else if (isPastCut) {

@@ -27,7 +27,7 @@ record LogEntry(long ticket, long stampUs, List<Request> requests) {
 
     static Request read(WireReader in) {
       String key = in.text();
-      in.requireVersion(Versions.STORED, Versions.STORED);
+      in.requireVersion(Versions.OLDEST_UNCONVERTED, Versions.STORED);
       return new Request(WriteKey.readCheck(key, in), Command.WIRE.read(in));
     }
   }

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import static java.util.Collections.emptySortedMap;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
 import io.leeway.protocol.wire.WireReader;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
  * @param waited how far the wait of {@code for} had come by {@code atUs}
  * @param servers those that the page names as at fault, the worst first
  * @param number zero, unless a late end of an earlier page could otherwise close this one
+ * @param serverLabels the labels of the group's server that the page has besides the group's own
  */
 public record Page(
     SortedMap<String, String> group,
@@ -34,13 +36,18 @@ public record Page(
     int members,
     Waited waited,
     List<String> servers,
-    int number) {
+    int number,
+ SortedMap<String, String> serverLabels) {
 
   /** The group of the row that stands for all of a query's groups that fired and found no room. */
   public static final SortedMap<String, String> OVERFLOW =
       Collections.unmodifiableSortedMap(new TreeMap<>(Map.of("", "overflow")));
 
   private static final long NO_INSTANT = -1;
+  private static final List<Phase> PHASES = List.of(Phase.values());
+
+  /** This bit of a stored row's phase says that its server's labels follow the other fields. */
+  private static final int HAS_SERVER_LABELS = 0x80;
 
   /** The stages of a row, in their usual order. */
   public enum Phase {
@@ -64,7 +71,7 @@ public record Page(
 
   /** Returns the row of a group of which the catalog has none. */
   public static Page none(SortedMap<String, String> group) {
-    return new Page(group, 0, Phase.GONE, 0, 0, Excused.NOBODY, 0, Waited.NOTHING, List.of(), 0);
+    return new Page(group, 0, Phase.GONE, 0, 0, Excused.NOBODY, 0, Waited.NOTHING, List.of(), 0, emptySortedMap());
   }
 
   /**
@@ -103,7 +110,7 @@ public record Page(
 
   public Page waiting(long fromUs, long instantUs, Waited soFar) {
     return new Page(
-        group, version, Phase.WAITING, fromUs, instantUs, Excused.NOBODY, 0, soFar, List.of(), 0);
+        group, version, Phase.WAITING, fromUs, instantUs, Excused.NOBODY, 0, soFar, List.of(), 0, emptySortedMap());
   }
 
   public Page opened(long instantUs, Excused list, int memberCount) {
@@ -117,8 +124,7 @@ public record Page(
         list,
         memberCount,
         Waited.NOTHING,
-        isActive() ? servers : List.of(),
-        number);
+        isActive() ? servers : List.of(), number, serverLabels);
   }
 
   public Page moved(Phase next, long instantUs) {
@@ -131,53 +137,63 @@ public record Page(
         next == Phase.GONE ? Excused.NOBODY : excused,
         members,
         waited,
-        servers,
-        number);
+        servers, number, serverLabels);
   }
 
   public Page naming(List<String> named) {
-    return new Page(group, version, phase, sinceUs, atUs, excused, members, waited, named, number);
+    return new Page(group, version, phase, sinceUs, atUs, excused, members, waited, named, number, serverLabels);
+  }
+
+  public Page labelled(SortedMap<String, String> ofServer) {
+    return new Page(group, version, phase, sinceUs, atUs, excused, members, waited, servers, number, ofServer);
   }
 
   /** Returns the same row with the fields that the catalog decides. */
   public Page stored(long newVersion, Excused list, int newNumber) {
     return new Page(
-        group, newVersion, phase, sinceUs, atUs, list, members, waited, servers, newNumber);
+        group, newVersion, phase, sinceUs, atUs, list, members, waited, servers, newNumber, serverLabels);
   }
 
   /** Returns the room that the row takes, without its list of the excused. */
   public long bytes() {
-    return Pages.BYTES_PER_ROW
-        + group.entrySet().stream()
-            .mapToLong(label -> label.getKey().length() + label.getValue().length())
-            .sum();
+    return Pages.BYTES_PER_ROW + bytesOf(group) + bytesOf(serverLabels);
+  }
+
+  private static long bytesOf(Map<String, String> labels) {
+    return labels.entrySet().stream()
+        .mapToLong(label -> label.getKey().length() + label.getValue().length())
+        .sum();
   }
 
   void write(WireWriter out) {
     out.list(group.entrySet(), (label, o) -> o.text(label.getKey()).text(label.getValue()));
-    out.unsigned(version).choice(phase).signed(sinceUs).signed(atUs);
+    int marked = PHASES.indexOf(phase) | (serverLabels.isEmpty() ? 0 : HAS_SERVER_LABELS);
+    out.unsigned(version).octet(marked).signed(sinceUs).signed(atUs);
     out.shared(excused, Excused::write).unsigned(members);
     out.unsigned(waited.heldUs)
         .unsigned(waited.pausedUs)
         .unsigned(waited.beatUs)
         .texts(servers)
         .unsigned(number);
+    if (!serverLabels.isEmpty()) {
+ out.labels(serverLabels);
+}
   }
 
   static Page read(WireReader in) {
     SortedMap<String, String> group = new TreeMap<>();
     in.list(i -> Map.entry(i.text(), i.text()))
         .forEach(label -> group.put(label.getKey(), label.getValue()));
-    return new Page(
-        group,
-        in.unsigned(),
-        in.choice(Phase.values()),
+    long version = in.unsigned();
+    int marked = in.octet();
+    int phase = marked & ~HAS_SERVER_LABELS;
+    WireReader.require(phase < PHASES.size(), "an unknown phase");
+    return new Page(group, version, PHASES.get(phase),
         in.signed(),
         in.signed(),
         in.shared(Excused.class, Excused::read),
         in.index(),
         new Waited(in.unsigned(), in.unsigned(), in.unsigned()),
-        in.texts(),
-        in.index());
+        in.texts(), in.index(), marked == phase ? emptySortedMap() : in.labels());
   }
 }

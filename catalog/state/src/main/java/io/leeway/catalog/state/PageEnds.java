@@ -104,9 +104,8 @@ public final class PageEnds {
    * Returns the lowest number under which no end of a group is on its way. The end that has that
    * number is forgotten, since to send it now would close the new page.
    */
-  int takeNumber(StandingQuery query, Labels group, long stampUs) {
-    List<End> alike =
-        of(query.id(), group).stream()
+  int takeNumber(StandingQuery query, Page row, long stampUs) {
+ List<End> alike = of(query.id(), row.labels()).stream().filter(end -> end.page.serverLabels().equals(row.serverLabels()))
             .filter(end -> end.metadata.labels().equals(query.metadata().labels()))
             .toList();
     Set<Integer> inDoubt =

@@ -72,10 +72,12 @@ public final class Pages {
     OfQuery known = byQuery.getOrDefault(query.id(), new OfQuery(query.owner()));
     // Each page is sent with the query's annotations, so long ones leave room for fewer pages.
     long sentBytes = (known.rows.size() + 1L) * query.metadata().characters();
+    // A server's labels count once they are stored, so that every version of a row fits alike.
+    long more = row.labelled(Collections.emptySortedMap()).bytes();
     return row.group().equals(Page.OVERFLOW)
-        || (known.bytes + row.bytes() + sentBytes <= MAX_BYTES_PER_QUERY
-            && bytesByOwner.getOrDefault(known.owner, 0L) + row.bytes() <= MAX_BYTES_PER_OWNER
-            && bytes + row.bytes() <= MAX_BYTES);
+        || (known.bytes + more + sentBytes <= MAX_BYTES_PER_QUERY
+            && bytesByOwner.getOrDefault(known.owner, 0L) + more <= MAX_BYTES_PER_OWNER
+            && bytes + more <= MAX_BYTES);
   }
 
   /** Returns the token whose room a query's rows take. */
@@ -118,7 +120,7 @@ public final class Pages {
       int number = row.number();
       if (row.isActive() && !old.metadata().labels().equals(next.metadata().labels())) {
         end(old, row, stampUs, stampUs);
-        number = ends.takeNumber(next, row.labels(), stampUs);
+        number = ends.takeNumber(next, row, stampUs);
       }
       if (old.query().meansTheSameAs(next.query())) {
         add(id, owner, row.stored(++lastVersion, row.excused(), number));
@@ -175,12 +177,13 @@ public final class Pages {
     } else if (!hasRoomFor(query, next)) {
       return;
     }
-    if (!next.isActive()) {
-      end(query, old, next.atUs(), stampUs);
+    boolean isRelabelled = next.isActive() && !next.serverLabels().equals(old.serverLabels());
+    if (!next.isActive() || isRelabelled) {
+      end(query, old, isRelabelled ? stampUs : next.atUs(), stampUs);
     }
     if (next.phase() != Page.Phase.GONE) {
-      boolean starts = next.isActive() && !old.isActive();
-      int number = starts ? ends.takeNumber(query, next.labels(), stampUs) : old.number();
+      boolean starts = isRelabelled || (next.isActive() && !old.isActive());
+      int number = starts ? ends.takeNumber(query, next, stampUs) : old.number();
       Page named = next.naming(old.isActive() ? old.servers() : List.of());
       add(
           query.id(),
@@ -206,7 +209,7 @@ public final class Pages {
             : Page.none(Page.OVERFLOW).opened(saved.sinceUs(), Excused.NOBODY, 0);
     SortedMap<Labels, Page> rows = of(query.id());
     if (saved.isActive() && !rows.containsKey(saved.labels()) && !rows.containsKey(row.labels())) {
-      int number = Math.max(row.number(), ends.takeNumber(query, row.labels(), stampUs));
+      int number = Math.max(row.number(), ends.takeNumber(query, row, stampUs));
       add(query.id(), query.owner(), row.stored(++lastVersion, listFor(row), number));
     }
   }

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.SortedMap;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -129,6 +130,21 @@ class PagesTest {
     assertThat(catalog.pages().of("hot")).hasSize(100);
     assertThat(row("s0").excused().ids()).hasSize(1);
     assertThat(row("s99").excused()).isEqualTo(Excused.NOBODY);
+  }
+
+  @Test
+  void aPageEndsUnderLabelsThatItsServerNoLongerHasAndGoesOn() {
+    SortedMap<String, String> first = new TreeMap<>(Map.of("build", "1"));
+    SortedMap<String, String> second = new TreeMap<>(Map.of("build", "2"));
+    write("hot", row("ams").opened(1, DEAD, 3).labelled(first));
+    write("hot", row("ams").labelled(second));
+
+    Catalog read = Catalog.fromSnapshot(catalog.toSnapshot(), new RosterScanner(Progress.IGNORED));
+    assertThat(read.pages().of("hot").values()).extracting(Page::serverLabels).containsExactly(second);
+    assertThat(read.pages().ends().all()).extracting(end -> end.page().serverLabels()).containsExactly(first);
+
+    write("hot", row("ams").labelled(first));
+    assertThat(catalog.pages().ends().all()).extracting(end -> end.page().serverLabels()).containsExactly(second);
   }
 
   private Page open(String site) {

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  * @param annotations text for those who are told
  */
 public record Metadata(SortedMap<String, String> labels, SortedMap<String, String> annotations) {
+  /** This annotation names the file of Prometheus's rules that put a query. It is not sent. */
+  public static final String RULE_FILE = "leeway_rule_file";
+
   private static final Pattern NAME = Pattern.compile("[a-zA-Z_][a-zA-Z0-9_]*");
   private static final int MAX_ENTRIES = 24;
   private static final int MAX_CHARACTERS = 4_000;
@@ -36,6 +39,11 @@ public record Metadata(SortedMap<String, String> labels, SortedMap<String, Strin
 
   public static Metadata of(Map<String, String> labels, Map<String, String> annotations) {
     return new Metadata(new TreeMap<>(labels), new TreeMap<>(annotations));
+  }
+
+  /** Returns whether the query is a rule, whose pages are labelled as Prometheus would. */
+  public boolean isOfRuleFile() {
+    return annotations.containsKey(RULE_FILE);
   }
 
   public int characters() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * text and to the compiled program, but it unrolls counted repeats, so a short pattern can make a
  * program that fills the heap. Every coordinator compiles every query, and runs it over the roster.
  */
-final class Patterns {
+public final class Patterns {
   private static final int MAX_INSTRUCTIONS = 400;
   private static final int MAX_CHARACTERS = 400;
 
@@ -61,6 +61,12 @@ final class Patterns {
     if (listed != null) {
       return new Compiled(listed::contains, 0);
     }
+    Pattern compiled = withinLimits(pattern);
+    return new Compiled(compiled::matches, compiled.programSize());
+  }
+
+  /** Throws {@link PatternSyntaxException} if the pattern is wrong, or costs too much. */
+  public static Pattern withinLimits(String pattern) {
     if (pattern.length() > MAX_CHARACTERS || unrolledSize(pattern) > MAX_ESTIMATE) {
       throw tooCostly();
     }
@@ -72,7 +78,7 @@ final class Patterns {
     if (compiled.programSize() > MAX_INSTRUCTIONS) {
       throw tooCostly();
     }
-    return new Compiled(compiled::matches, compiled.programSize());
+    return compiled;
   }
 
   /** The values, if it only lists some, as in {@code a|b\.c}. Such a list may be of any length. */

@@ -6,7 +6,10 @@ public final class Versions {
   public static final int CURRENT = 8;
 
   /** The version of the catalog's log and snapshots. */
-  public static final int STORED = 7;
+  public static final int STORED = 9;
+
+  /** What was stored from this version on is read as it is, and anything older is converted. */
+  public static final int OLDEST_UNCONVERTED = 7;
 
   /** An agent of an earlier version gave server expressions another meaning. */
   public static final int OLDEST_AGENT_WITH_SERIES = 7;

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.page;
 
+import io.leeway.model.query.ResultForm;
+import io.leeway.model.query.Schema;
+import io.leeway.model.roster.Zone;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -83,23 +86,25 @@ final class AlertPages {
     } else if (!query.query().tolerance().isNone()) {
       absentees.follow(answer, catalog);
     }
-    return new Pass(query, answer, catalog.pages(), sightings).over(groups);
+    return new Pass(query, answer, catalog, sightings).over(groups);
   }
 
   /** One review. A group that has no row of its own is judged under the query's overflow too. */
   private final class Pass {
     private final StandingQuery query;
     private final Answer answer;
-    private final Pages pages;
+    private final Catalog catalog;
+private final Pages pages;
     private final Sightings sightings;
     private final Page overflow;
     private final Map<Labels, Page> writes = new TreeMap<>();
     private boolean isOverflowClear = true;
 
-    Pass(StandingQuery query, Answer answer, Pages pages, Sightings sightings) {
+    Pass(StandingQuery query, Answer answer, Catalog catalog, Sightings sightings) {
       this.query = query;
       this.answer = answer;
-      this.pages = pages;
+      this.catalog = catalog;
+this.pages = catalog.pages();
       this.sightings = sightings;
       this.overflow = pages.rowOf(query.id(), Page.OVERFLOW);
     }
@@ -162,7 +167,7 @@ final class AlertPages {
     private void advance(Page row, Sighting seen) {
       long knownUs = closingSinceUs.getOrDefault(row.version(), Long.MAX_VALUE);
       Page next = PageRules.next(row, seen, knownUs, requireNonNull(query.query().alert()).forUs());
-      if (next.equals(row)) {
+      if (next.equals(row) && (!seen.fires() || labelled(row).equals(row))) {
         return;
       }
       if (seen.fires()) {
@@ -191,7 +196,7 @@ final class AlertPages {
       }
       for (Unwritten one : List.copyOf(unwritten.values())) {
         Page row = pages.rowOf(query.id(), one.group());
-        Page next = afterFiring(row, one.firing());
+        Page next = labelled(afterFiring(row, one.firing()));
         if (next.equals(row)) {
           unwritten.remove(row.labels());
         } else {
@@ -213,6 +218,22 @@ final class AlertPages {
               : Math.max(firing.instantUs(), Math.min(row.atUs(), answer.expiresUs()));
       return PageRules.next(
           row, Sighting.firing(instantUs, silent, firing.members()), Long.MAX_VALUE, 0);
+    }
+
+    /** Gives a rule's open page the labels that its server has now, if it is on the roster. */
+    private Page labelled(Page row) {
+      if (!query.metadata().isOfRuleFile() || row.phase() != Page.Phase.OPEN) {
+        return row;
+      }
+      String server = row.labels().get(Schema.INSTANCE);
+      Zone zone = catalog.rosters().zoneOf(server);
+      if (zone == null) {
+        return row;
+      }
+      SortedMap<String, String> kept = new TreeMap<>(zone.member(zone.positionOf(server)).labels());
+      kept.keySet().removeAll(row.group().keySet());
+      kept.keySet().removeIf(label -> !ResultForm.keepsServerLabel(query.query().expression(), label));
+      return row.labelled(kept);
     }
 
     private boolean lacksRoom(Page row) {

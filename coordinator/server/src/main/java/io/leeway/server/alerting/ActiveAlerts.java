@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param alerts those that fire and then the unknown, each the oldest first. They may not be all
  */
 public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts) {
-  private static final AlertMessages MESSAGES = new AlertMessages(Map.of());
+  private static final AlertMessages MESSAGES = new AlertMessages(Map.of(), () -> "");
 
   /** The newest last, so that alerts which come and go do not move the others. */
   private static final Comparator<Found> ORDER =
@@ -125,9 +125,7 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
     if (fires) {
       annotations.putAll(
           MESSAGES
-              .page(query.id(), query.metadata(), page, known.facts().of(page, Map.of()), snapshot)
-              .annotations());
-      annotations.keySet().retainAll(query.metadata().annotations().keySet());
+              .page(query.id(), query.metadata(), page, known.facts().of(page, PageFacts.Facts.NONE), snapshot).written().get());
     }
     boolean hasFired = fires || page.isActive();
     return new Item(

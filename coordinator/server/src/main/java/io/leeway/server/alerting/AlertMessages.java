@@ -1,39 +1,32 @@
 package io.leeway.server.alerting;
 
+import java.util.function.Supplier;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.leeway.catalog.state.Page;
-import io.leeway.catalog.state.StandingQuery;
-import io.leeway.coordinator.answer.Result;
 import io.leeway.model.query.Metadata;
+import io.leeway.model.template.Template;
 import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.server.alerting.PageFacts.Facts;
 import io.leeway.server.series.ExportedLabels;
+import java.net.URLEncoder;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
-/** Gives alerts their labels and annotations. */
+/** Gives alerts their labels, their annotations and their links. */
 final class AlertMessages {
-
-  private static final String UNKNOWN = "LeewayAlertUnknown";
-  private static final String COORDINATOR_CANNOT_DECIDE = "LeewayCoordinatorCannotDecide";
   private static final String WITHHELD = "LeewayAlertsWithheld";
   private static final String NUMBER_LABEL = "leeway_page";
 
-  /** For each annotation. A template could otherwise repeat a long label hundreds of times. */
-  private static final int MAX_CHARACTERS_FILLED_IN = 2_000;
-
-  /** A pipeline after the variable, as in Prometheus's templates, is accepted and ignored. */
-  private static final Pattern PLACEHOLDER =
-      Pattern.compile("\\{\\{\\s*\\$(?:(value|servers)|labels\\.(\\w+))\\s*(?:\\|[^{}]*)?}}");
-
   private final Map<String, String> clusterLabels;
+  private final Supplier<String> console;
 
-  AlertMessages(Map<String, String> clusterLabels) {
+  AlertMessages(Map<String, String> clusterLabels, Supplier<String> consoleUrl) {
     this.clusterLabels = clusterLabels;
+    this.console = consoleUrl;
   }
 
   /**
@@ -41,86 +34,72 @@ final class AlertMessages {
    * of any of those is renamed, so a server can neither change one nor make two groups one alert.
    */
   Map<String, String> labels(String query, Metadata metadata, Page page) {
-    Map<String, String> labels = new TreeMap<>();
-    labels.put(AlertmanagerAlert.NAME_LABEL, query);
-    labels.putAll(metadata.labels());
+    Map<String, String> series = seriesOf(metadata, page);
+    Map<String, String> labels = new TreeMap<>(metadata.labels());
+    if (metadata.isOfRuleFile()) {
+      labels.putAll(expand(metadata.labels(), series, Facts.NONE));
+      labels.values().removeIf(String::isEmpty);
+      series.entrySet().removeAll(labels.entrySet());
+    }
+    labels.putIfAbsent(AlertmanagerAlert.NAME_LABEL, query);
     labels.put(AlertmanagerAlert.QUERY_LABEL, query);
     labels.putAll(clusterLabels);
     labels.put(NUMBER_LABEL, Integer.toString(page.number()));
     labels.putAll(
         page.group().equals(Page.OVERFLOW)
             ? Map.of(AlertmanagerAlert.NAME_LABEL, WITHHELD)
-            : ExportedLabels.of(page.group(), labels.keySet()));
+            : ExportedLabels.of(series, labels.keySet()));
     labels.remove(NUMBER_LABEL, "0");
     return labels;
   }
 
-  private Map<String, String> coordinatorLabels(String coordinator) {
-    Map<String, String> labels = new HashMap<>(clusterLabels);
-    labels.put(AlertmanagerAlert.NAME_LABEL, COORDINATOR_CANNOT_DECIDE);
-    labels.put("coordinator", coordinator);
-    return labels;
+  AlertmanagerAlert page(
+      String query, Metadata metadata, Page page, Facts facts, AlertSnapshot snapshot) {
+    Map<String, String> labels = labels(query, metadata, page);
+    return new AlertmanagerAlert(
+        labels,
+        facts,
+        () -> annotations(query, metadata, page, labels, facts),
+        console.get() + "/#/queries/" + URLEncoder.encode(query, UTF_8).replace("+", "%20"),
+        snapshot.pastInstantOf(page.sinceUs()),
+        snapshot.now().plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS));
   }
 
-  AlertmanagerAlert page(
-      String query,
-      Metadata metadata,
-      Page page,
-      Map<String, String> facts,
-      AlertSnapshot snapshot) {
-    Map<String, String> labels = labels(query, metadata, page);
-    Map<String, String> annotations = new HashMap<>(facts);
+  /** Returns one of Leeway's own alerts. */
+  AlertmanagerAlert own(
+      Map<String, String> labels, Map<String, String> annotations, Instant from, Instant until) {
+    Map<String, String> all = new TreeMap<>(clusterLabels);
+    all.putAll(labels);
+    return new AlertmanagerAlert(
+        all, new Facts(annotations, Double.NaN), Map::of, console.get() + "/#/alerts", from, until);
+  }
+
+  private Map<String, String> annotations(
+      String query, Metadata metadata, Page page, Map<String, String> labels, Facts facts) {
     if (page.group().equals(Page.OVERFLOW)) {
-      annotations.put(
+      return Map.of(
           "summary",
           "Some groups of %s have fired, and have no pages of their own".formatted(query));
-    } else {
-      metadata
-          .annotations()
-          .forEach((name, template) -> annotations.put(name, expand(template, facts, labels)));
     }
-    Instant until = snapshot.now().plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS);
-    return new AlertmanagerAlert(
-        labels, annotations, snapshot.pastInstantOf(page.sinceUs()), until);
+    Map<String, String> templates = new TreeMap<>(metadata.annotations());
+    templates.remove(Metadata.RULE_FILE);
+    return expand(templates, metadata.isOfRuleFile() ? seriesOf(metadata, page) : labels, facts);
   }
 
-  AlertmanagerAlert unknownAlert(StandingQuery query, Result result, Instant from, Instant until) {
-    Map<String, String> annotations = PageFacts.of(query, result);
-    String reason =
-        result.reason() == null ? "" : ": " + result.reason().name().toLowerCase(Locale.ROOT);
-    annotations.put(
-        "summary", "Leeway cannot tell whether %s is firing%s".formatted(query.id(), reason));
-    // It keeps the query's labels, so that it reaches the same people.
-    Map<String, String> labels = labels(query.id(), query.metadata(), Page.none(new TreeMap<>()));
-    labels.put(AlertmanagerAlert.NAME_LABEL, UNKNOWN);
-    return new AlertmanagerAlert(labels, annotations, from, until);
+  /** To Prometheus, and so to a rule, an empty label is no label. */
+  private static Map<String, String> seriesOf(Metadata metadata, Page page) {
+    Map<String, String> series = new TreeMap<>(page.serverLabels());
+    series.putAll(page.group());
+    series.values().removeAll(metadata.isOfRuleFile() ? Set.of("") : Set.of());
+    return series;
   }
 
-  AlertmanagerAlert coordinatorAlert(AlertSnapshot snapshot, int undecided, Instant until) {
-    String summary =
-        "The coordinator %s cannot decide %s of the alerts, because %s"
-            .formatted(
-                snapshot.coordinator(),
-                snapshot.hasCatalog() ? undecided : "any",
-                snapshot.problem());
-    return new AlertmanagerAlert(
-        coordinatorLabels(snapshot.coordinator()),
-        Map.of("summary", summary),
-        snapshot.now(),
-        until);
-  }
-
-  /** A placeholder is left empty if there is no such label, or no room for its value. */
-  private static String expand(
-      String template, Map<String, String> facts, Map<String, String> labels) {
-    int longest = template.length() + MAX_CHARACTERS_FILLED_IN;
-    StringBuilder expanded = new StringBuilder();
-    Matcher found = PLACEHOLDER.matcher(template);
-    while (found.find()) {
-      String text = found.group(1) != null ? facts.get(found.group(1)) : labels.get(found.group(2));
-      found.appendReplacement(expanded, "");
-      expanded.append(text != null && expanded.length() + text.length() <= longest ? text : "");
-    }
-    return found.appendTail(expanded).toString();
+  private Map<String, String> expand(
+      Map<String, String> templates, Map<String, String> labels, Facts facts) {
+    String servers = facts.annotations().getOrDefault(PageFacts.SERVERS, "");
+    Template.Data data = new Template.Data(labels, facts.value(), servers, clusterLabels, console.get());
+    Map<String, String> expanded = new TreeMap<>(templates);
+    expanded.replaceAll((name, template) -> Template.expand(template, data));
+    return expanded;
   }
 }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasCatalog false until it has loaded the catalog, and so knows which alerts there are
  * @param alerts those that this coordinator answers, by query id
  * @param pagingElsewhere the ids of the other alerts that have active pages
+ * @param isShared whether there are other alerts at all
  * @param rankings the queries that {@link ServerRankings} has registered, by their own ids
  */
 public record AlertSnapshot(
@@ -38,7 +39,8 @@ public record AlertSnapshot(
     Instant now,
     Map<String, Entry> alerts,
     Set<String> pagingElsewhere,
-    Map<String, Entry> rankings,
+boolean isShared,
+ Map<String, Entry> rankings,
     List<PageEnds.End> ends,
     Roster roster) {
 
@@ -58,8 +60,10 @@ public record AlertSnapshot(
     Map<String, Entry> alerts = new HashMap<>();
     Map<String, Entry> rankings = new HashMap<>();
     Set<String> pagingElsewhere = new HashSet<>();
+boolean isShared = false;
     for (StandingQuery query : catalog.queries().values()) {
       if (query.query().alert() != null && !api.answers(query.id())) {
+isShared = true;
         if (catalog.pages().of(query.id()).values().stream().anyMatch(Page::isSent)) {
           pagingElsewhere.add(query.id());
         }
@@ -78,8 +82,7 @@ public record AlertSnapshot(
         catalog.revision() > 0,
         instantOf(api.nowUs()),
         alerts,
-        pagingElsewhere,
-        rankings,
+        pagingElsewhere, isShared, rankings,
         catalog.pages().ends().all(),
         catalog.rosters().latest());
   }

@@ -27,8 +27,11 @@ public final class Alerting implements MeterBinder, AutoCloseable {
   private final ServerRankings rankings = new ServerRankings();
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
+  private volatile String consoleUrl;
+
   public Alerting(AlertingOptions options) {
-    notifiers = options.alertmanagers().stream().map(url -> new Notifier(url, options)).toList();
+consoleUrl = options.consoleUrl().replaceFirst("/$", "");
+    notifiers = options.alertmanagers().stream().map(url -> new Notifier(url, options, () -> consoleUrl)).toList();
   }
 
   /**
@@ -36,7 +39,8 @@ public final class Alerting implements MeterBinder, AutoCloseable {
    *
    * @param coordinatorThread runs a task as an event of the coordinator's
    */
-  public void start(CoordinatorApi api, Executor coordinatorThread) {
+  public void start(CoordinatorApi api, Executor coordinatorThread, String ownUrl) {
+    consoleUrl = consoleUrl.isEmpty() ? ownUrl : consoleUrl;
     CoordinatorAccess coordinator = new CoordinatorAccess(api, coordinatorThread);
     notifiers.forEach(
         notifier -> threads.add(new Thread(() -> notifier.run(coordinator), "notifier")));

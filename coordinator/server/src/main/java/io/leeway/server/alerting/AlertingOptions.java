@@ -14,20 +14,28 @@ import java.util.Set;
  * @param labels added to every alert. They tell this cluster's alerts from all others
  * @param unknownAfter how long beyond its {@code for} an alert may be unknown before that is an
  *     alert too
+ * @param consoleUrl where people reach the console, or empty for the coordinator's own address
  */
 public record AlertingOptions(
-    List<URI> alertmanagers, Map<String, String> labels, Duration unknownAfter) {
+    List<URI> alertmanagers, Map<String, String> labels, Duration unknownAfter, String consoleUrl) {
   public static final Map<String, String> DEFAULT_LABELS = Map.of("monitor", "leeway");
   public static final AlertingOptions NONE =
       new AlertingOptions(List.of(), DEFAULT_LABELS, Duration.ZERO);
 
   public AlertingOptions {
     labels = Metadata.of(labels.isEmpty() ? DEFAULT_LABELS : labels, Map.of()).labels();
+    if (!consoleUrl.matches("|https?://[^/\\s]\\S*")) {
+      throw new IllegalArgumentException("give the console's URL, such as https://leeway:7400");
+    }
     for (URI url : alertmanagers) {
       if (url.getRawAuthority() == null
           || !Set.of("http", "https").contains("" + url.getScheme())) {
         throw new IllegalArgumentException("give an Alertmanager's URL, such as http://am:9093");
       }
     }
+  }
+
+  public AlertingOptions(List<URI> alertmanagers, Map<String, String> labels, Duration unknownAfter) {
+    this(alertmanagers, labels, unknownAfter, "");
   }
 }

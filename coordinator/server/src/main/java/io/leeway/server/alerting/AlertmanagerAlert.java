@@ -1,16 +1,34 @@
 package io.leeway.server.alerting;
 
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
-/** An alert as Alertmanager holds it. Its labels identify it, and it is active until it ends. */
+/**
+ * An alert as Alertmanager holds it. Its labels identify it, and it is active until it ends.
+ *
+ * @param written fills in the query's own annotations, which is put off until they are posted
+ * @param link the address at which the console shows it
+ */
 record AlertmanagerAlert(
-    Map<String, String> labels, Map<String, String> annotations, Instant startsAt, Instant endsAt) {
+    Map<String, String> labels,
+    PageFacts.Facts facts,
+    Supplier<Map<String, String>> written,
+    String link,
+    Instant startsAt,
+    Instant endsAt) {
   static final String NAME_LABEL = "alertname";
   static final String QUERY_LABEL = "query";
 
+  Map<String, String> annotations() {
+    Map<String, String> annotations = new HashMap<>(facts.annotations());
+    annotations.putAll(written.get());
+    return annotations;
+  }
+
   /** Alertmanager refuses an alert that ends before it starts. */
   AlertmanagerAlert endingAt(Instant end) {
-    return new AlertmanagerAlert(labels, annotations, end.isBefore(startsAt) ? end : startsAt, end);
+    return new AlertmanagerAlert(labels, facts, written, link, end.isBefore(startsAt) ? end : startsAt, end);
   }
 }

@@ -1,5 +1,7 @@
 package io.leeway.server.alerting;
 
+import java.util.function.Supplier;
+import io.leeway.server.alerting.PageFacts.Facts;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.PageEnds;
@@ -59,9 +61,9 @@ final class Mirror {
 
   private Instant startedAt = Instant.MAX;
 
-  Mirror(String receiver, AlertingOptions options) {
+  Mirror(String receiver, AlertingOptions options, Supplier<String> consoleUrl) {
     this.receiver = receiver;
-    this.messages = new AlertMessages(options.labels());
+    this.messages = new AlertMessages(options.labels(), consoleUrl);
     this.ownAlerts = new OwnAlerts(messages, options.unknownAfter());
   }
 
@@ -97,6 +99,13 @@ final class Mirror {
       wanted.keySet().forEach(left::remove);
       left.keySet().removeIf(labels -> snapshot.pagingElsewhere().contains(queryOf(labels)));
       snapshot.ends().forEach(end -> left.remove(labelsOf(end)));
+      for (Map<String, String> labels : List.copyOf(left.keySet())) {
+        if (snapshot.isShared() && OwnAlerts.isOfCause(labels)) {
+          // The cause may still hold up alerts that others answer, so its alert is left to lapse.
+          left.remove(labels);
+          posted.remove(labels);
+        }
+      }
       left.values().stream()
           .filter(last -> last.needsEnd(now))
           .forEach(last -> due.add(last.isEnd() ? last.alert : last.alert.endingAt(now)));
@@ -168,8 +177,7 @@ final class Mirror {
         .map(
             page -> {
               Posted last = posted.get(messages.labels(query.id(), query.metadata(), page));
-              Map<String, String> before =
-                  last == null || last.isEnd() ? Map.of() : last.alert.annotations();
+              Facts before = last == null || last.isEnd() ? Facts.NONE : last.alert.facts();
               return messages.page(
                   query.id(), query.metadata(), page, facts.of(page, before), snapshot);
             });
@@ -183,12 +191,13 @@ final class Mirror {
         && !last.isEnd()
         && !isOld(last.at, now)
         && (now.isBefore(last.at.plus(GUARD_INTERVAL)) || !mayEndUntil.containsKey(alert.labels()))
-        && last.alert.annotations().keySet().equals(alert.annotations().keySet())
+        && namesTheSame(last.alert.facts().annotations(), alert.facts().annotations());
+  }
+
+  private static boolean namesTheSame(Map<String, String> before, Map<String, String> now) {
+    return before.keySet().equals(now.keySet())
         && Stream.of(PageFacts.SERVERS, PageFacts.WAITING_FOR)
-            .allMatch(
-                name ->
-                    Objects.equals(
-                        last.alert.annotations().get(name), alert.annotations().get(name)));
+            .allMatch(name -> Objects.equals(before.get(name), now.get(name)));
   }
 
   private AlertmanagerAlert startOf(PageEnds.End end, AlertSnapshot snapshot) {

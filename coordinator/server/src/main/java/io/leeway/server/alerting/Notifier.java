@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import java.util.function.Supplier;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.server.alerting.AlertmanagerClient.Delivery;
@@ -41,9 +42,9 @@ final class Notifier implements AutoCloseable {
   private Instant triedAt = Instant.MIN;
   private volatile @Nullable String problem;
 
-  Notifier(URI url, AlertingOptions options) {
+  Notifier(URI url, AlertingOptions options, Supplier<String> consoleUrl) {
     this.alertmanager = new AlertmanagerClient(url);
-    this.mirror = new Mirror(alertmanager.toString(), options);
+    this.mirror = new Mirror(alertmanager.toString(), options, consoleUrl);
   }
 
   String receiver() {

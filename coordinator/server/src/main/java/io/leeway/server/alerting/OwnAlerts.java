@@ -1,27 +1,45 @@
 package io.leeway.server.alerting;
 
-import static java.util.Objects.requireNonNull;
+import static io.leeway.server.alerting.AlertmanagerAlert.NAME_LABEL;
 import static java.util.Objects.requireNonNullElse;
 
-import io.leeway.coordinator.answer.AlertState;
-import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Zone;
+import io.leeway.server.alerting.AlertSnapshot.Entry;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Raises the alerts that say that something has long been undecided. They have no rows. */
+/** Raises one alert for each cause that has long kept alerts undecided. They have no rows. */
 final class OwnAlerts {
+  private static final String UNKNOWN = "LeewayAlertUnknown";
+  private static final String ZONE_SILENT = "LeewayZoneSilent";
+  private static final String CANNOT_DECIDE = "LeewayCoordinatorCannotDecide";
+  private static final String SEVERITY = "severity";
+  private static final String SUMMARY = "summary";
+  private static final int MAX_QUERIES_NAMED = 50;
+
   /** One that no coordinator renews ends after this long. */
   private static final Duration VALIDITY = Duration.ofMinutes(4);
 
+  private record Dark(Zone zone, Instant since) {}
+
   private final AlertMessages messages;
   private final Duration unknownAfter;
-  private Map<String, Instant> unknownSince = Map.of();
+  private Map<String, Undecided> undecided = Map.of();
+  private Map<String, Dark> darkZones = Map.of();
   private @Nullable Instant withoutCatalogSince;
 
   OwnAlerts(AlertMessages messages, Duration unknownAfter) {
@@ -29,46 +47,130 @@ final class OwnAlerts {
     this.unknownAfter = unknownAfter;
   }
 
+  /** Returns whether these are the labels of an alert that any coordinator may raise. */
+  static boolean isOfCause(Map<String, String> labels) {
+    return List.of(UNKNOWN, ZONE_SILENT).contains(labels.getOrDefault(NAME_LABEL, ""));
+  }
+
   /**
    * Returns those that are firing. A coordinator that has a problem sends one alert about itself,
-   * and not one for each query that it cannot decide, since the others probably can.
+   * since the others can probably decide what it cannot.
    */
   List<AlertmanagerAlert> after(AlertSnapshot snapshot) {
     Instant now = snapshot.now();
-    Instant until = now.plus(VALIDITY);
-    Map<String, Instant> since = new HashMap<>();
-    List<AlertSnapshot.Entry> undecided = new ArrayList<>();
-    snapshot
-        .alerts()
-        .forEach(
-            (id, alert) -> {
-              if (hasUnknown(alert.answer())) {
-                Instant from = unknownSince.getOrDefault(id, now);
-                since.put(id, from);
-                long forUs = requireNonNull(alert.query().query().alert()).forUs();
-                if (from.plus(unknownAfter).plus(forUs, ChronoUnit.MICROS).isBefore(now)) {
-                  undecided.add(alert);
-                }
-              }
-            });
-    unknownSince = since;
+    followZones(snapshot);
+    List<AlertmanagerAlert> alerts = new ArrayList<>();
+    darkZones.values().stream()
+        .filter(dark -> isOverdue(dark.since(), now))
+        .forEach(dark -> alerts.add(ofZone(dark.zone(), now)));
+    Map<Reason, List<Entry>> overdue =
+        followAlerts(snapshot, !alerts.isEmpty() && snapshot.problem() == null);
     withoutCatalogSince =
         snapshot.hasCatalog() ? null : requireNonNullElse(withoutCatalogSince, now);
     if (snapshot.problem() == null) {
-      return undecided.stream()
-          .map(alert -> messages.unknownAlert(alert.query(), alert.answer().result(), now, until))
-          .toList();
+      overdue.forEach((cause, entries) -> alerts.add(ofCause(cause, entries, now)));
+      return alerts;
     }
-    boolean knowsNothing =
-        withoutCatalogSince != null && withoutCatalogSince.plus(unknownAfter).isBefore(now);
-    return undecided.isEmpty() && !knowsNothing
+    boolean knowsNothing = withoutCatalogSince != null && isOverdue(withoutCatalogSince, now);
+    return overdue.isEmpty() && !knowsNothing
         ? List.of()
-        : List.of(messages.coordinatorAlert(snapshot, undecided.size(), until));
+        : List.of(ofCoordinator(snapshot, overdue.values().stream().mapToInt(List::size).sum()));
   }
 
-  private static boolean hasUnknown(Answer answer) {
-    return answer.result().alert() == AlertState.UNKNOWN
-        || AlertOnsets.groupsNotClear(answer).stream()
-            .anyMatch(group -> group.result().alert() == AlertState.UNKNOWN);
+  /** Alerts with the same selectors lack the same zones, so only one of them is read. */
+  private void followZones(AlertSnapshot snapshot) {
+    Map<String, Dark> dark = new HashMap<>();
+    Set<List<Object>> read = new HashSet<>();
+    boolean isAnyAnswered = snapshot.alerts().isEmpty();
+    for (Entry alert : snapshot.alerts().values()) {
+      isAnyAnswered |= alert.answer().reason() != Reason.NO_CURRENT_ANSWER;
+      MissingMembers missing = alert.answer().result().coverage().missing();
+      if (missing.reason() == Reason.ZONE_SILENT && read.add(membersOf(alert))) {
+        for (MissingMembers.Part part : missing.parts()) {
+          if (part.reason() == Reason.ZONE_SILENT) {
+            Dark first = new Dark(part.zone(), snapshot.now());
+            dark.put(part.zone().name(), darkZones.getOrDefault(part.zone().name(), first));
+          }
+        }
+      }
+    }
+    darkZones = isAnyAnswered ? dark : darkZones;
+  }
+
+  private static List<Object> membersOf(Entry alert) {
+    return List.of(
+        alert.answer().members(),
+        alert.query().expression().terms().stream().map(Term::selector).distinct().toList());
+  }
+
+  /** Returns the alerts that are overdue, by cause. A dark zone's page stands for its own. */
+  private Map<Reason, List<Entry>> followAlerts(AlertSnapshot snapshot, boolean isZonePaged) {
+    Instant now = snapshot.now();
+    Map<String, Undecided> next = new HashMap<>();
+    Map<Reason, List<Entry>> overdue = new EnumMap<>(Reason.class);
+    for (Entry alert : snapshot.alerts().values()) {
+      Set<Reason> causes = Undecided.causesIn(alert.answer());
+      if (causes.isEmpty()) {
+        continue;
+      }
+      Undecided last =
+          undecided.getOrDefault(alert.query().id(), new Undecided(now, Reason.TOO_WIDE, now, now));
+      Undecided current = last.after(causes, isOverdue(last.dueAt(alert.query().query()), now), now);
+      if (current.cause() != Reason.ZONE_SILENT || !isZonePaged) {
+        next.put(alert.query().id(), current);
+        if (isOverdue(current.dueAt(alert.query().query()), now)) {
+          overdue.computeIfAbsent(current.cause(), first -> new ArrayList<>()).add(alert);
+        }
+      }
+    }
+    undecided = next;
+    return overdue;
+  }
+
+  private boolean isOverdue(Instant due, Instant now) {
+    return due.plus(unknownAfter).isBefore(now);
+  }
+
+  private AlertmanagerAlert ofZone(Zone zone, Instant now) {
+    return messages.own(
+        Map.of(NAME_LABEL, ZONE_SILENT, SEVERITY, "critical", "zone", zone.name()),
+        Map.of(
+            SUMMARY,
+            "Nothing is heard of the zone %s, so no alert covers its %d servers"
+                .formatted(zone.name(), zone.size())),
+        now,
+        now.plus(VALIDITY));
+  }
+
+  private AlertmanagerAlert ofCause(Reason cause, List<Entry> alerts, Instant now) {
+    String reason = cause.name().toLowerCase(Locale.ROOT);
+    List<String> named =
+        alerts.stream().map(alert -> alert.query().id()).sorted().limit(MAX_QUERIES_NAMED).toList();
+    String subject = alerts.size() == 1 ? named.get(0) + " is" : alerts.size() + " alerts are";
+    Map<String, String> annotations = new HashMap<>();
+    annotations.put(SUMMARY, "Leeway cannot tell whether %s firing: %s".formatted(subject, reason));
+    annotations.put("queries", PageFacts.list(named, alerts.size()));
+    alerts.stream()
+        .map(alert -> alert.answer().result())
+        .max(Comparator.comparingInt(Result::missing))
+        .filter(worst -> worst.missing() > 0)
+        .ifPresent(worst -> annotations.put(PageFacts.MISSING, PageFacts.missingOf(worst)));
+    return messages.own(
+        Map.of(NAME_LABEL, UNKNOWN, SEVERITY, "warning", "reason", reason),
+        annotations,
+        now,
+        now.plus(VALIDITY));
+  }
+
+  private AlertmanagerAlert ofCoordinator(AlertSnapshot snapshot, int alerts) {
+    String summary =
+        "The coordinator %s cannot decide %s of the alerts, because %s"
+            .formatted(
+                snapshot.coordinator(), snapshot.hasCatalog() ? alerts : "any", snapshot.problem());
+    return messages.own(
+        Map.of(NAME_LABEL, CANNOT_DECIDE, SEVERITY, "critical", "coordinator", snapshot.coordinator()),
+        Map.of(SUMMARY, summary),
+        snapshot.now(),
+        snapshot.now().plus(VALIDITY));
   }
 }

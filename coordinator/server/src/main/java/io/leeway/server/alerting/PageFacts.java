@@ -22,50 +22,57 @@ import org.jspecify.annotations.Nullable;
 
 /** Says what is known of one alert's pages, as the annotations that Leeway gives them. */
 final class PageFacts {
+  /**
+   * What Leeway itself says of one page.
+   *
+   * @param value the number that stands for the value's interval in templates, or NaN
+   */
+  record Facts(Map<String, String> annotations, double value) {
+    static final Facts NONE = new Facts(Map.of(), Double.NaN);
+  }
+
   static final String SERVERS = "servers";
   static final String WAITING_FOR = "waiting_for";
 
   private static final String EXPRESSION = "expression";
   private static final String VALUE = "value";
-  private static final String MISSING = "missing";
+  static final String MISSING = "missing";
   private static final int DIGITS = 4;
   private static final int MAX_MISSING_NAMED = 20;
 
   private final AlertSnapshot.Entry alert;
+private final String expression;
   private final Map<Labels, Result> results;
   private final Map<Labels, Result> counts;
 
   PageFacts(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
     this.alert = alert;
+this.expression = alert.query().query().toString();
     this.results = alert.results();
     this.counts = ServerRankings.countsOf(alert.query(), snapshot);
   }
 
-  /** Takes the annotations that the page last had, whose value stays while it is not firing. */
-  Map<String, String> of(Page page, Map<String, String> before) {
+  /** Takes the facts that the page last had, whose value stays while it is not firing. */
+  Facts of(Page page, Facts before) {
     Result result = resultOf(page);
-    Map<String, String> facts = of(alert.query(), result);
-    if (result.alert() != AlertState.FIRING) {
-      for (String name : List.of(VALUE, MISSING)) {
-        boolean isUsers = alert.query().metadata().annotations().containsKey(name);
-        facts.compute(name, (same, now) -> isUsers ? null : before.get(name));
-      }
-    }
+    Facts firing = result.alert() == AlertState.FIRING ? ofFiring(result) : before;
+    Map<String, String> facts = new HashMap<>(firing.annotations());
+    facts.put(EXPRESSION, expression);
     facts.put(SERVERS, list(serversOf(page), serversInAll(page)));
     facts.put(WAITING_FOR, holdersOf(page, result));
     facts.put("groups_total", Objects.toString(groupsInAll(), ""));
     facts.values().removeIf(String::isEmpty);
-    return facts;
+    return new Facts(facts, firing.value());
   }
 
-  static Map<String, String> ofEnded(Page page) {
+  static Facts ofEnded(Page page) {
     return serversOf(page).isEmpty()
-        ? Map.of()
-        : Map.of(SERVERS, String.join(", ", serversOf(page)));
+        ? Facts.NONE
+        : new Facts(Map.of(SERVERS, String.join(", ", serversOf(page))), Double.NaN);
   }
 
-  static Map<String, String> of(StandingQuery query, Result result) {
-    Map<String, String> facts = new HashMap<>(Map.of(EXPRESSION, query.query().toString()));
+  private static Facts ofFiring(Result result) {
+    Map<String, String> facts = new HashMap<>();
     boolean onReported =
         result.alertDecision() != null
             && result.alertDecision().basis() == Basis.REPORTED
@@ -75,13 +82,33 @@ final class PageFacts {
       facts.put(VALUE, spell(value) + (onReported ? " over the servers that reported" : ""));
     }
     if (result.missing() > 0) {
-      List<String> named = result.missingSources().stream().limit(MAX_MISSING_NAMED).toList();
-      facts.put(
-          MISSING,
-          "%d of %d: %s"
-              .formatted(result.missing(), result.members(), list(named, result.missing())));
+      facts.put(MISSING, missingOf(result));
     }
-    return facts;
+    return new Facts(facts, numberIn(result.reported() == null ? value : result.reported()));
+  }
+
+  static String missingOf(Result result) {
+    List<String> named = result.missingSources().stream().limit(MAX_MISSING_NAMED).toList();
+    return "%d of %d: %s".formatted(result.missing(), result.members(), list(named, result.missing()));
+  }
+
+  /** Returns a short number near the middle of a range, or its one finite end. */
+  private static double numberIn(@Nullable Range range) {
+    if (range == null || range.isOpen()) {
+      return Stream.ofNullable(range)
+          .flatMap(open -> Stream.of(open.lo(), open.hi()))
+          .filter(Double::isFinite)
+          .findFirst()
+          .orElse(Double.NaN);
+    }
+    double middle = range.lo() / 2 + range.hi() / 2;
+    for (int digits = 1; digits < MathContext.DECIMAL64.getPrecision(); digits++) {
+      double rounded = BigDecimal.valueOf(middle).round(new MathContext(digits)).doubleValue();
+      if (range.contains(rounded) && Math.abs(rounded - middle) <= Math.abs(middle) / 1_000) {
+        return rounded;
+      }
+    }
+    return middle;
   }
 
   static List<String> serversOf(Page page) {
@@ -139,7 +166,7 @@ final class PageFacts {
     return list(holders.stream().limit(MAX_MISSING_NAMED).toList(), holders.size());
   }
 
-  private static String list(List<String> named, @Nullable Integer inAll) {
+  static String list(List<String> named, @Nullable Integer inAll) {
     String rest =
         inAll == null
             ? ", and perhaps more"

@@ -26,14 +26,15 @@ import org.junit.jupiter.api.Test;
 
 class MirrorTest {
   private final Mirror mirror =
-      new Mirror("am", new AlertingOptions(List.of(), Map.of(), Duration.ofMinutes(1)));
-  private final StandingQuery query =
+      new Mirror("am", new AlertingOptions(List.of(), Map.of(), Duration.ofMinutes(1)), () -> "http://console");
+  private StandingQuery query =
       Snapshots.query("max(load) > 90 tolerate 30 missing", Map.of("team", "ops"));
   private Result result = Snapshots.result(FIRING, List.of());
   private List<Page> pages = List.of(page(Map.of()));
   private List<PageEnds.End> ends = List.of();
   private @Nullable String problem;
   private boolean isAnswered = true;
+  private boolean isShared;
   private int second = 110;
 
   @Test
@@ -196,6 +197,38 @@ class MirrorTest {
         .allMatch(alert -> alert.endsAt().equals(snapshot().now()));
   }
 
+  @Test
+  void aCauseThatOthersMayStillSeeIsNotEnded() {
+    isShared = true;
+    pages = List.of();
+    result = Snapshots.result(AlertDecision.UNKNOWN, List.of(), "b");
+    post(Fate.TAKEN);
+    second += 61;
+    assertThat(post(Fate.TAKEN)).hasSize(1);
+
+    result = Snapshots.result(FIRING, List.of());
+    assertThat(post(Fate.TAKEN)).isEmpty();
+  }
+
+  @Test
+  void aRulesPageIsLabelledAsByPrometheusAndKeepsItsNumberWhileItIsUnknown() {
+    Metadata metadata =
+        Metadata.of(
+            Map.of("alertname", "Load", "disk", "{{ $labels.disk }}", "to", "{{ $labels.site }}-ops"),
+            Map.of(Metadata.RULE_FILE, "rules.yml", "summary", "{{ $value | printf \"%.2f\" }}"));
+    query = new StandingQuery("Hot", query.query(), 3, 0, "", metadata);
+    pages = List.of(page(Map.of("disk", "sda", "cluster", "")).labelled(new TreeMap<>(Map.of("site", "ams"))));
+    post(Fate.TAKEN);
+    result = Snapshots.result(AlertDecision.UNKNOWN, List.of(), "b");
+
+    AlertmanagerAlert alert = post(Fate.TAKEN).get(0);
+
+    assertThat(alert.labels())
+        .isEqualTo(Map.of("alertname", "Load", "disk", "sda", "site", "ams", "to", "ams-ops", "query", "Hot", "monitor", "leeway"));
+    assertThat(alert.annotations()).containsEntry("summary", "1.50").doesNotContainKey(Metadata.RULE_FILE);
+    assertThat(alert.link()).isEqualTo("http://console/#/queries/Hot");
+  }
+
   private void end(String deliveredTo) {
     pages = List.of();
     Page ended = page(Map.of()).moved(Page.Phase.GONE, second * 1_000_000L);
@@ -225,8 +258,7 @@ class MirrorTest {
         true,
         Instant.ofEpochSecond(second),
         isAnswered ? Map.of("Hot", Snapshots.entry(query, result, pages)) : Map.of(),
-        isAnswered ? Set.of() : Set.of("Hot"),
-        Map.of(),
+        isAnswered ? Set.of() : Set.of("Hot"), isShared || !isAnswered, Map.of(),
         ends,
         Roster.EMPTY);
   }

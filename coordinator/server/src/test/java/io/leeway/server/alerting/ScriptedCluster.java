@@ -128,7 +128,7 @@ final class ScriptedCluster {
   }
 
   private static Map<String, String> labelsOf(SortedMap<String, String> group) {
-    return new AlertMessages(OPTIONS.labels()).labels(ID, Metadata.NONE, Page.none(group));
+    return new AlertMessages(OPTIONS.labels(), () -> "").labels(ID, Metadata.NONE, Page.none(group));
   }
 
   /**
@@ -186,7 +186,7 @@ final class ScriptedCluster {
             });
     private final LatestAnswers answers = new LatestAnswers(this, clock, () -> 0, this::review);
     private final Map<Map<String, String>, AlertDeciders> deciders = new HashMap<>();
-    private final Mirror mirror = new Mirror("am", OPTIONS);
+    private final Mirror mirror = new Mirror("am", OPTIONS, () -> "");
     private final List<byte[]> proposed = new ArrayList<>();
     private @Nullable Answer latest;
     private List<Heard> lastHeard = List.of();
@@ -257,8 +257,7 @@ final class ScriptedCluster {
               null,
               true,
               now,
-              Map.of(ID, new AlertSnapshot.Entry(query(), answer, rows)),
-              Set.of(),
+              Map.of(ID, new AlertSnapshot.Entry(query(), answer, rows)), Set.of(), false,
               Map.of(),
               replica.catalog().pages().ends().all().stream()
                   .filter(end -> end.query().equals(ID))

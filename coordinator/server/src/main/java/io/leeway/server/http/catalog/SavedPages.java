@@ -1,5 +1,10 @@
 package io.leeway.server.http.catalog;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.leeway.catalog.state.Command;
@@ -18,21 +23,40 @@ record SavedPages(
     String query, String owner, @JsonSetter(contentNulls = Nulls.FAIL) List<Open> groups) {
   private static final int PAGES_PER_COMMAND = 200;
 
-  record Open(
-      @JsonSetter(contentNulls = Nulls.FAIL) SortedMap<String, String> labels,
-      long firedUs,
-      @JsonSetter(contentNulls = Nulls.FAIL) List<String> excused,
-      int members,
-      @JsonSetter(contentNulls = Nulls.FAIL) List<String> servers,
-      int number) {
+  /** A page's server labels may be left out. */
+  static final class Open {
+    @JsonProperty private final SortedMap<String, String> labels;
+    @JsonProperty private final long firedUs;
+    @JsonProperty private final List<String> excused;
+    @JsonProperty private final int members;
+    @JsonProperty private final List<String> servers;
+    @JsonProperty private final int number;
+
+    @JsonProperty
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+    private SortedMap<String, String> serverLabels = Collections.emptySortedMap();
+
+    @JsonCreator
+    Open(
+        @JsonProperty("labels") @JsonSetter(contentNulls = Nulls.FAIL) SortedMap<String, String> labels,
+        @JsonProperty("fired_us") long firedUs,
+        @JsonProperty("excused") @JsonSetter(contentNulls = Nulls.FAIL) List<String> excused,
+        @JsonProperty("members") int members,
+        @JsonProperty("servers") @JsonSetter(contentNulls = Nulls.FAIL) List<String> servers,
+        @JsonProperty("number") int number) {
+      this.labels = labels;
+      this.firedUs = firedUs;
+      this.excused = excused;
+      this.members = members;
+      this.servers = servers;
+      this.number = number;
+    }
+
     static Open of(Page page) {
-      return new Open(
-          page.group(),
-          page.sinceUs(),
-          List.copyOf(page.excused().ids()),
-          page.members(),
-          page.servers(),
-          page.number());
+      Open open = new Open(page.group(), page.sinceUs(), List.copyOf(page.excused().ids()), page.members(), page.servers(), page.number());
+      open.serverLabels = page.serverLabels();
+      return open;
     }
 
     Page page() {
@@ -42,7 +66,7 @@ record SavedPages(
       Excused list = Excused.of(excused);
       return Page.none(labels)
           .opened(firedUs, list, members)
-          .naming(servers)
+          .naming(servers).labelled(serverLabels)
           .stored(0, list, number);
     }
   }

@@ -1,0 +1,93 @@
+package io.leeway.server.alerting;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.Coverage;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.ScriptedEvidence;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Roster;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class OwnAlertsTest {
+  private static final Query QUERY = Query.parse("max(rate(m[5m])) > 1 for 2m");
+  private static final MissingMembers.Part SILENT = ScriptedEvidence.silent("b");
+
+  private final OwnAlerts ownAlerts =
+      new OwnAlerts(new AlertMessages(Map.of(), () -> ""), Duration.ofMinutes(1));
+  private int second;
+
+  @Test
+  void fortyAlertsWithOneCauseAreOneAlertThoughABeatHasAnother() {
+    Map<String, String> one =
+        Map.of("alertname", "LeewayAlertUnknown", "severity", "warning", "reason", "source_silent");
+
+    assertThat(raisedWhileUnknown(Reason.SOURCE_SILENT, 180)).isEmpty();
+    assertThat(raisedWhileUnknown(Reason.SOURCE_SILENT, 5)).containsExactly(one);
+    assertThat(raisedWhileUnknown(Reason.ZONE_SILENT, 2)).containsExactly(one);
+  }
+
+  @Test
+  void aDarkZoneIsOneAlertAndTheWaitsThatFollowItAreNone() {
+    assertThat(raisedWhileUnknown(Reason.ZONE_SILENT, 600))
+        .containsExactly(
+            Map.of("alertname", "LeewayZoneSilent", "severity", "critical", "zone", SILENT.zone().name()));
+    assertThat(raisedWhileUnknown(Reason.TOO_WIDE, 120)).isEmpty();
+  }
+
+  @Test
+  void aZoneThatKeepsDroppingOutIsAnAlertToo() {
+    Set<Map<String, String>> raised = new HashSet<>();
+    for (int spell = 0; spell < 30; spell++) {
+      raised.addAll(raisedWhileUnknown(Reason.TOO_WIDE, 7));
+      raised.addAll(raisedWhileUnknown(Reason.ZONE_SILENT, 2));
+    }
+    assertThat(raised).extracting(labels -> labels.get("reason")).containsExactly("zone_silent");
+  }
+
+  @Test
+  void aWindowThatFillsIsNoAlertAndNorIsTheWaitAfterIt() {
+    assertThat(raisedWhileUnknown(Reason.WARMING_UP, 250)).isEmpty();
+    assertThat(raisedWhileUnknown(Reason.SOURCE_SILENT, 2)).isEmpty();
+    assertThat(raisedWhileUnknown(Reason.WARMING_UP, 48)).isEmpty();
+    assertThat(raisedWhileUnknown(Reason.TOO_WIDE, 120)).isEmpty();
+  }
+
+  @Test
+  void aWindowThatNeverFillsIsAnAlert() {
+    assertThat(raisedWhileUnknown(Reason.WARMING_UP, 490))
+        .extracting(labels -> labels.get("reason"))
+        .containsExactly("warming_up");
+  }
+
+  private Set<Map<String, String>> raisedWhileUnknown(Reason reason, int seconds) {
+    MissingMembers missing =
+        new MissingMembers(1, List.of(new MissingMembers.Part(SILENT.zone(), SILENT.sources(), reason, SILENT.assumed())));
+    Result result =
+        Result.unavailable(reason).withCoverage(new Coverage(3, missing, false, 0)).withAlert(AlertDecision.UNKNOWN);
+    Map<String, AlertSnapshot.Entry> alerts = new HashMap<>();
+    for (int index = 0; index < 40; index++) {
+      StandingQuery query = new StandingQuery("a" + index, QUERY, 1, 0, "");
+      alerts.put(query.id(), Snapshots.entry(query, result, List.of()));
+    }
+    Set<Map<String, String>> raised = new HashSet<>();
+    for (int left = seconds; left > 0; left--) {
+      Instant now = Instant.ofEpochSecond(second++);
+      ownAlerts
+          .after(new AlertSnapshot("c1", null, true, now, alerts, Set.of(), false, Map.of(), List.of(), Roster.EMPTY))
+          .forEach(alert -> raised.add(alert.labels()));
+    }
+    return raised;
+  }
+}
