@@ -70,18 +70,19 @@ def run_in_temporary_folder(work: Callable[[Processes], None]) -> None:
 class Cluster:
     """A catalog, a coordinator and a relay."""
 
-    def __init__(self, processes: Processes) -> None:
+    def __init__(self, processes: Processes, *coordinator_options: str) -> None:
+        self.by_role = {}
         http, links, self.relay_port, catalog, *_ = free_ports(7)
         self.url = f"http://127.0.0.1:{http}"
         for role, *options in (
             ("catalog", "--id=1", f"--members=127.0.0.1:{catalog}", "--bootstrap",
              f"--data={processes.folder}/catalog"),
             ("coordinator", "--id=c1", f"--listen=127.0.0.1:{links}", f"--http=127.0.0.1:{http}",
-             f"--catalog=127.0.0.1:{catalog}"),
+             f"--catalog=127.0.0.1:{catalog}", *coordinator_options),
             ("relay", "--zone=lab", f"--listen=127.0.0.1:{self.relay_port}",
              f"--coordinators=127.0.0.1:{links}"),
         ):
-            processes.start(role, LEEWAY, role, *options)
+            self.by_role[role] = processes.start(role, LEEWAY, role, *options)
 
     def command(self, *words: str) -> None:
         subprocess.run([LEEWAY, *words, "--server", self.url], check=True)

@@ -9,6 +9,7 @@ instant. It uses only loopback, takes about a minute, and leaves nothing running
 from __future__ import annotations
 
 import json
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -88,14 +89,14 @@ def start_server(processes: Processes, number: int, all_collectors: bool) -> dic
     return {"node": node_exporter, "nginx": nginx_exporter, "app": application.server_port}
 
 
-def start_agent(processes: Processes, relay_port: int, labels: dict[str, str], jobs: dict[str, int]) -> None:
+def start_agent(processes: Processes, relay_port: int, labels: dict[str, str], jobs: dict[str, int]) -> subprocess.Popen[bytes]:
     lines = [f'id = "{labels["instance"]}"', f'relays = ["127.0.0.1:{relay_port}"]', "[labels]",
              f'region = "{labels["region"]}"', f'site = "{labels["site"]}"']
     for job, port in jobs.items():
         lines += ["[[prometheus]]", f'url = "http://127.0.0.1:{port}/metrics"', f'job = "{job}"']
     config = processes.folder / f"{labels['instance']}.toml"
     config.write_text("\n".join(lines))
-    processes.start(f"agent-{labels['instance']}", LEEWAY, "agent", "--config", config)
+    return processes.start(f"agent-{labels['instance']}", LEEWAY, "agent", "--config", config)
 
 
 def start_prometheus(processes: Processes, targets: list[dict[str, object]]) -> str:

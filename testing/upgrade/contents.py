@@ -42,6 +42,10 @@ def put_queries(cluster: Cluster, prefix: str) -> None:
     put(cluster, f"{prefix}-none", 'count_or_zero(load{id=~"a1|a2"} > 99) < 1')
     put(cluster, f"{prefix}-labelled", f"min(load{LIVE}) < 1",
         labels={"severity": "page"}, annotations={"summary": "Zu kühl"})
+    # From version 9 on, the page of a rule has its server's labels.
+    put(cluster, f"{prefix}-rule",
+        f"load{LIVE} > 90 for 0s keep_firing_for 1m allow partial windows, no series",
+        annotations={"leeway_rule_file": "rules.yml"})
 
 
 def expect(cluster: Cluster, *servers: str) -> None:

@@ -1,5 +1,9 @@
 package io.leeway.cli.client;
 
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.function.BiPredicate;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
@@ -26,9 +30,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "apply",
-    description = "Make the cluster's metrics and queries match a file.",
+    description = "Make the cluster's metrics and queries match a file, or load Prometheus's rule files.",
     footer = {
-      "%nThe whole file is checked first, and then only what differs is written, so it is safe to run again, and after a failure. The file is TOML:",
+      "%nThe whole file is checked first, and then only what differs is written, so it is safe to run again, and after a failure.",
+      "%nFiles named *.yml, *.yaml, *.rules or *.json hold Prometheus's rules. Each rule that cannot run is listed, the rest are applied, and the exit code is then 1. Give a rule together with the recording rules that it reads.",
+      "%nAny other file is TOML:",
       "%n  [metrics.egress_mbps]",
       "  unit = \"Mbit/s\"",
       "  min = 0",
@@ -42,8 +48,8 @@ import picocli.CommandLine.Parameters;
       "  annotations = { summary = \"{{ $$labels.site }} serves only {{ $$value }} Mbit/s\" }"
     })
 public final class ApplyCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FILE", description = "The metrics and queries that are wanted.")
-  Path file = Path.of("");
+  @Parameters(paramLabel = "FILE", arity = "1..*", description = "One file of metrics and queries, or any number of rule files.")
+  List<Path> files = List.of();
 
   @Option(
       names = {"-n", "--dry-run"},
@@ -55,7 +61,7 @@ public final class ApplyCommand implements Callable<Integer> {
   // cluster's queries. See journal/bug-117-prune-from-an-empty-file.md.
   @Option(
       names = "--prune",
-      description = "Also delete every query that is not in the file, whoever registered it.")
+      description = "Also delete the rules that these rule files no longer have. With TOML, delete every query that is not in the file, whoever registered it, but for rule files'.")
   boolean prune;
 
   // This frees the places of metrics, of which there are 256. It is off by default, even with
@@ -80,7 +86,8 @@ public final class ApplyCommand implements Callable<Integer> {
       description = "Then print the answers of the file's queries, until Ctrl-C.")
   boolean watch;
 
-  @Mixin ClientOptions options;
+  @Mixin RuleFlags ruleFlags;
+@Mixin ClientOptions options;
 
   /** Each change and what makes it, in the order in which they must be made. */
   private final Map<Change, Runnable> steps = new LinkedHashMap<>();
@@ -90,19 +97,70 @@ public final class ApplyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Manifest manifest = read();
+    boolean isWhole = true;
+    if (files.stream().allMatch(RuleFile::isOne)) {
+      isWhole = applyRules();
+    } else if (files.size() > 1 || ruleFlags.areAnyGiven()) {
+      throw new CommandFailure(Exit.BAD_INPUT, "several files, --name, --within and --tolerate are only for rule files, named *.yml");
+    } else {
+      applyManifest(read(files.get(0)));
+    }
+    return watch && !dryRun ? watchApplied() : (isWhole ? Exit.OK : Exit.FAILED).code();
+  }
+
+  private void applyManifest(Manifest manifest) throws IOException {
     LeewayClient client = options.client();
     planMetrics(manifest, client);
-    planQueries(manifest, client);
+    List<Query> registered = client.listQueries();
+    planQueries(manifest, registered, client);
+    if (prune) {
+      // Coordinators put and delete the rankings themselves, while an alert fires.
+      List<Query> strays =
+          registered.stream()
+              .filter(query -> !manifest.queries().containsKey(query.id()))
+              .filter(query -> !query.id().startsWith(StandingQuery.RANKING_PREFIX))
+              .filter(query -> RulePlan.fileOf(query).isEmpty())
+              .toList();
+      refuseToDeleteAll(files.get(0).toString(), "queries", manifest.queries().size(), strays.size());
+      planDeletions(strays, client);
+    }
     if (pruneMetrics) {
       planMetricDeletions(manifest, client);
     }
-    if (!dryRun) {
-      make();
-    }
+    make((change, refusal) -> false);
     options.print(Map.of("applied", !dryRun, "changes", steps.keySet()), this::describe);
     applied.values().forEach(options::warnOf);
-    return watch && !dryRun ? watchApplied() : Exit.OK.code();
+  }
+
+  /** Returns whether every rule can run. */
+  private boolean applyRules() throws IOException {
+    ruleFlags.check();
+    Set<Path> read = new HashSet<>();
+    List<Rule> rules = new ArrayList<>();
+    for (Path file : files) {
+      rules.addAll(read.add(file.toAbsolutePath().normalize()) ? RuleFile.read(file) : List.of());
+    }
+    LeewayClient client = options.client();
+    List<Query> registered = client.listQueries();
+    RulePlan plan = new RulePlan(files, rules, registered, ruleFlags);
+    planQueries(plan.manifest(), registered, client);
+    if (prune) {
+      List<Query> dropped = registered.stream().filter(plan::hasDropped).toList();
+      dropped.stream()
+          .collect(Collectors.groupingBy(RulePlan::fileOf))
+          .forEach((file, some) -> refuseToDeleteAll(file, "rules", plan.rulesIn(file), some.size()));
+      planDeletions(dropped, client);
+    }
+    make(plan::takeRefusal);
+    List<Rule.Remark> refusals = plan.refusals();
+    options.print(Map.of("applied", !dryRun, "changes", steps.keySet(), "refused", refusals), this::describe);
+    applied.values().forEach(options::warnOf);
+    plan.warnings().forEach(warning -> options.remark("warning: " + warning));
+    refusals.forEach(refusal -> options.remark(refusal.toString()));
+    if (!refusals.isEmpty()) {
+      options.remark("%d of %d rules cannot run. Any earlier version of them stays".formatted(refusals.size(), rules.size()));
+    }
+    return refusals.isEmpty();
   }
 
   private int watchApplied() throws InterruptedException {
@@ -112,7 +170,7 @@ public final class ApplyCommand implements Callable<Integer> {
     return watcher.call();
   }
 
-  private Manifest read() throws IOException {
+  private static Manifest read(Path file) throws IOException {
     try {
       return Manifest.parse(Files.readString(file));
     } catch (IllegalArgumentException e) {
@@ -134,14 +192,14 @@ public final class ApplyCommand implements Callable<Integer> {
   }
 
   /** Texts are compared in their canonical spelling, which is how the cluster lists them. */
-  private void planQueries(Manifest manifest, LeewayClient client) {
+  private void planQueries(Manifest manifest, List<Query> all, LeewayClient client) {
     Map<String, Query> registered = new TreeMap<>();
-    client.listQueries().forEach(query -> registered.put(query.id(), query));
+    all.forEach(query -> registered.put(query.id(), query));
     manifest
         .queries()
         .forEach(
             (id, entry) -> {
-              Query old = registered.remove(id);
+              Query old = registered.get(id);
               String text = entry.query().toString();
               Metadata metadata = entry.metadata();
               String wanted = spell(text, metadata);
@@ -156,13 +214,11 @@ public final class ApplyCommand implements Callable<Integer> {
                             client.putQuery(id, text, metadata.labels(), metadata.annotations())));
               }
             });
-    if (prune) {
-      // Coordinators put and delete these themselves, while an alert fires.
-      registered.keySet().removeIf(id -> id.startsWith(StandingQuery.RANKING_PREFIX));
-      refuseToDeleteAll("queries", manifest.queries().size(), registered.size());
-      registered.forEach(
-          (id, old) ->
-              steps.put(new Change("query", id, old.query(), null), () -> client.deleteQuery(id)));
+  }
+
+  private void planDeletions(List<Query> queries, LeewayClient client) {
+    for (Query old : queries) {
+      steps.put(new Change("query", old.id(), old.query(), null), () -> client.deleteQuery(old.id()));
     }
   }
 
@@ -170,7 +226,7 @@ public final class ApplyCommand implements Callable<Integer> {
   private void planMetricDeletions(Manifest manifest, LeewayClient client) {
     List<String> wanted = manifest.metrics().stream().map(Metric::name).toList();
     List<Metric> declared = client.listMetrics();
-    refuseToDeleteAll("metrics", wanted.size(), declared.size());
+    refuseToDeleteAll(files.get(0).toString(), "metrics", wanted.size(), declared.size());
     for (Metric old : declared) {
       if (!wanted.contains(old.name())) {
         steps.put(
@@ -181,7 +237,7 @@ public final class ApplyCommand implements Callable<Integer> {
   }
 
   /** A template that fails leaves an empty file. */
-  private void refuseToDeleteAll(String kind, int inFile, int inCluster) {
+  private void refuseToDeleteAll(String file, String kind, int inFile, int inCluster) {
     if (inFile == 0 && inCluster > 0 && !force && !dryRun) {
       throw new CommandFailure(
           Exit.BAD_INPUT,
@@ -190,13 +246,21 @@ public final class ApplyCommand implements Callable<Integer> {
     }
   }
 
-  private void make() {
+  /** Stops at the first step that fails, unless the failure is taken as that step's alone. */
+  private void make(BiPredicate<Change, LeewayException> takeFailure) {
+    if (dryRun) {
+      return;
+    }
     int made = 0;
-    for (Map.Entry<Change, Runnable> step : steps.entrySet()) {
+    for (Map.Entry<Change, Runnable> step : new LinkedHashMap<>(steps).entrySet()) {
       try {
         step.getValue().run();
         made++;
       } catch (LeewayException e) {
+        if (takeFailure.test(step.getKey(), e)) {
+          steps.remove(step.getKey());
+          continue;
+        }
         String progress =
             "stopped at %s %s, after %d of %d changes; apply the file again to make the rest"
                 .formatted(step.getKey().kind(), step.getKey().name(), made, steps.size());

@@ -1,5 +1,6 @@
 package io.leeway.cli.client;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,50 +25,26 @@ import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
-/**
- * Reads target groups from YAML as Prometheus does. Aliases and merges are resolved, and a scalar
- * is the text that was written, so that {@code 010} and {@code yes} stay as they are.
- */
+/** Reads target groups from YAML. */
 final class YamlTargets {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
   /** The list is at depth 0 and its groups at 1, so labels' values and targets are at this one. */
   private static final int VALUE_DEPTH = 3;
 
-  /** An alias can lead back to itself, so a chain of merges needs an end. */
-  private static final int MAX_MERGES = 8;
-
   private YamlTargets() {}
 
   static JsonNode read(byte[] yaml) throws IOException {
-    // The default limits are too small for a large fleet.
-    LoaderOptions options = new LoaderOptions();
-    options.setCodePointLimit(Integer.MAX_VALUE);
-    options.setMaxAliasesForCollections(Integer.MAX_VALUE);
-    try {
-      // Prometheus reads only a file's first document.
-      Iterator<Node> documents =
-          new Yaml(options)
-              .composeAll(new UnicodeReader(new ByteArrayInputStream(yaml)))
-              .iterator();
-      return documents.hasNext() ? convert(documents.next(), 0) : NODES.nullNode();
-    } catch (MarkedYAMLException e) {
-      throw damagedAt(e.getProblemMark());
-    } catch (YAMLException e) {
-      throw new IOException("it is damaged", e);
-    }
+    // Prometheus reads only a file's first document.
+    List<Node> documents = YamlNodes.documents(yaml, 1);
+    return documents.isEmpty() ? NODES.nullNode() : convert(documents.get(0), 0);
   }
 
   private static JsonNode convert(Node node, int depth) throws IOException {
-    if (node instanceof ScalarNode scalar) {
-      if (scalar.getTag().equals(Tag.NULL)) {
-        return depth == VALUE_DEPTH ? NODES.textNode("") : NODES.nullNode();
-      } else if (scalar.getTag().equals(Tag.BINARY)) {
-        return NODES.textNode(new String(NODES.textNode(scalar.getValue()).binaryValue(), UTF_8));
-      }
-      return NODES.textNode(scalar.getValue());
-    } else if (depth == VALUE_DEPTH) {
-      throw damagedAt(node.getStartMark());
+    if (depth < VALUE_DEPTH && YamlNodes.isNull(node)) {
+      return NODES.nullNode();
+    } else if (depth == VALUE_DEPTH || node instanceof ScalarNode) {
+      return NODES.textNode(YamlNodes.textOf(node));
     } else if (node instanceof SequenceNode sequence) {
       ArrayNode items = NODES.arrayNode();
       for (Node item : sequence.getValue()) {
@@ -75,36 +52,10 @@ final class YamlTargets {
       }
       return items;
     }
-    return convertMapping(node, depth, MAX_MERGES);
-  }
-
-  /** A mapping's own keys win over merged ones, and an earlier merge over a later one. */
-  private static ObjectNode convertMapping(Node node, int depth, int mergesLeft)
-      throws IOException {
-    if (!(node instanceof MappingNode mapping) || mergesLeft < 0) {
-      throw damagedAt(node.getStartMark());
-    }
     ObjectNode fields = NODES.objectNode();
-    List<Node> merged = new ArrayList<>();
-    for (NodeTuple field : mapping.getValue()) {
-      Node value = field.getValueNode();
-      if (!(field.getKeyNode() instanceof ScalarNode key) || fields.has(key.getValue())) {
-        throw damagedAt(field.getKeyNode().getStartMark());
-      } else if (key.getTag().equals(Tag.MERGE)) {
-        merged.addAll(value instanceof SequenceNode several ? several.getValue() : List.of(value));
-      } else {
-        fields.set(key.getValue(), convert(value, depth + 1));
-      }
-    }
-    for (Node other : merged) {
-      convertMapping(other, depth, mergesLeft - 1)
-          .properties()
-          .forEach(field -> fields.putIfAbsent(field.getKey(), field.getValue()));
+    for (Map.Entry<String, Node> field : YamlNodes.fieldsOf(node).entrySet()) {
+      fields.set(field.getKey(), convert(field.getValue(), depth + 1));
     }
     return fields;
-  }
-
-  private static IOException damagedAt(Mark mark) {
-    return new IOException("it is damaged at line " + (mark.getLine() + 1));
   }
 }

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.answer;
 
+import java.util.Set;
+import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.number.Range;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
@@ -108,6 +111,10 @@ public final class AlertDeciders {
       forgetTheNewest(notListed, rows);
     }
 
+    MissingMembers missing = rest.result().coverage().missing();
+    boolean countsSilence = requireNonNull(query.alert()).countsSilence() && !rows.isEmpty();
+    Set<String> silent = countsSilence ? Silence.silentAmong(missing).keySet() : Set.of();
+
     // A group that has gone keeps its own history for one window, because the shared history says
     // nothing of the beats at which it was listed.
     long forUs = requireNonNull(query.alert()).forUs();
@@ -122,6 +129,9 @@ public final class AlertDeciders {
           if (group.neededAtUs < forgetBeforeUs
               || (forUs == 0 && !group.decider.hasHeld() && !rows.containsKey(labels))) {
             byLabels.remove(labels);
+          } else if (countsSilence && rows.containsKey(labels) && missing.mayInclude(labels.get(Schema.INSTANCE))) {
+            Value target = valueOfMissing(query, labels, rest, silent);
+            (listed.size() < TopK.MAX_K ? listed : gone).add(decide.apply(group.decider, target));
           } else {
             gone.add(decide.apply(group.decider, valueOfGone(labels, rest, onlyOfMissing)));
           }
@@ -159,5 +169,13 @@ public final class AlertDeciders {
     boolean isShownGone =
         onlyOfMissing && server != null && !rest.result().coverage().missing().mayInclude(server);
     return new Value(labels, rest.result(), isShownGone ? Condition.FALSE : rest.condition());
+  }
+
+  /** A missing server's target has no value. It is down only if the server itself is silent. */
+  private static Value valueOfMissing(Query query, Labels target, Value rest, Set<String> silent) {
+    return new Value(
+        target,
+        new Measurement(rest.result().coverage(), Range.ALL, null, null, List.of()).label(query.bound()),
+        silent.contains(target.get(Schema.INSTANCE)) ? Condition.TRUE : Condition.UNKNOWN);
   }
 }

@@ -11,6 +11,7 @@ import io.leeway.model.formula.Truth;
  *     the missing
  */
 public record Condition(Truth overAll, Truth overReported, Truth overTolerated) {
+  static final Condition TRUE = new Condition(Truth.TRUE, Truth.TRUE, Truth.TRUE);
   static final Condition FALSE = new Condition(Truth.FALSE, Truth.FALSE, Truth.FALSE);
   static final Condition UNKNOWN = new Condition(Truth.UNKNOWN, Truth.UNKNOWN, Truth.UNKNOWN);
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import java.util.SortedMap;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.Labels;
@@ -64,6 +65,17 @@ public final class Silence {
     this.questions = questions;
     this.query = query;
     this.terms = terms;
+  }
+
+  /** Returns those of some missing members that have let their leases run out, by id. */
+  public static SortedMap<String, Zone> silentAmong(MissingMembers missing) {
+    SortedMap<String, Zone> silent = new TreeMap<>();
+    for (MissingMembers.Part part : missing.parts()) {
+      for (int member = 0; part.reason() == Reason.SOURCE_SILENT && member < part.sources().size(); member++) {
+        silent.put(part.id(member), part.zone());
+      }
+    }
+    return silent;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.query.Liveness;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Assumption;
@@ -52,6 +53,7 @@ public class ResolvedTerm {
   private final KeyValidator keys;
   private final List<String> metricNames;
   private final boolean ranksGauge;
+  final boolean isOfLeases;
 
   /** Whether its tallies have no key but {@link KeyTable#NONE}. */
   private final boolean hasOneCell;
@@ -90,6 +92,7 @@ public class ResolvedTerm {
         term.isOfGauge() ? requireNonNull(Specialiser.of(term, List.of())) : term.expression();
     this.keys = new KeyValidator(ofSeries);
     this.name = term.metric();
+    this.isOfLeases = Liveness.isOfLeases(term);
     this.metricOfMembers = MemberSet.metricOf(term).intern();
     this.ranksGauge = term.isOfGauge() && reduction instanceof TopK;
     this.hasOneCell = !term.hasKeys() && !(reduction instanceof Quantile);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * follows from its own record. The subject must follow from the members alone, since it is planned
  * again only when they change.
  */
-final class Subjects {
+public final class Subjects {
   /** A fleet has few sets of label names, but its servers could make up any number. */
   private static final int KINDS_KEPT = 64;
 
@@ -44,7 +44,7 @@ final class Subjects {
   /** By zone number, the last subject for which each member had to be looked at. */
   private final Map<Integer, OfVersion> mixed = new HashMap<>();
 
-  Subjects(Term term) {
+  public Subjects(Term term) {
     this.term = term;
     this.openLabels = term.selector().openLabels();
     Reduction reduction = term.reduction();
@@ -65,7 +65,7 @@ final class Subjects {
     return question;
   }
 
-  Question questionIn(Zone zone) {
+  public Question questionIn(Zone zone) {
     return requireNonNullElse(commonQuestion(zone), question);
   }
 

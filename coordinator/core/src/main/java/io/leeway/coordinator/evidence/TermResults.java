@@ -71,8 +71,13 @@ final class TermResults {
         absent ->
             complete(
                 term,
-                merger.mergeNamingAll(term, term.resolveMembers(roster)),
-                MissingMembers.NONE));
+                summaryOf(term), MissingMembers.NONE));
+  }
+
+  private TermSummary summaryOf(ResolvedTerm term) {
+    MemberSet scope = term.resolveMembers(roster);
+    TermSummary merged = merger.mergeNamingAll(term, scope);
+    return term.isOfLeases ? LeaseSeries.of(term.term(), scope.slicesIn(merger.coveredZones()), merged) : merged;
   }
 
   /** The same with some more missing members, of which nothing is assumed. */

@@ -34,6 +34,7 @@ final class AlertPages {
   private record Unwritten(SortedMap<String, String> group, Sighting firing) {}
 
   private final Absentees absentees;
+private final SilentTargets silentTargets;
 
   /** The firings that no row has yet stood for. Each is written again until one does. */
   private final Map<Labels, Unwritten> unwritten = new TreeMap<>();
@@ -46,6 +47,7 @@ final class AlertPages {
 
   AlertPages(Recalls recalls) {
     this.absentees = new Absentees(recalls);
+this.silentTargets = new SilentTargets(recalls);
   }
 
   /** Must see every version of a row, or a firing that another wrote would be paged again. */
@@ -73,7 +75,11 @@ final class AlertPages {
       closingSinceUs.keySet().retainAll(rows.stream().map(Page::version).collect(toSet()));
     }
     ofAnyGroup = unwritten.isEmpty() ? null : ofAnyGroup;
-    if (catalog.pages().of(query.id()).isEmpty()
+    SilentTargets.Found silent =
+        requireNonNull(query.query().alert()).countsSilence()
+            ? silentTargets.find(query.query(), answer, catalog.pages().of(query.id()))
+            : SilentTargets.Found.NOTHING;
+    if (catalog.pages().of(query.id()).isEmpty() && silent.equals(SilentTargets.Found.NOTHING)
         && unwritten.isEmpty()
         && groups.stream()
             .allMatch(
@@ -86,7 +92,7 @@ final class AlertPages {
     } else if (!query.query().tolerance().isNone()) {
       absentees.follow(answer, catalog);
     }
-    return new Pass(query, answer, catalog, sightings).over(groups);
+    return new Pass(query, answer, catalog, sightings).over(groups, silent);
   }
 
   /** One review. A group that has no row of its own is judged under the query's overflow too. */
@@ -98,7 +104,7 @@ private final Pages pages;
     private final Sightings sightings;
     private final Page overflow;
     private final Map<Labels, Page> writes = new TreeMap<>();
-    private boolean isOverflowClear = true;
+    private boolean isOverflowClear;
 
     Pass(StandingQuery query, Answer answer, Catalog catalog, Sightings sightings) {
       this.query = query;
@@ -109,19 +115,27 @@ this.pages = catalog.pages();
       this.overflow = pages.rowOf(query.id(), Page.OVERFLOW);
     }
 
-    Review over(List<Answer.Group> groups) {
-      Map<Labels, AlertDecision> decisions = new TreeMap<>();
+    Review over(List<Answer.Group> groups, SilentTargets.Found silent) {
+      boolean areAllSeen = silent.equals(SilentTargets.Found.NOTHING);
+ isOverflowClear = areAllSeen;
+Map<Labels, AlertDecision> decisions = new TreeMap<>();
       groups.forEach(group -> decisions.put(Labels.of(group.labels()), decide(group)));
       Answer told =
           answer.withAlerts(
               group -> decisions.getOrDefault(Labels.of(group.labels()), AlertDecision.UNKNOWN),
-              unlisted -> tell(sightings.of(unlisted), underOverflow(sightings.of(unlisted))));
+              unlisted -> areAllSeen ? tell(sightings.of(unlisted), underOverflow(sightings.of(unlisted))) : AlertDecision.UNKNOWN);
       long instantUs = answer.timestampUs();
       for (Page row : pages.of(query.id()).values()) {
         if (row.equals(overflow) && !sightings.hidesGroups()) {
           advance(row, isOverflowClear ? Sighting.clear(instantUs) : Sighting.unknown(instantUs));
         } else if (!decisions.containsKey(row.labels())) {
           advance(row, sightings.ofAbsent(row));
+        }
+      }
+      for (Labels target : silent.withoutRows()) {
+        Page row = pages.rowOf(query.id(), target.toMap());
+        if (!lacksRoom(row)) {
+          writes.put(target, row.waiting(instantUs, instantUs, Page.Waited.NOTHING));
         }
       }
       writeFirings();
@@ -166,7 +180,7 @@ this.pages = catalog.pages();
 
     private void advance(Page row, Sighting seen) {
       long knownUs = closingSinceUs.getOrDefault(row.version(), Long.MAX_VALUE);
-      Page next = PageRules.next(row, seen, knownUs, requireNonNull(query.query().alert()).forUs());
+      Page next = PageRules.next(row, seen, knownUs, requireNonNull(query.query().alert()));
       if (next.equals(row) && (!seen.fires() || labelled(row).equals(row))) {
         return;
       }

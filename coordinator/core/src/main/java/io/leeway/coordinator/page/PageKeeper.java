@@ -228,11 +228,11 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     return replica.catalog().pages().rowOf(row.query(), row.page().group());
   }
 
-  /** An old answer writes no wait, which a coordinator with a newer one may just have removed. */
+  /** An old answer adds to no wait, which a coordinator with a newer one may just have removed. */
   private void queue(StandingQuery query, List<Page> writes) {
     List<PageChange.Row> rows =
         writes.stream()
-            .filter(row -> !isReconsidering || row.phase() != Page.Phase.WAITING)
+            .filter(row -> !isReconsidering || row.phase() != Page.Phase.WAITING || row.waited().heldUs() == 0)
             .map(row -> PageChange.Row.of(query, row))
             .toList();
     due.compute(query.id(), (id, earlier) -> rows.isEmpty() ? null : rows.iterator());

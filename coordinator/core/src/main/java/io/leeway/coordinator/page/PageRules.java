@@ -1,5 +1,6 @@
 package io.leeway.coordinator.page;
 
+import io.leeway.model.query.Alert;
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertDecision;
@@ -60,6 +61,20 @@ final class PageRules {
       return row.moved(Page.Phase.CLOSING, instantUs);
     }
     return knownUs < instantUs ? row.moved(Page.Phase.GONE, instantUs) : row;
+  }
+
+  /** Returns the same, but keeps a page until its condition has failed for "keep_firing_for". */
+  static Page next(Page row, Sighting seen, long knownUs, Alert alert) {
+    Page next = next(row, seen, knownUs, alert.forUs());
+    long sinceWrittenUs = seen.instantUs() - row.atUs();
+    if (alert.keepUs() == 0 || !row.isActive() || seen.fires() || sinceWrittenUs <= 0) {
+      return next;
+    } else if (seen.decision().finding().holds() == Truth.TRUE) {
+      return row.phase() == Page.Phase.OPEN
+          ? row
+          : row.opened(seen.instantUs(), row.excused().among(seen.silent().get()), row.members());
+    }
+    return !next.isActive() && sinceWrittenUs < alert.keepUs() ? row : next;
   }
 
   /** Returns what clients may be told of a tolerant alert while the catalog has this row. */

@@ -31,7 +31,7 @@ final class Sightings {
   private record Assumed(Silence silence, Excused excused) {}
 
   private final Expression expression;
-  private final boolean isTolerant;
+  private final boolean excusesTheSilent;
   private final Answer answer;
   private final Catalog catalog;
   private final Absentees absentees;
@@ -42,7 +42,7 @@ final class Sightings {
 
   Sightings(Query query, Answer answer, Catalog catalog, Absentees absentees) {
     this.expression = query.expression();
-    this.isTolerant = !query.tolerance().isNone();
+    this.excusesTheSilent = !query.tolerance().isNone() && !requireNonNull(query.alert()).countsSilence();
     this.answer = answer;
     this.catalog = catalog;
     this.absentees = absentees;
@@ -65,7 +65,7 @@ final class Sightings {
         answer.timestampUs(),
         decision,
         () ->
-            isTolerant
+            excusesTheSilent
                 ? silent.computeIfAbsent(missing, first -> missing.excusable(expression))
                 : Set.of(),
         answer.members(),

@@ -100,7 +100,7 @@ final class OwnAlerts {
   private static List<Object> membersOf(Entry alert) {
     return List.of(
         alert.answer().members(),
-        alert.query().expression().terms().stream().map(Term::selector).distinct().toList());
+        alert.query().query().expression().terms().stream().map(Term::selector).distinct().toList());
   }
 
   /** Returns the alerts that are overdue, by cause. A dark zone's page stands for its own. */

@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import io.leeway.coordinator.answer.Silence;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertState;
@@ -42,11 +43,13 @@ final class PageFacts {
 
   private final AlertSnapshot.Entry alert;
 private final String expression;
+private final Set<String> silent;
   private final Map<Labels, Result> results;
   private final Map<Labels, Result> counts;
 
   PageFacts(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
     this.alert = alert;
+this.silent = Silence.silentAmong(alert.answer().result().coverage().missing()).keySet();
 this.expression = alert.query().query().toString();
     this.results = alert.results();
     this.counts = ServerRankings.countsOf(alert.query(), snapshot);
@@ -60,6 +63,8 @@ this.expression = alert.query().query().toString();
     facts.put(EXPRESSION, expression);
     facts.put(SERVERS, list(serversOf(page), serversInAll(page)));
     facts.put(WAITING_FOR, holdersOf(page, result));
+    String own = page.labels().get(Schema.INSTANCE);
+    facts.put("silent", silent.contains(own) ? own + " is silent: it is down, cut off, or its agent has stopped" : "");
     facts.put("groups_total", Objects.toString(groupsInAll(), ""));
     facts.values().removeIf(String::isEmpty);
     return new Facts(facts, firing.value());
@@ -78,7 +83,7 @@ this.expression = alert.query().query().toString();
             && result.alertDecision().basis() == Basis.REPORTED
             && result.reported() != null;
     Range value = onReported ? result.reported() : result.range();
-    if (value != null) {
+    if (value != null && !value.equals(Range.ALL)) {
       facts.put(VALUE, spell(value) + (onReported ? " over the servers that reported" : ""));
     }
     if (result.missing() > 0) {
@@ -104,7 +109,7 @@ this.expression = alert.query().query().toString();
     double middle = range.lo() / 2 + range.hi() / 2;
     for (int digits = 1; digits < MathContext.DECIMAL64.getPrecision(); digits++) {
       double rounded = BigDecimal.valueOf(middle).round(new MathContext(digits)).doubleValue();
-      if (range.contains(rounded) && Math.abs(rounded - middle) <= Math.abs(middle) / 1_000) {
+      if (range.contains(Range.exactly(rounded)) && Math.abs(rounded - middle) <= Math.abs(middle) / 1_000) {
         return rounded;
       }
     }

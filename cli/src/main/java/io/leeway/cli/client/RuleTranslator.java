@@ -1,0 +1,138 @@
+package io.leeway.cli.client;
+
+import io.leeway.model.query.Liveness;
+import io.leeway.model.query.Metadata;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.QuerySyntaxException;
+import io.leeway.model.query.RecordedRules;
+import io.leeway.model.query.Syntax;
+import io.leeway.model.template.Template;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** Makes the query that means what a rule does in Prometheus. */
+final class RuleTranslator {
+  private static final String BOUND_OF_RECORDS = "1%";
+  private static final Pattern TIME = Pattern.compile("(\\d+(ms|[smhdwy]))+");
+  private static final Pattern READS_VALUE = Pattern.compile("\\{\\{[^}]*(\\$value|\\.Value)\\b");
+
+  private final RecordedRules recorded = new RecordedRules();
+  private final Map<String, String> recordedElsewhere;
+  private final RuleFlags flags;
+  private final List<Rule.Remark> warnings = new ArrayList<>();
+
+  /** Takes all the rules that are applied together, and the files of the other recorded names. */
+  RuleTranslator(List<Rule> rules, Map<String, String> recordedElsewhere, RuleFlags flags) {
+    this.recordedElsewhere = recordedElsewhere;
+    this.flags = flags;
+    rules.stream()
+        .filter(rule -> !rule.isAlert())
+        .forEach(rule -> recorded.add(rule.name(), rule.expression(), rule.labels()));
+  }
+
+  List<Rule.Remark> warnings() {
+    return warnings;
+  }
+
+  /** Throws {@link IllegalArgumentException}, which says why the rule cannot run. */
+  Manifest.Entry translate(Rule rule, String fileName) {
+    if (!rule.unknownKeys().isEmpty()) {
+      throw new IllegalArgumentException("such a rule has no key \"%s\"".formatted(rule.unknownKeys().get(0)));
+    } else if (rule.expression().isBlank()) {
+      throw new IllegalArgumentException("give its expr");
+    }
+    try {
+      return new Manifest.Entry(rule.isAlert() ? alertOf(rule) : recordOf(rule), metadataOf(rule, fileName));
+    } catch (QuerySyntaxException e) {
+      // The column is of a text that the user has not seen.
+      throw new IllegalArgumentException(e.problem(), e);
+    }
+  }
+
+  private Query alertOf(Rule rule) {
+    Syntax syntax = checked(recorded.writtenOut(rule.expression(), Collections.emptySortedMap()));
+    boolean countsSilence = Liveness.saysTargetIsDown(syntax);
+    Query query =
+        Query.parse(
+            "%s for %s keep_firing_for %s %s %s tolerate %s allow partial windows, no series"
+                .formatted(
+                    syntax,
+                    timeOf(rule.forTime()),
+                    timeOf(rule.keepTime()),
+                    countsSilence ? "or silent" : "",
+                    flags.bound == null ? "" : "within " + flags.bound,
+                    flags.tolerance));
+    if (!countsSilence && query.expression().metrics().contains(Liveness.UP)) {
+      warnings.add(
+          rule.remark("a silent server's up is unknown here, and not 0; only a plain up == 0 pages for it"));
+    }
+    return query;
+  }
+
+  private Query recordOf(Rule rule) {
+    Syntax syntax = checked(recorded.writtenOut(rule.expression(), rule.labels()));
+    String clauses =
+        " within %s tolerate %s allow partial windows"
+            .formatted(flags.bound == null ? BOUND_OF_RECORDS : flags.bound, flags.tolerance);
+    Query query = Query.parse(syntax + clauses);
+    // A comparison would be an alert, and a recording rule must page nobody.
+    return query.alert() == null ? query : Query.parse("(" + syntax + ") * 1" + clauses);
+  }
+
+  /** A recorded name has no series, so a rule that still read one could never fire. */
+  private Syntax checked(Syntax syntax) {
+    for (Syntax part : syntax.parts().toList()) {
+      if (part instanceof Syntax.Series series && recordedElsewhere.containsKey(series.metric())) {
+        throw new IllegalArgumentException(
+            "%s is recorded by %s; apply both files together"
+                .formatted(series.metric(), recordedElsewhere.get(series.metric())));
+      }
+    }
+    return syntax;
+  }
+
+  private Metadata metadataOf(Rule rule, String fileName) {
+    Map<String, String> labels = new TreeMap<>();
+    Map<String, String> annotations = new TreeMap<>(rule.annotations());
+    if (rule.isAlert()) {
+      rule.labels()
+          .forEach(
+              (name, text) -> {
+                if (READS_VALUE.matcher(text).find()) {
+                  throw new IllegalArgumentException(
+                      "the label %s reads $value, but a page's labels cannot change; make it an annotation".formatted(name));
+                }
+                checkTemplate(rule, name, text);
+                labels.put(name, text);
+              });
+      labels.values().removeIf(String::isEmpty);
+      labels.put("alertname", rule.name());
+      annotations.forEach((name, text) -> checkTemplate(rule, name, text));
+    }
+    annotations.put(Metadata.RULE_FILE, fileName);
+    return Metadata.of(labels, annotations);
+  }
+
+  private void checkTemplate(Rule rule, String name, String text) {
+    try {
+      if (Template.parse(text).asksQueries()) {
+        warnings.add(rule.remark("the query in the template of %s finds nothing".formatted(name)));
+      }
+    } catch (IllegalArgumentException e) {
+      warnings.add(rule.remark("the template of %s is sent as it is: %s".formatted(name, e.getMessage())));
+    }
+  }
+
+  private static String timeOf(String text) {
+    if (text.isEmpty() || text.equals("0")) {
+      return "0s";
+    } else if (!TIME.matcher(text).matches()) {
+      throw new IllegalArgumentException("expected a time such as 5m, but found \"%s\"".formatted(text));
+    }
+    return text;
+  }
+}

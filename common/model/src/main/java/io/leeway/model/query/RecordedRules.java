@@ -1,0 +1,192 @@
+package io.leeway.model.query;
+
+import io.leeway.model.query.Syntax.Apply;
+import io.leeway.model.query.Syntax.Infix;
+import io.leeway.model.query.Syntax.Reduce;
+import io.leeway.model.query.Syntax.Series;
+import io.leeway.protocol.expression.Matching;
+import io.leeway.protocol.expression.Operator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes recording rules into the expressions that read them. Leeway stores no series, so a
+ * recorded name stands for its rule's expression, with the reader's tests moved onto its metrics.
+ */
+public final class RecordedRules {
+  /** Rules that each read the next several times would otherwise grow without end. */
+  private static final int MAX_PARTS = 2_000;
+
+  private record Rule(String expression, SortedMap<String, String> labels) {}
+
+  private final Map<String, List<Rule>> byName = new HashMap<>();
+  private final Set<String> beingWritten = new HashSet<>();
+
+  /** Several rules may record series of one name. */
+  public void add(String name, String expression, SortedMap<String, String> labels) {
+    byName.computeIfAbsent(name, first -> new ArrayList<>()).add(new Rule(expression, labels));
+  }
+
+  /**
+   * Returns an expression without recorded names, whose series also have some labels. Throws {@link
+   * QuerySyntaxException}.
+   */
+  public Syntax writtenOut(String expression, SortedMap<String, String> labels) {
+    return withLabels(Syntax.parse(expression).rewritten(this::writtenOut), labels);
+  }
+
+  private Syntax writtenOut(Syntax part) {
+    if (!(part instanceof Series reader) || !byName.containsKey(reader.metric())) {
+      return part;
+    } else if (!beingWritten.add(reader.metric())) {
+      throw reader.refusal(reader.metric() + " is recorded from itself");
+    }
+    try {
+      Syntax written =
+          byName.getOrDefault(reader.metric(), List.of()).stream()
+              .flatMap(rule -> Stream.ofNullable(readBy(reader, rule)))
+              .reduce(RecordedRules::either)
+              .orElseThrow(() -> reader.refusal("no series can pass " + reader.selector()));
+      if (written.parts().count() > MAX_PARTS) {
+        throw reader.refusal("written out, it is too long");
+      }
+      return written;
+    } catch (QuerySyntaxException e) {
+      throw reader.refusal("in the recording rule %s: %s".formatted(reader.metric(), e.problem()));
+    } finally {
+      beingWritten.remove(reader.metric());
+    }
+  }
+
+  /** Returns null if none of the rule's series can pass the reader's tests. */
+  private @Nullable Syntax readBy(Series reader, Rule rule) {
+    List<Matcher> tests = new ArrayList<>();
+    for (Matcher test : reader.selector().matchers()) {
+      String fixed = rule.labels().get(test.label());
+      if (fixed == null) {
+        tests.add(test);
+      } else if (!test.accepts(fixed)) {
+        return null;
+      }
+    }
+    Syntax written = Syntax.parse(rule.expression()).rewritten(this::writtenOut);
+    for (Matcher test : tests) {
+      written = written == null ? null : tested(written, test);
+    }
+    return written == null ? null : shifted(withLabels(written, rule.labels()), reader);
+  }
+
+  /** Gives an expression the reader's window and offset. */
+  private static Syntax shifted(Syntax written, Series reader) {
+    if (!reader.window().isZero() && !(written instanceof Series)) {
+      throw reader.refusal("a window over it is a subquery, which is not supported");
+    }
+    return written.rewritten(
+        part -> {
+          if (part instanceof Apply && part.operands().isEmpty() && !reader.offset().isZero()) {
+            throw reader.refusal("it reads the time, so it cannot have an offset");
+          }
+          return part instanceof Series it
+              ? new Series(
+                  it.column(),
+                  it.metric(),
+                  it.selector(),
+                  it.window().plus(reader.window()),
+                  it.offset().plus(reader.offset()))
+              : part;
+        });
+  }
+
+  /** Returns those of an expression's series that pass a test, or null if none can. */
+  private static @Nullable Syntax tested(Syntax syntax, Matcher test) {
+    List<String> labels = Shapes.labelsOf(syntax);
+    if (Shapes.isScalar(syntax) || syntax instanceof Syntax.Text) {
+      return syntax;
+    } else if (syntax instanceof Apply call && mayMake(call, test.label())) {
+      throw untestable(syntax, test);
+    } else if (dropsLabel(syntax, test.label()) || (labels != null && !labels.contains(test.label()))) {
+      return test.accepts("") ? syntax : null;
+    } else if (syntax instanceof Series it) {
+      Selector both =
+          new Selector(Stream.concat(it.selector().matchers().stream(), Stream.of(test)).toList());
+      return new Series(it.column(), it.metric(), both, it.window(), it.offset());
+    } else if (syntax instanceof Infix infix) {
+      return testedSides(infix, test);
+    } else if (syntax instanceof Reduce reduce) {
+      if (!reduce.by().keeps(test.label())) {
+        throw untestable(syntax, test);
+      }
+      Syntax operand = tested(reduce.operand(), test);
+      return operand == null ? null : reduce.with(reduce.by(), operand);
+    }
+    List<Syntax> operands =
+        syntax.operands().stream().flatMap(one -> Stream.ofNullable(tested(one, test))).toList();
+    return operands.size() < syntax.operands().size()
+        ? null
+        : new Apply(syntax.column(), ((Apply) syntax).function(), operands);
+  }
+
+  private static @Nullable Syntax testedSides(Infix infix, Matcher test) {
+    Matching matching = infix.matching();
+    boolean isMatched = matching.on().keeps(test.label());
+    if (infix.operator() == Operator.OR && !isMatched) {
+      throw untestable(infix, test);
+    }
+    boolean isOfRight =
+        (matching.cardinality() == Matching.Cardinality.GROUP_RIGHT)
+            != matching.copied().contains(test.label());
+    Syntax left = isMatched || !isOfRight ? tested(infix.left(), test) : infix.left();
+    Syntax right = isMatched || isOfRight ? tested(infix.right(), test) : infix.right();
+    if (left != null && right != null) {
+      return infix.with(left, right);
+    } else if (infix.operator() == Operator.OR) {
+      return left == null ? right : left;
+    }
+    return infix.operator() == Operator.UNLESS ? left : null;
+  }
+
+  private static boolean dropsLabel(Syntax syntax, String label) {
+    if (syntax instanceof Infix infix) {
+      return infix.operator().kind() != Operator.Kind.SET
+          && infix.matching().cardinality() == Matching.Cardinality.ONE_TO_ONE
+          && !infix.matching().on().keeps(label);
+    }
+    return syntax instanceof Reduce reduce
+        ? !reduce.aggregate().isRanking() && !reduce.by().keeps(label)
+        : Shapes.isCallOf(syntax, "histogram_quantile") && label.equals("le");
+  }
+
+  private static boolean mayMake(Apply call, String label) {
+    return call.function().startsWith("absent")
+        || (call.operands().size() > 1
+            && call.operands().get(1) instanceof Syntax.Text target
+            && target.value().equals(label));
+  }
+
+  private static QuerySyntaxException untestable(Syntax syntax, Matcher test) {
+    return syntax.refusal("the test %s cannot be moved onto its metrics".formatted(test));
+  }
+
+  private static Syntax either(Syntax one, Syntax other) {
+    return new Infix(one.column(), Operator.OR, one, other, Matching.DEFAULT);
+  }
+
+  private static Syntax withLabels(Syntax syntax, SortedMap<String, String> labels) {
+    Syntax labelled = syntax;
+    for (Map.Entry<String, String> label : labels.entrySet()) {
+      List<Syntax> arguments = new ArrayList<>();
+      arguments.add(Shapes.isScalar(labelled) ? new Apply(1, "vector", List.of(labelled)) : labelled);
+      Stream.of(label.getKey(), label.getValue().replace("$", "$$"), label.getKey(), ".*")
+          .forEach(text -> arguments.add(new Syntax.Text(1, text)));
+      labelled = new Apply(1, "label_replace", arguments);
+    }
+    return labelled;
+  }
+}

@@ -1,0 +1,95 @@
+package io.leeway.coordinator.page;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Silence;
+import io.leeway.coordinator.evidence.Subjects;
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.query.Liveness;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.keyed.Key;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the targets that silent servers had, for an alert {@code up == 0 ... or silent}. Each is
+ * given a waiting row, and from then on counts as down for as long as its server is silent.
+ */
+final class SilentTargets {
+  /**
+   * What one answer leaves to be done.
+   *
+   * @param withoutRows the targets that have no row yet
+   * @param areAllKnown whether it is known of each silent server which targets it had
+   */
+  record Found(List<Labels> withoutRows, boolean areAllKnown) {
+    static final Found NOTHING = new Found(List.of(), true);
+  }
+
+  /** Last values that have not come after this long are taken to be lost. */
+  private static final long PATIENCE_US = 5_000_000;
+
+  private static final int MAX_ASKED_AT_ONCE = 1_000;
+
+  private final Recalls recalls;
+  private final Map<String, List<Labels>> byServer = new HashMap<>();
+  private final Map<String, Long> askedSinceUs = new HashMap<>();
+
+  SilentTargets(Recalls recalls) {
+    this.recalls = recalls;
+  }
+
+  Found find(Query query, Answer answer, Map<Labels, Page> rows) {
+    Map<String, Zone> silent = Silence.silentAmong(answer.result().coverage().missing());
+    byServer.keySet().retainAll(silent.keySet());
+    askedSinceUs.keySet().retainAll(silent.keySet());
+    if (silent.isEmpty()) {
+      return Found.NOTHING;
+    }
+    Set<String> withRows =
+        rows.keySet().stream().map(row -> row.get(Schema.INSTANCE)).collect(Collectors.toSet());
+    Term term = Liveness.targetsOf(query);
+    Subjects subjects = new Subjects(term);
+    List<String> sought =
+        silent.keySet().stream().filter(id -> !byServer.containsKey(id)).limit(MAX_ASKED_AT_ONCE).toList();
+    for (String id : sought) {
+      Zone zone = requireNonNull(silent.get(id));
+      Recall.Item item = new Recall.Item(id, subjects.questionIn(zone).key());
+      Recalled.LastValue last = recalls.find(answer.query(), answer.timestampUs(), zone.number(), item);
+      long waitedUs = answer.timestampUs() - askedSinceUs.merge(id, answer.timestampUs(), Math::min);
+      if (last != null && last.count() > 0) {
+        byServer.put(id, last.values().stream().map(up -> labelsOf(term, id, up.key())).toList());
+      } else if (waitedUs > PATIENCE_US && withRows.contains(id)) {
+        byServer.put(id, List.of());
+      } else if (waitedUs > PATIENCE_US && isSurelyMeant(zone.member(zone.positionOf(id)), term)) {
+        byServer.put(id, List.of(labelsOf(term, id, Key.NONE)));
+      }
+    }
+    List<Labels> withoutRows = new ArrayList<>();
+    byServer.values().forEach(withoutRows::addAll);
+    withoutRows.removeIf(rows::containsKey);
+    return new Found(withoutRows, byServer.size() == silent.size());
+  }
+
+  /** Returns whether the server's own labels pass every test, whichever targets it had. */
+  private static boolean isSurelyMeant(Member server, Term term) {
+    return term.selector().matchers().stream()
+        .allMatch(test -> !server.label(test.label()).isEmpty());
+  }
+
+  private static Labels labelsOf(Term term, String server, Key series) {
+    return term.labelsOf(Key.of(server).followedBy(series).values());
+  }
+}
