@@ -149,7 +149,7 @@ def make_trouble(servers: list[Server], alertmanager: Alertmanager) -> None:
         servers[1].start(program)
         until_prometheus_has("it is back")
 
-    for build, alerts in ((2, ["ManyErrors", "SlowRequests"] * 2), (3, [])):
+    for build, alerts in ((2, ["ManyErrors", "SlowRequests"] * 2), (3, list[str]())):
         for server in servers:
             server.shop.build = (build, time.monotonic())
         until_prometheus_has(f"build {build} is deployed", *alerts)
@@ -178,7 +178,7 @@ def differences(pages: list[Page]) -> list[str]:
         lags = [twin.start_s - theirs.start_s]
         lags += [twin.end_s - end_s] if twin.end_s and end_s else []
         print(f"{' and '.join(f'{lag:+.1f} s' for lag in lags):20}", theirs.labels)
-        if (max(map(abs, lags)) > MOST_APART_S or (twin.end_s is None) != (end_s is None)
+        if (max(abs(lag) for lag in lags) > MOST_APART_S or (twin.end_s is None) != (end_s is None)
                 or twin.summary != theirs.summary):
             found.append(f"{twin} differs from {theirs}")
     print("Leeway also sent:", *ours, sep="\n")

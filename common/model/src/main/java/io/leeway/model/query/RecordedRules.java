@@ -106,12 +106,12 @@ public final class RecordedRules {
 
   /** Returns those of an expression's series that pass a test, or null if none can. */
   private static @Nullable Syntax tested(Syntax syntax, Matcher test) {
-    List<String> labels = Shapes.labelsOf(syntax);
+    
     if (Shapes.isScalar(syntax) || syntax instanceof Syntax.Text) {
       return syntax;
     } else if (syntax instanceof Apply call && mayMake(call, test.label())) {
       throw untestable(syntax, test);
-    } else if (dropsLabel(syntax, test.label()) || (labels != null && !labels.contains(test.label()))) {
+    } else if (dropsLabel(syntax, test.label()) || Shapes.isCallOf(syntax, "vector") || (syntax instanceof Apply && syntax.operands().isEmpty())) {
       return test.accepts("") ? syntax : null;
     } else if (syntax instanceof Series it) {
       Selector both =

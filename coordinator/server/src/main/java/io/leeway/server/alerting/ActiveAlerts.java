@@ -135,10 +135,20 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
         found.entry().answer().timestampUs(),
         page.isActive() ? Long.valueOf(page.sinceUs()) : found.onset().firingUs(),
         found.onset().unknownUs(),
-        query.metadata().labels(),
-        annotations,
+        labelsOf(query, page), annotations,
         hasFired ? PageFacts.serversOf(page) : List.of(),
         hasFired ? known.facts().serversInAll(page) : Integer.valueOf(0),
         known.facts().groupsInAll());
+  }
+
+  /** A rule's labels are filled in, and its server's are among them. */
+  private static Map<String, String> labelsOf(StandingQuery query, Page page) {
+    if (!query.metadata().isOfRuleFile()) {
+      return query.metadata().labels();
+    }
+    Map<String, String> labels = MESSAGES.labels(query.id(), query.metadata(), page);
+    labels.entrySet().removeAll(page.group().entrySet());
+    labels.remove(AlertmanagerAlert.QUERY_LABEL);
+    return labels;
   }
 }

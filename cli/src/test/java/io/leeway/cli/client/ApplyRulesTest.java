@@ -1,0 +1,185 @@
+package io.leeway.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.leeway.cli.client.StubCoordinator.Run;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class ApplyRulesTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final String WARM = "{alert: Hot, expr: t > 80, labels: {severity: warning}}";
+  private static final String HOT = "{alert: Hot, expr: t > 90, labels: {severity: critical}}";
+  private static final String DOWN = "{alert: Down, expr: up == 0, for: 1m, keep_firing_for: 1h}";
+
+  private final StubCoordinator coordinator = new StubCoordinator();
+  private final Map<String, JsonNode> registered = new TreeMap<>();
+  @TempDir Path dir;
+
+  ApplyRulesTest() throws IOException {
+    for (String id : List.of("Hot", "Hot-2", "Hot-3", "Down", "busy", "Busy")) {
+      coordinator.reply("PUT /v1/queries/" + id, 200, "{}");
+      coordinator.reply("DELETE /v1/queries/" + id, 200, "{}");
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    coordinator.close();
+  }
+
+  @Test
+  void aRuleBecomesAQueryWithPrometheussMeaningOnce() throws IOException {
+    assertThat(apply(file("a.yml", DOWN)).exit()).isZero();
+
+    assertThat(textOf("Down"))
+        .isEqualTo(
+            "up == 0 for 60s keep_firing_for 3600s or silent within 5% tolerate 5% or 1 missing"
+                + " allow partial windows, no series");
+    assertThat(apply(file("a.yml", DOWN)).out()).isEqualTo("Nothing to change.\n");
+  }
+
+  @Test
+  void aRecordedComparisonPagesNobodyAndIsReadOnlyTogetherWithItsFile() throws IOException {
+    String records = file("a.yml", "{record: busy, expr: load > 5}");
+    String alerts = file("b.yml", "{alert: Busy, expr: count(busy) > 3, for: 0m}");
+    apply(records);
+    assertThat(textOf("busy")).startsWith("(load > 5) * 1 within 1%");
+
+    assertThat(apply(alerts).err()).contains("b.yml:4: Busy: busy is recorded by " + records);
+    assertThat(apply(alerts, records).exit()).isZero();
+    assertThat(textOf("Busy")).startsWith("count(load > 5) > 3 within");
+  }
+
+  @Test
+  void whatCannotRunIsListedAndKeepsItsEarlierVersionWhileTheRestIsApplied() throws IOException {
+    apply(file("a.yml", HOT));
+    coordinator.reply(
+        "PUT /v1/queries/Busy", 400, "{\"error\":{\"code\":\"invalid\",\"message\":\"no room\"}}");
+
+    Run run =
+        apply(
+            file(
+                "a.yml",
+                "{alert: Hot, expr: 'max_over_time(t[1h:]) > 90'}",
+                "{alert: Busy, expr: load > 5}",
+                "{alert: Idle, expr: load < 1, fro: 5m}",
+                DOWN),
+            "--prune");
+
+    assertThat(run.exit()).isEqualTo(1);
+    assertThat(run.err())
+        .contains("a.yml:4: Hot: subqueries", "a.yml:5: Busy: no room", "a.yml:6: Idle: such a rule has no key \"fro\"", "3 of 4 rules");
+    assertThat(registered).containsOnlyKeys("Hot", "Down");
+    assertThat(textOf("Hot")).startsWith("t > 90");
+  }
+
+  @Test
+  void namesakesKeepTheirIdsAndPruningSparesWhatOthersPut() throws IOException {
+    registered.put("Busy", JSON.readTree("{\"id\":\"Busy\",\"query\":\"sum(x) within 1\"}"));
+    apply(file("a.yml", WARM, HOT));
+    apply(file("b.yml", HOT));
+    assertThat(apply(file("a.yml", HOT, WARM)).out()).isEqualTo("Nothing to change.\n");
+
+    apply(file("a.yml", HOT.replace("90", "95")), "--prune");
+
+    assertThat(registered).containsOnlyKeys("Busy", "Hot-2", "Hot-3");
+    assertThat(textOf("Hot-2")).startsWith("t > 95");
+    assertThat(apply(file("a.yml"), "--prune").err()).contains("add --force");
+
+    coordinator.reply("GET /v1/metrics", 200, "{\"metrics\":[]}");
+    apply(Files.writeString(dir.resolve("none.toml"), "").toString(), "--prune", "--force");
+    assertThat(registered).containsOnlyKeys("Hot-2", "Hot-3");
+  }
+
+  @Test
+  void aFileThatHasMovedDoesNotDoubleItsRules() throws IOException {
+    String first = file("one/a.yml", HOT, DOWN);
+    apply(first);
+    String second = file("two/a.yml", HOT, DOWN);
+
+    assertThat(apply(second).err()).contains("--name '" + first + "'");
+    assertThat(apply(second, "--name", first).out()).isEqualTo("Nothing to change.\n");
+  }
+
+  @Test
+  void aFileMeansTheSameHoweverItIsSaved() throws IOException {
+    Path file = Path.of(file("a.yml", HOT));
+    String plain = Files.readString(file);
+    apply(file.toString());
+
+    for (byte[] saved :
+        List.of(
+            ("\uFEFF" + plain.replace("\n", "\r\n")).getBytes(UTF_8),
+            plain.getBytes(UTF_16),
+            ("---\nkind: PrometheusRule\nspec:\n" + plain.indent(2) + "---\n").getBytes(UTF_8),
+            ("x: &x {alert: Hot}\n" + plain.replace("alert: Hot", "<<: *x")).getBytes(UTF_8))) {
+      Files.write(file, saved);
+      assertThat(apply(file.toString(), "--prune").out()).isEqualTo("Nothing to change.\n");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "groups:, group:, line 1",
+    "rules:, rule:, line 2",
+    "alert:, alrt:, line 4",
+    "critical, '{{ $value }}', needs quotes",
+    "}}, }, line 5"
+  })
+  void aDamagedFileChangesNothing(String good, String bad, String complaint) throws IOException {
+    Path file = Path.of(file("a.yml", HOT));
+    apply(file.toString());
+    Files.writeString(file, Files.readString(file).replace(good, bad));
+
+    Run run = apply(file.toString(), "--prune", "--force");
+
+    assertThat(run.exit()).isEqualTo(2);
+    assertThat(run.err()).contains(complaint);
+    assertThat(registered).containsOnlyKeys("Hot");
+  }
+
+  private String file(String name, String... rules) throws IOException {
+    StringBuilder text = new StringBuilder("groups:\n- name: all\n  rules:\n");
+    Stream.of(rules).forEach(rule -> text.append("  - ").append(rule).append('\n'));
+    Files.createDirectories(dir.resolve(name).getParent());
+    return Files.writeString(dir.resolve(name), text).toString();
+  }
+
+  /** Runs the command against the queries that earlier runs have left. */
+  private Run apply(String... arguments) throws IOException {
+    coordinator.received.clear();
+    coordinator.reply("GET /v1/queries", 200, JSON.writeValueAsString(Map.of("queries", registered.values())));
+    Run run = coordinator.leeway(Stream.concat(Stream.of("apply"), Stream.of(arguments)).toArray(String[]::new));
+    for (Map.Entry<String, String> request : coordinator.received.entrySet()) {
+      String id = request.getKey().replaceFirst(".*/", "");
+      if (request.getKey().startsWith("DELETE")) {
+        registered.remove(id);
+      } else if (run.out().contains("+ query " + id + ":")) {
+        registered.put(id, ((ObjectNode) JSON.readTree(request.getValue())).put("id", id));
+      }
+    }
+    return run;
+  }
+
+  private String textOf(String id) {
+    return registered.getOrDefault(id, JSON.missingNode()).path("query").asText();
+  }
+}
