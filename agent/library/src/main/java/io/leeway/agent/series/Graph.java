@@ -6,6 +6,7 @@ import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.Constant;
+import io.leeway.protocol.expression.LabelJoin;
 import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.expression.Operator;
@@ -197,6 +198,9 @@ final class Graph {
     }
     if (expression instanceof LabelReplace replace) {
       return new LabelReplaceNode(replace, operands.get(0), budget);
+    }
+    if (expression instanceof LabelJoin join) {
+      return new LabelReplaceNode(join, operands.get(0), budget);
     }
     return binaryNode((Binary) expression, operands.get(0), operands.get(1));
   }

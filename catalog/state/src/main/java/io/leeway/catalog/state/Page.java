@@ -3,6 +3,7 @@ package io.leeway.catalog.state;
 import static java.util.Collections.emptySortedMap;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
+import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
@@ -105,6 +106,7 @@ public record Page(
     Set<String> names = new HashSet<>(expression.by());
     boolean hasOnlyThose = expression.formula().labels().isEmpty();
     names.addAll(expression.formula().labels());
+    names.remove(PackedLabels.NAME);
     return hasOnlyThose ? group.keySet().equals(names) : group.keySet().containsAll(names);
   }
 

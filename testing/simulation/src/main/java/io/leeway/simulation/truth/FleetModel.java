@@ -10,6 +10,7 @@ import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.truth.Biography.RelayLife;
@@ -216,9 +217,11 @@ public final class FleetModel implements Wiretap {
 
   private boolean wasReady(Biography run, long instantUs) {
     Long readyUs = run.readyUs.lower(instantUs);
+    // A run can turn ready again between its next retirement and the beat from which that counts.
+    long noticeUs = CatalogTimes.ROSTER_NOTICE_US + longestBeatUs;
     return readyUs != null
         && !mayBeRetiredSince(
-            run, readyUs.equals(run.readyUs.first()) ? run.run.startedUs() : readyUs);
+            run, readyUs.equals(run.readyUs.first()) ? run.run.startedUs() : readyUs - noticeUs);
   }
 
   /**

@@ -8,6 +8,9 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.WallClock;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.RelayHost;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +30,25 @@ class ShortSleepTest {
       cluster.run(SECOND_US);
       assertThat(host.isHealthy()).as("after %d us", passedUs).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {50_000, 105_000, 300_000})
+  void aRelayThatSleepsAtABeatListsTheServerThatItHeardJustBefore(long sleepUs) {
+    ScenarioCluster cluster = new ScenarioCluster();
+    cluster.runPastBeat(-20_000);
+    cluster.startRun("new", "a", 1);
+    cluster.runPastBeat(0);
+    List<RelayHost> relays = cluster.world.relaysOf("a");
+    List<Runnable> resumes = relays.stream().map(Host::pause).toList();
+    List<Runnable> restarts = relays.stream().map(relay -> relay.clock().halt()).toList();
+    cluster.run(sleepUs);
+    restarts.forEach(Runnable::run);
+    resumes.forEach(Runnable::run);
+
+    assertThat(ScenarioCluster.answersTo("all", cluster.run(SECOND_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.members() == 9);
   }
 
   /** The sleep and the step cancel to within a step that a coordinator tolerates. */
