@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import io.leeway.model.query.Metadata;
 import static io.leeway.server.alerting.Snapshots.FIRING;
 import static io.leeway.server.alerting.Snapshots.page;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,5 +1,7 @@
 package io.leeway.simulation.invariant;
 
+import io.leeway.model.query.Liveness;
+import io.leeway.protocol.number.Range;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.simulation.truth.ReceptionLog;
 import io.leeway.simulation.truth.TrueValue;
@@ -40,16 +42,30 @@ final class Lease implements Invariant {
       return;
     }
     long timestampUs = answer.timestampUs();
-    require(
-        claim.possibleMembers().anyMatch(members -> allHeardSince(members, timestampUs)),
-        "it vouches for a source that has not been heard since its timestamp",
-        claim);
+    
     require(
         answer.expiresUs() <= timestampUs + leaseUs(timestampUs) + FLAG_WITHIN_US,
         "it expires too late",
         claim);
     require(truth.nowUs() <= answer.expiresUs(), "it was given out after it expired", claim);
+    if (claim.query().expression().terms().stream().allMatch(Liveness::isOfLeases)) {
+      checkNoSilentSourceIsUp(claim);
+      return;
+    }
+    require(claim.possibleMembers().anyMatch(members -> allHeardSince(members, timestampUs)), "it vouches for a source that has not been heard since its timestamp", claim);
     checkNoLapseIsHidden(claim, extendStreak(shown, answer));
+  }
+
+  /** An answer about the leases themselves shows a silence in its value, and not in its status. */
+  private void checkNoSilentSourceIsUp(Claim claim) {
+    long timestampUs = claim.answer().timestampUs();
+    Range value = claim.answer().range();
+    if (value != null && claim.query().expression().toString().equals("sum(leeway_source_up)")) {
+      require(
+          claim.possibleMembers().anyMatch(members -> members.stream().filter(id -> truth.hearing().heardSince(id, timestampUs)).count() >= value.lo()),
+          "it counts a source as up that has not been heard since its timestamp",
+          claim);
+    }
   }
 
   private Streak extendStreak(Shown shown, Answer answer) {

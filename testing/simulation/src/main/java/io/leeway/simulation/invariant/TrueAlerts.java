@@ -1,5 +1,6 @@
 package io.leeway.simulation.invariant;
 
+import io.leeway.model.roster.Roster;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertState;
@@ -72,7 +73,8 @@ final class TrueAlerts implements Invariant {
     LongPredicate bearsOut =
         instantUs ->
             (mayBeOverAll && isCertain(claim, alert, instantUs, firing))
-                || (overReported && isSoOverReported(claim, alert, instantUs, firing));
+                || (overReported && isSoOverReported(claim, alert, instantUs, firing))
+ || (!firing && instantUs < timestampUs && didNotExist(claim, instantUs));
     require(
         isBorneOut(truth, alert, timestampUs, requireNonNull(state), bearsOut)
             || (firing
@@ -137,6 +139,13 @@ final class TrueAlerts implements Invariant {
       }
     }
     return false;
+  }
+
+  /** A condition fails of a group that does not exist, as it does of an absent series. */
+  private boolean didNotExist(Claim claim, long instantUs) {
+    List<Roster> rosters = claim.rostersAt(truth, instantUs);
+    return !claim.labels().isEmpty()
+        && rosters.stream().anyMatch(roster -> !TrueValue.hasMembers(claim.query(), roster));
   }
 
   /** Who was missing at an earlier instant is not known here, so anyone may have been. */
