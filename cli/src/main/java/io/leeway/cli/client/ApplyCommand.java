@@ -1,9 +1,5 @@
 package io.leeway.cli.client;
 
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.function.BiPredicate;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
@@ -15,12 +11,16 @@ import io.leeway.model.query.Metadata;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -30,7 +30,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "apply",
-    description = "Make the cluster's metrics and queries match a file, or load Prometheus's rule files.",
+    description =
+        "Make the cluster's metrics and queries match a file, or load Prometheus's rule files.",
     footer = {
       "%nThe whole file is checked first, and then only what differs is written, so it is safe to run again, and after a failure.",
       "%nFiles named *.yml, *.yaml, *.rules or *.json hold Prometheus's rules. Each rule that cannot run is listed, the rest are applied, and the exit code is then 1. Give a rule together with the recording rules that it reads.",
@@ -48,7 +49,10 @@ import picocli.CommandLine.Parameters;
       "  annotations = { summary = \"{{ $$labels.site }} serves only {{ $$value }} Mbit/s\" }"
     })
 public final class ApplyCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FILE", arity = "1..*", description = "One file of metrics and queries, or any number of rule files.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "One file of metrics and queries, or any number of rule files.")
   List<Path> files = List.of();
 
   @Option(
@@ -61,7 +65,8 @@ public final class ApplyCommand implements Callable<Integer> {
   // cluster's queries. See journal/bugs/bug-117-prune-from-an-empty-file.md.
   @Option(
       names = "--prune",
-      description = "Also delete the rules that these rule files no longer have. With TOML, delete every query that is not in the file, whoever registered it, but for rule files'.")
+      description =
+          "Also delete the rules that these rule files no longer have. With TOML, delete every query that is not in the file, whoever registered it, but for rule files'.")
   boolean prune;
 
   // This frees the places of metrics, of which there are 256. It is off by default, even with
@@ -87,7 +92,7 @@ public final class ApplyCommand implements Callable<Integer> {
   boolean watch;
 
   @Mixin RuleFlags ruleFlags;
-@Mixin ClientOptions options;
+  @Mixin ClientOptions options;
 
   /** Each change and what makes it, in the order in which they must be made. */
   private final Map<Change, Runnable> steps = new LinkedHashMap<>();
@@ -101,7 +106,9 @@ public final class ApplyCommand implements Callable<Integer> {
     if (files.stream().allMatch(RuleFile::isOne)) {
       isWhole = applyRules();
     } else if (files.size() > 1 || ruleFlags.areAnyGiven()) {
-      throw new CommandFailure(Exit.BAD_INPUT, "several files, --name, --within and --tolerate are only for rule files, named *.yml");
+      throw new CommandFailure(
+          Exit.BAD_INPUT,
+          "several files, --name, --within and --tolerate are only for rule files, named *.yml");
     } else {
       applyManifest(read(files.get(0)));
     }
@@ -121,7 +128,8 @@ public final class ApplyCommand implements Callable<Integer> {
               .filter(query -> !query.id().startsWith(StandingQuery.RANKING_PREFIX))
               .filter(query -> RulePlan.fileOf(query).isEmpty())
               .toList();
-      refuseToDeleteAll(files.get(0).toString(), "queries", manifest.queries().size(), strays.size());
+      refuseToDeleteAll(
+          files.get(0).toString(), "queries", manifest.queries().size(), strays.size());
       planDeletions(strays, client);
     }
     if (pruneMetrics) {
@@ -148,17 +156,21 @@ public final class ApplyCommand implements Callable<Integer> {
       List<Query> dropped = registered.stream().filter(plan::hasDropped).toList();
       dropped.stream()
           .collect(Collectors.groupingBy(RulePlan::fileOf))
-          .forEach((file, some) -> refuseToDeleteAll(file, "rules", plan.rulesIn(file), some.size()));
+          .forEach(
+              (file, some) -> refuseToDeleteAll(file, "rules", plan.rulesIn(file), some.size()));
       planDeletions(dropped, client);
     }
     make(plan::takeRefusal);
     List<Rule.Remark> refusals = plan.refusals();
-    options.print(Map.of("applied", !dryRun, "changes", steps.keySet(), "refused", refusals), this::describe);
+    options.print(
+        Map.of("applied", !dryRun, "changes", steps.keySet(), "refused", refusals), this::describe);
     applied.values().forEach(options::warnOf);
     plan.warnings().forEach(warning -> options.remark("warning: " + warning));
     refusals.forEach(refusal -> options.remark(refusal.toString()));
     if (!refusals.isEmpty()) {
-      options.remark("%d of %d rules cannot run. Any earlier version of them stays".formatted(refusals.size(), rules.size()));
+      options.remark(
+          "%d of %d rules cannot run. Any earlier version of them stays"
+              .formatted(refusals.size(), rules.size()));
     }
     return refusals.isEmpty();
   }
@@ -218,7 +230,8 @@ public final class ApplyCommand implements Callable<Integer> {
 
   private void planDeletions(List<Query> queries, LeewayClient client) {
     for (Query old : queries) {
-      steps.put(new Change("query", old.id(), old.query(), null), () -> client.deleteQuery(old.id()));
+      steps.put(
+          new Change("query", old.id(), old.query(), null), () -> client.deleteQuery(old.id()));
     }
   }
 

@@ -26,7 +26,14 @@ final class RuleFile {
 
   /** Only a group's rules and labels matter, since every rule is decided at every beat. */
   private static final Set<String> GROUP_KEYS =
-      Set.of("name", "rules", "labels", "interval", "limit", "query_offset", "partial_response_strategy");
+      Set.of(
+          "name",
+          "rules",
+          "labels",
+          "interval",
+          "limit",
+          "query_offset",
+          "partial_response_strategy");
 
   private RuleFile() {}
 

@@ -17,13 +17,15 @@ final class RuleFlags {
   @Option(
       names = "--name",
       paramLabel = "NAME",
-      description = "What the cluster knows these rule files by. Default: each file's absolute path.")
+      description =
+          "What the cluster knows these rule files by. Default: each file's absolute path.")
   @Nullable String name;
 
   @Option(
       names = "--within",
       paramLabel = "BOUND",
-      description = "The bound of each rule. Default: 5%% for an alert, and 1%% for a recording rule.")
+      description =
+          "The bound of each rule. Default: 5%% for an alert, and 1%% for a recording rule.")
   @Nullable String bound;
 
   @Option(

@@ -1,12 +1,12 @@
 package io.leeway.cli.client;
 
-import io.leeway.client.LeewayException;
-import io.leeway.client.LeewayException.Kind;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
+import io.leeway.client.LeewayException;
+import io.leeway.client.LeewayException.Kind;
 import io.leeway.client.Query;
 import io.leeway.model.query.Metadata;
 import io.leeway.protocol.datagram.Names;
@@ -106,7 +106,8 @@ final class RulePlan {
             .filter(rule -> otherFile.endsWith("/" + rule.file().getFileName()))
             .map(Rule::name)
             .collect(toSet());
-    if (2 * itsQueries.stream().map(RulePlan::ruleNameOf).filter(names::contains).count() > itsQueries.size()) {
+    if (2 * itsQueries.stream().map(RulePlan::ruleNameOf).filter(names::contains).count()
+        > itsQueries.size()) {
       throw new CommandFailure(
           Exit.CONFLICT,
           "%s has put rules of these names. If this is the same file, add --name '%s'. If it is another, give it a --name of its own"
@@ -132,7 +133,8 @@ final class RulePlan {
         alike((entry, query) -> entry.query().toString().equals(query.query()));
     List<Rule> rest = new ArrayList<>(rules);
     for (BiPredicate<Rule, Query> fits :
-        List.<BiPredicate<Rule, Query>>of(sameLabels.and(sameText), sameLabels, sameText, (rule, query) -> true)) {
+        List.<BiPredicate<Rule, Query>>of(
+            sameLabels.and(sameText), sameLabels, sameText, (rule, query) -> true)) {
       for (Rule rule : List.copyOf(rest)) {
         namesakes.getOrDefault(List.of(flags.nameOf(rule.file()), rule.name()), List.of()).stream()
             .filter(query -> !byId.containsKey(query.id()) && fits.test(rule, query))

@@ -41,12 +41,14 @@ final class RuleTranslator {
   /** Throws {@link IllegalArgumentException}, which says why the rule cannot run. */
   Manifest.Entry translate(Rule rule, String fileName) {
     if (!rule.unknownKeys().isEmpty()) {
-      throw new IllegalArgumentException("such a rule has no key \"%s\"".formatted(rule.unknownKeys().get(0)));
+      throw new IllegalArgumentException(
+          "such a rule has no key \"%s\"".formatted(rule.unknownKeys().get(0)));
     } else if (rule.expression().isBlank()) {
       throw new IllegalArgumentException("give its expr");
     }
     try {
-      return new Manifest.Entry(rule.isAlert() ? alertOf(rule) : recordOf(rule), metadataOf(rule, fileName));
+      return new Manifest.Entry(
+          rule.isAlert() ? alertOf(rule) : recordOf(rule), metadataOf(rule, fileName));
     } catch (QuerySyntaxException e) {
       // The column is of a text that the user has not seen.
       throw new IllegalArgumentException(e.problem(), e);
@@ -68,7 +70,8 @@ final class RuleTranslator {
                     flags.tolerance));
     if (!countsSilence && query.expression().metrics().contains(Liveness.UP)) {
       warnings.add(
-          rule.remark("a silent server's up is unknown here, and not 0; only a plain up == 0 pages for it"));
+          rule.remark(
+              "a silent server's up is unknown here, and not 0; only a plain up == 0 pages for it"));
     }
     return query;
   }
@@ -104,7 +107,8 @@ final class RuleTranslator {
               (name, text) -> {
                 if (READS_VALUE.matcher(text).find()) {
                   throw new IllegalArgumentException(
-                      "the label %s reads $value, but a page's labels cannot change; make it an annotation".formatted(name));
+                      "the label %s reads $value, but a page's labels cannot change; make it an annotation"
+                          .formatted(name));
                 }
                 checkTemplate(rule, name, text);
                 labels.put(name, text);
@@ -123,7 +127,8 @@ final class RuleTranslator {
         warnings.add(rule.remark("the query in the template of %s finds nothing".formatted(name)));
       }
     } catch (IllegalArgumentException e) {
-      warnings.add(rule.remark("the template of %s is sent as it is: %s".formatted(name, e.getMessage())));
+      warnings.add(
+          rule.remark("the template of %s is sent as it is: %s".formatted(name, e.getMessage())));
     }
   }
 
@@ -131,7 +136,8 @@ final class RuleTranslator {
     if (text.isEmpty() || text.equals("0")) {
       return "0s";
     } else if (!TIME.matcher(text).matches()) {
-      throw new IllegalArgumentException("expected a time such as 5m, but found \"%s\"".formatted(text));
+      throw new IllegalArgumentException(
+          "expected a time such as 5m, but found \"%s\"".formatted(text));
     }
     return text;
   }

@@ -42,7 +42,9 @@ final class YamlNodes {
     options.setMaxAliasesForCollections(Integer.MAX_VALUE);
     try {
       Iterator<Node> all =
-          new Yaml(options).composeAll(new UnicodeReader(new ByteArrayInputStream(yaml))).iterator();
+          new Yaml(options)
+              .composeAll(new UnicodeReader(new ByteArrayInputStream(yaml)))
+              .iterator();
       List<Node> documents = new ArrayList<>();
       while (documents.size() < most && all.hasNext()) {
         documents.add(all.next());
@@ -52,7 +54,8 @@ final class YamlNodes {
       throw damagedAt(e.getProblemMark(), e.getProblem());
     } catch (YAMLException e) {
       boolean isOfEncoding = e.getCause() instanceof CharacterCodingException;
-      throw new IOException(isOfEncoding ? "it is not UTF-8" : "it is damaged: " + e.getMessage(), e);
+      throw new IOException(
+          isOfEncoding ? "it is not UTF-8" : "it is damaged: " + e.getMessage(), e);
     }
   }
 

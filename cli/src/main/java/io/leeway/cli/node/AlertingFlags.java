@@ -42,7 +42,8 @@ final class AlertingFlags {
   @Option(
       names = "--external-url",
       paramLabel = "URL",
-      description = "Where people reach the console, for the links in pages. Default: this coordinator's address.")
+      description =
+          "Where people reach the console, for the links in pages. Default: this coordinator's address.")
   URI externalUrl = URI.create("");
 
   AlertingOptions toOptions() {

@@ -86,7 +86,11 @@ class ApplyRulesTest {
 
     assertThat(run.exit()).isEqualTo(1);
     assertThat(run.err())
-        .contains("a.yml:4: Hot: subqueries", "a.yml:5: Busy: no room", "a.yml:6: Idle: such a rule has no key \"fro\"", "3 of 4 rules");
+        .contains(
+            "a.yml:4: Hot: subqueries",
+            "a.yml:5: Busy: no room",
+            "a.yml:6: Idle: such a rule has no key \"fro\"",
+            "3 of 4 rules");
     assertThat(registered).containsOnlyKeys("Hot", "Down");
     assertThat(textOf("Hot")).startsWith("t > 90");
   }
@@ -166,8 +170,11 @@ class ApplyRulesTest {
   /** Runs the command against the queries that earlier runs have left. */
   private Run apply(String... arguments) throws IOException {
     coordinator.received.clear();
-    coordinator.reply("GET /v1/queries", 200, JSON.writeValueAsString(Map.of("queries", registered.values())));
-    Run run = coordinator.leeway(Stream.concat(Stream.of("apply"), Stream.of(arguments)).toArray(String[]::new));
+    coordinator.reply(
+        "GET /v1/queries", 200, JSON.writeValueAsString(Map.of("queries", registered.values())));
+    Run run =
+        coordinator.leeway(
+            Stream.concat(Stream.of("apply"), Stream.of(arguments)).toArray(String[]::new));
     for (Map.Entry<String, String> request : coordinator.received.entrySet()) {
       String id = request.getKey().replaceFirst(".*/", "");
       if (request.getKey().startsWith("DELETE")) {

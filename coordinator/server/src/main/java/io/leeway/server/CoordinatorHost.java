@@ -135,7 +135,8 @@ public final class CoordinatorHost implements AutoCloseable {
               return made;
             });
     api.serve(coordinator.coordinatorApi(), runner, log::checkMembers, meter);
-    alerting.start(coordinator.coordinatorApi(), runner, httpScheme + "://" + identity.httpAddress());
+    alerting.start(
+        coordinator.coordinatorApi(), runner, httpScheme + "://" + identity.httpAddress());
     closers.push(alerting::close);
     return identity;
   }

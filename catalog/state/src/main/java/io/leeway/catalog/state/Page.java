@@ -1,6 +1,7 @@
 package io.leeway.catalog.state;
 
 import static java.util.Collections.emptySortedMap;
+
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
 import io.leeway.protocol.expression.PackedLabels;
@@ -38,7 +39,7 @@ public record Page(
     Waited waited,
     List<String> servers,
     int number,
- SortedMap<String, String> serverLabels) {
+    SortedMap<String, String> serverLabels) {
 
   /** The group of the row that stands for all of a query's groups that fired and found no room. */
   public static final SortedMap<String, String> OVERFLOW =
@@ -72,7 +73,18 @@ public record Page(
 
   /** Returns the row of a group of which the catalog has none. */
   public static Page none(SortedMap<String, String> group) {
-    return new Page(group, 0, Phase.GONE, 0, 0, Excused.NOBODY, 0, Waited.NOTHING, List.of(), 0, emptySortedMap());
+    return new Page(
+        group,
+        0,
+        Phase.GONE,
+        0,
+        0,
+        Excused.NOBODY,
+        0,
+        Waited.NOTHING,
+        List.of(),
+        0,
+        emptySortedMap());
   }
 
   /**
@@ -112,7 +124,17 @@ public record Page(
 
   public Page waiting(long fromUs, long instantUs, Waited soFar) {
     return new Page(
-        group, version, Phase.WAITING, fromUs, instantUs, Excused.NOBODY, 0, soFar, List.of(), 0, emptySortedMap());
+        group,
+        version,
+        Phase.WAITING,
+        fromUs,
+        instantUs,
+        Excused.NOBODY,
+        0,
+        soFar,
+        List.of(),
+        0,
+        emptySortedMap());
   }
 
   public Page opened(long instantUs, Excused list, int memberCount) {
@@ -126,7 +148,9 @@ public record Page(
         list,
         memberCount,
         Waited.NOTHING,
-        isActive() ? servers : List.of(), number, serverLabels);
+        isActive() ? servers : List.of(),
+        number,
+        serverLabels);
   }
 
   public Page moved(Phase next, long instantUs) {
@@ -139,21 +163,45 @@ public record Page(
         next == Phase.GONE ? Excused.NOBODY : excused,
         members,
         waited,
-        servers, number, serverLabels);
+        servers,
+        number,
+        serverLabels);
   }
 
   public Page naming(List<String> named) {
-    return new Page(group, version, phase, sinceUs, atUs, excused, members, waited, named, number, serverLabels);
+    return new Page(
+        group,
+        version,
+        phase,
+        sinceUs,
+        atUs,
+        excused,
+        members,
+        waited,
+        named,
+        number,
+        serverLabels);
   }
 
   public Page labelled(SortedMap<String, String> ofServer) {
-    return new Page(group, version, phase, sinceUs, atUs, excused, members, waited, servers, number, ofServer);
+    return new Page(
+        group, version, phase, sinceUs, atUs, excused, members, waited, servers, number, ofServer);
   }
 
   /** Returns the same row with the fields that the catalog decides. */
   public Page stored(long newVersion, Excused list, int newNumber) {
     return new Page(
-        group, newVersion, phase, sinceUs, atUs, list, members, waited, servers, newNumber, serverLabels);
+        group,
+        newVersion,
+        phase,
+        sinceUs,
+        atUs,
+        list,
+        members,
+        waited,
+        servers,
+        newNumber,
+        serverLabels);
   }
 
   /** Returns the room that the row takes, without its list of the excused. */
@@ -178,8 +226,8 @@ public record Page(
         .texts(servers)
         .unsigned(number);
     if (!serverLabels.isEmpty()) {
- out.labels(serverLabels);
-}
+      out.labels(serverLabels);
+    }
   }
 
   static Page read(WireReader in) {
@@ -190,12 +238,17 @@ public record Page(
     int marked = in.octet();
     int phase = marked & ~HAS_SERVER_LABELS;
     WireReader.require(phase < PHASES.size(), "an unknown phase");
-    return new Page(group, version, PHASES.get(phase),
+    return new Page(
+        group,
+        version,
+        PHASES.get(phase),
         in.signed(),
         in.signed(),
         in.shared(Excused.class, Excused::read),
         in.index(),
         new Waited(in.unsigned(), in.unsigned(), in.unsigned()),
-        in.texts(), in.index(), marked == phase ? emptySortedMap() : in.labels());
+        in.texts(),
+        in.index(),
+        marked == phase ? emptySortedMap() : in.labels());
   }
 }

@@ -105,7 +105,9 @@ public final class PageEnds {
    * number is forgotten, since to send it now would close the new page.
    */
   int takeNumber(StandingQuery query, Page row, long stampUs) {
- List<End> alike = of(query.id(), row.labels()).stream().filter(end -> end.page.serverLabels().equals(row.serverLabels()))
+    List<End> alike =
+        of(query.id(), row.labels()).stream()
+            .filter(end -> end.page.serverLabels().equals(row.serverLabels()))
             .filter(end -> end.metadata.labels().equals(query.metadata().labels()))
             .toList();
     Set<Integer> inDoubt =

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.SortedMap;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.leeway.protocol.time.CatalogTimes;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -140,11 +140,17 @@ class PagesTest {
     write("hot", row("ams").labelled(second));
 
     Catalog read = Catalog.fromSnapshot(catalog.toSnapshot(), new RosterScanner(Progress.IGNORED));
-    assertThat(read.pages().of("hot").values()).extracting(Page::serverLabels).containsExactly(second);
-    assertThat(read.pages().ends().all()).extracting(end -> end.page().serverLabels()).containsExactly(first);
+    assertThat(read.pages().of("hot").values())
+        .extracting(Page::serverLabels)
+        .containsExactly(second);
+    assertThat(read.pages().ends().all())
+        .extracting(end -> end.page().serverLabels())
+        .containsExactly(first);
 
     write("hot", row("ams").labelled(first));
-    assertThat(catalog.pages().ends().all()).extracting(end -> end.page().serverLabels()).containsExactly(second);
+    assertThat(catalog.pages().ends().all())
+        .extracting(end -> end.page().serverLabels())
+        .containsExactly(second);
   }
 
   private Page open(String site) {

@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  *     as in {@code a > 1 and b > 2}
  * @param forUs how long the condition must have held before the alert fires; zero for at once
  * @param keepUs how long its page stays open after the condition last held
+ * @param countsSilence whether the condition {@code up == 0} also holds of a silent server's
+ *     targets
  */
-public record Alert(@Nullable Threshold threshold, long forUs, long keepUs) {
+public record Alert(@Nullable Threshold threshold, long forUs, long keepUs, boolean countsSilence) {
   /** Whether one value of one member proves that an alert on this aggregate is firing. */
   public boolean isProvedBy(double value, Aggregate aggregate) {
     return threshold != null
@@ -38,8 +40,9 @@ public record Alert(@Nullable Threshold threshold, long forUs, long keepUs) {
   /** Each part has a space before it. Only a "for" makes an alert of what is not a condition. */
   String clauses(boolean isOfCondition) {
     return (threshold == null ? "" : " " + threshold)
-        + (forUs == 0 && isOfCondition ? "" : " for " + time(forUs))
-        + (keepUs == 0 ? "" : " keep_firing_for " + time(keepUs));
+        + (forUs == 0 && isOfCondition && !countsSilence ? "" : " for " + time(forUs))
+        + (keepUs == 0 ? "" : " keep_firing_for " + time(keepUs))
+        + (countsSilence ? " or silent" : "");
   }
 
   private static String time(long lengthUs) {

@@ -68,10 +68,14 @@ public final class Liveness {
   /** Refuses an expression that makes more of the leases than coordinators can work out. */
   static void check(Expression expression) {
     for (Term term : expression.terms()) {
-      if (isOfLeases(term) && (term.reduction() instanceof Quantile || term.isOfHistogram() || !isSimple(term.expression()))) {
+      if (isOfLeases(term)
+          && (term.reduction() instanceof Quantile
+              || term.isOfHistogram()
+              || !isSimple(term.expression()))) {
         throw expression
             .syntax()
-            .refusal(SOURCE_UP + " can only be selected, compared with a number, ranked and aggregated");
+            .refusal(
+                SOURCE_UP + " can only be selected, compared with a number, ranked and aggregated");
       }
     }
   }
@@ -112,7 +116,9 @@ public final class Liveness {
     if (part instanceof Aggregation aggregate) {
       return isSimple(aggregate.operand());
     } else if (part instanceof Binary test) {
-      return test.operator().isComparison() && test.right() instanceof Constant && isSimple(test.left());
+      return test.operator().isComparison()
+          && test.right() instanceof Constant
+          && isSimple(test.left());
     }
     return part instanceof SeriesSelector series
         && series.offset().isZero()

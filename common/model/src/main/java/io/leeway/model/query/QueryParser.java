@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Reads a query: PromQL, and then Leeway's clauses. Only an alert may leave out its bound.
  *
  * <pre>
- * query     = expression ["for" time] ["keep_firing_for" time] [bound] [tolerance] [allowed]
- *             ["every" time] ["without" "estimates"] [schema]
+ * query     = expression ["for" time] ["keep_firing_for" time] ["or" "silent"] [bound]
+ *             [tolerance] [allowed] ["every" time] ["without" "estimates"] [schema]
  * allowed   = "allow" allowance {"," allowance}
  * allowance = "partial" "windows" | "no" "series"
  * bound     = ("within" | "width") amount ["or" amount]
@@ -69,13 +69,15 @@ final class QueryParser {
     Syntax syntax = ZeroCounts.markCompared(written, isAlert);
     long forUs = waitUs("for");
     long keepUs = isAlert ? waitUs("keep_firing_for") : 0;
+    boolean countsSilence = takeWords("or", "silent");
     Bound bound = bound(syntax, isAlert ? boundOfAlert(syntax) : null);
     Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : Tolerance.NONE;
     Manner manner = manner(isAlert);
     long everyUs = cursor.takeKeyword("every") ? everyUs() : Query.EVERY_BEAT;
     boolean withoutEstimates = takeWords("without", "estimates");
     Schema schema = fitted(given == null ? schema() : given, syntax, manner);
-    Clauses clauses = new Clauses(forUs, keepUs, bound, tolerance, everyUs, withoutEstimates);
+    Clauses clauses =
+        new Clauses(forUs, keepUs, countsSilence, bound, tolerance, everyUs, withoutEstimates);
     return finish(syntax, schema, clauses, wasStored);
   }
 
@@ -94,13 +96,14 @@ final class QueryParser {
     return finish(
         syntax,
         fitted(Schema.GAUGES, syntax, manner),
-        new Clauses(0, 0, bound, tolerance, Query.EVERY_BEAT, true),
+        new Clauses(0, 0, false, bound, tolerance, Query.EVERY_BEAT, true),
         false);
   }
 
   private record Clauses(
       long forUs,
       long keepUs,
+      boolean countsSilence,
       Bound bound,
       Tolerance tolerance,
       long everyUs,
@@ -122,6 +125,8 @@ final class QueryParser {
           isOnEachServer
               ? Splitter.splitForEachServer(syntax, schema)
               : Splitter.split(threshold == null ? syntax : syntax.operands().get(0), schema);
+      Liveness.check(expression);
+      expression = clauses.countsSilence() ? Liveness.withTargets(expression) : expression;
     } catch (QuerySyntaxException refusal) {
       Syntax series =
           syntax.parts().filter(Syntax.Series.class::isInstance).findFirst().orElse(syntax);
@@ -132,7 +137,9 @@ final class QueryParser {
       expression = Terms.unanswerable(syntax, schema, first.metric());
     }
     Alert alert =
-        schema.manner().isAlert() ? new Alert(threshold, clauses.forUs(), clauses.keepUs()) : null;
+        schema.manner().isAlert()
+            ? new Alert(threshold, clauses.forUs(), clauses.keepUs(), clauses.countsSilence())
+            : null;
     return new Query(
         expression,
         alert,

@@ -7,10 +7,12 @@ public final class QuerySyntaxException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
 
   private final int column;
+  private final String problem;
 
   QuerySyntaxException(int column, String problem) {
     super("column " + column + ": " + problem);
     this.column = column;
+    this.problem = problem;
   }
 
   /** Gives this column to any other complaint about an argument. */
@@ -27,5 +29,10 @@ public final class QuerySyntaxException extends IllegalArgumentException {
   /** Where the problem starts, counting from 1. */
   public int column() {
     return column;
+  }
+
+  /** Returns the message without the column. */
+  public String problem() {
+    return problem;
   }
 }

@@ -106,12 +106,14 @@ public final class RecordedRules {
 
   /** Returns those of an expression's series that pass a test, or null if none can. */
   private static @Nullable Syntax tested(Syntax syntax, Matcher test) {
-    
+
     if (Shapes.isScalar(syntax) || syntax instanceof Syntax.Text) {
       return syntax;
     } else if (syntax instanceof Apply call && mayMake(call, test.label())) {
       throw untestable(syntax, test);
-    } else if (dropsLabel(syntax, test.label()) || Shapes.isCallOf(syntax, "vector") || (syntax instanceof Apply && syntax.operands().isEmpty())) {
+    } else if (dropsLabel(syntax, test.label())
+        || Shapes.isCallOf(syntax, "vector")
+        || (syntax instanceof Apply && syntax.operands().isEmpty())) {
       return test.accepts("") ? syntax : null;
     } else if (syntax instanceof Series it) {
       Selector both =
@@ -182,7 +184,8 @@ public final class RecordedRules {
     Syntax labelled = syntax;
     for (Map.Entry<String, String> label : labels.entrySet()) {
       List<Syntax> arguments = new ArrayList<>();
-      arguments.add(Shapes.isScalar(labelled) ? new Apply(1, "vector", List.of(labelled)) : labelled);
+      arguments.add(
+          Shapes.isScalar(labelled) ? new Apply(1, "vector", List.of(labelled)) : labelled);
       Stream.of(label.getKey(), label.getValue().replace("$", "$$"), label.getKey(), ".*")
           .forEach(text -> arguments.add(new Syntax.Text(1, text)));
       labelled = new Apply(1, "label_replace", arguments);

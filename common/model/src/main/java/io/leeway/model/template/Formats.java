@@ -41,7 +41,8 @@ final class Formats {
     StringBuilder text = new StringBuilder();
     Object last = "";
     for (Object value : values) {
-      text.append(last instanceof String || value instanceof String ? "" : " ").append(plain(value));
+      text.append(last instanceof String || value instanceof String ? "" : " ")
+          .append(plain(value));
       last = value;
     }
     return text.toString();
@@ -94,7 +95,8 @@ final class Formats {
     }
     long whole = (long) Math.abs(seconds);
     String inFull =
-        "%dd %dh %dm %ds".formatted(whole / 86_400, whole / 3_600 % 24, whole / 60 % 60, whole % 60);
+        "%dd %dh %dm %ds"
+            .formatted(whole / 86_400, whole / 3_600 % 24, whole / 60 % 60, whole % 60);
     return (seconds < 0 ? "-" : "") + inFull.replaceFirst("^0d (0h )?", "");
   }
 

@@ -4,9 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 
 import com.google.re2j.Matcher;
-import io.leeway.model.query.Patterns;
-import java.util.regex.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import io.leeway.model.query.Patterns;
 import java.net.URLEncoder;
 import java.time.DateTimeException;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.function.DoubleFunction;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /** The functions that templates may call. A value is a text, a number, a truth or a map. */
 final class Functions {

@@ -1,7 +1,7 @@
 package io.leeway.model.template;
 
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

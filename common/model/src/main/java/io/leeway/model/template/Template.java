@@ -48,10 +48,14 @@ public final class Template {
   private String expand(Data data, int ownLength) {
     Map<String, Object> root =
         Map.of(
-            "Labels", new TreeMap<>(data.labels()),
-            "Value", data.value(),
-            "ExternalLabels", new TreeMap<>(data.externalLabels()),
-            "ExternalURL", data.externalUrl());
+            "Labels",
+            new TreeMap<>(data.labels()),
+            "Value",
+            data.value(),
+            "ExternalLabels",
+            new TreeMap<>(data.externalLabels()),
+            "ExternalURL",
+            data.externalUrl());
     Map<String, Object> variables = new HashMap<>(Map.of("$", root, "$servers", data.servers()));
     root.forEach(
         (name, value) ->

@@ -8,7 +8,8 @@ import java.util.regex.Pattern;
 /** Reads a template's text as plain words and actions in turn, and each action as tokens. */
 final class Tokens {
   private static final Pattern OPENING = Pattern.compile("\\{\\{(-\\s)?");
-  private static final Pattern CLOSING = Pattern.compile("(?s)(?:/\\*.*?\\*/)?(?:\\s++-}}\\s*|\\s*+}})");
+  private static final Pattern CLOSING =
+      Pattern.compile("(?s)(?:/\\*.*?\\*/)?(?:\\s++-}}\\s*|\\s*+}})");
   private static final Pattern TOKEN =
       Pattern.compile(
           "\\s*+(\"(?:[^\"\\\\]++|\\\\.)*+\"|`[^`]*+`|:=|[=|(),]"

@@ -19,7 +19,15 @@ class TemplateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{{ $value", "{{ if 1 }}a", "{{ end }}", "{{ nonsense 1 }}", "{{ 1 2 }}", "{{ (1 }}"})
+  @ValueSource(
+      strings = {
+        "{{ $value",
+        "{{ if 1 }}a",
+        "{{ end }}",
+        "{{ nonsense 1 }}",
+        "{{ 1 2 }}",
+        "{{ (1 }}"
+      })
   void aTextThatIsNoTemplateIsRefusedOrLeftAsItIs(String text) {
     assertThatIllegalArgumentException().isThrownBy(() -> Template.parse(text));
     assertThat(expand(text, 1)).isEqualTo(text);
@@ -42,7 +50,8 @@ class TemplateTest {
   }
 
   private static String expand(String template, double value) {
-    Map<String, String> labels = Map.of("instance", "web-1.example.org:9100", "job", "node exporter");
+    Map<String, String> labels =
+        Map.of("instance", "web-1.example.org:9100", "job", "node exporter");
     return Template.expand(template, new Template.Data(labels, value, "", Map.of(), ""));
   }
 }

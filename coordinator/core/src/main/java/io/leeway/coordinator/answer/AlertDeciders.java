@@ -1,8 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import java.util.Set;
-import io.leeway.model.reduction.TopK;
-import io.leeway.protocol.number.Range;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
@@ -12,12 +9,15 @@ import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
+import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Grouping;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /**
@@ -129,7 +129,9 @@ public final class AlertDeciders {
           if (group.neededAtUs < forgetBeforeUs
               || (forUs == 0 && !group.decider.hasHeld() && !rows.containsKey(labels))) {
             byLabels.remove(labels);
-          } else if (countsSilence && rows.containsKey(labels) && missing.mayInclude(labels.get(Schema.INSTANCE))) {
+          } else if (countsSilence
+              && rows.containsKey(labels)
+              && missing.mayInclude(labels.get(Schema.INSTANCE))) {
             Value target = valueOfMissing(query, labels, rest, silent);
             (listed.size() < TopK.MAX_K ? listed : gone).add(decide.apply(group.decider, target));
           } else {
@@ -175,7 +177,8 @@ public final class AlertDeciders {
   private static Value valueOfMissing(Query query, Labels target, Value rest, Set<String> silent) {
     return new Value(
         target,
-        new Measurement(rest.result().coverage(), Range.ALL, null, null, List.of()).label(query.bound()),
+        new Measurement(rest.result().coverage(), Range.ALL, null, null, List.of())
+            .label(query.bound()),
         silent.contains(target.get(Schema.INSTANCE)) ? Condition.TRUE : Condition.UNKNOWN);
   }
 }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import java.util.SortedMap;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.Labels;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -71,7 +71,9 @@ public final class Silence {
   public static SortedMap<String, Zone> silentAmong(MissingMembers missing) {
     SortedMap<String, Zone> silent = new TreeMap<>();
     for (MissingMembers.Part part : missing.parts()) {
-      for (int member = 0; part.reason() == Reason.SOURCE_SILENT && member < part.sources().size(); member++) {
+      for (int member = 0;
+          part.reason() == Reason.SOURCE_SILENT && member < part.sources().size();
+          member++) {
         silent.put(part.id(member), part.zone());
       }
     }

@@ -2,10 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingInt;
-import io.leeway.model.roster.MemberSet.Slice;
-import java.util.BitSet;
-import io.leeway.protocol.number.Range;
-import org.jspecify.annotations.Nullable;
+
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
@@ -18,16 +15,18 @@ import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the values of a term of {@code leeway_source_up}. No agent has that metric, so the term's
@@ -38,7 +37,8 @@ final class LeaseSeries {
   private static final int MAX_NAMED = 2 * TopK.MAX_K;
 
   /** Any other reason but silence is one that a member's own agent has given. */
-  private static final Set<Reason> UNDECIDED = Set.of(Reason.NOT_ENROLLED, Reason.DUPLICATE_SOURCE, Reason.ZONE_SILENT);
+  private static final Set<Reason> UNDECIDED =
+      Set.of(Reason.NOT_ENROLLED, Reason.DUPLICATE_SOURCE, Reason.ZONE_SILENT);
 
   private final Term term;
   private final Combination combination;
@@ -55,7 +55,10 @@ final class LeaseSeries {
     this.combiner = new Combiner(combination);
     this.ofSeries =
         new Selector(
-            term.selector().matchers().stream().filter(Matcher::passesAbsent).map(Matcher::asWritten).toList());
+            term.selector().matchers().stream()
+                .filter(Matcher::passesAbsent)
+                .map(Matcher::asWritten)
+                .toList());
   }
 
   /** Takes the members in the zones of which there is evidence. */
@@ -79,19 +82,26 @@ final class LeaseSeries {
     Liveness.valueOf(term.expression(), true)
         .ifPresent(value -> series.add(value, those(members, unheard, false)));
     return new TermSummary(
-        evidence.accountedFor() - Absence.count(undecided), series.combination, series.values(), Double.NaN, true, undecided);
+        evidence.accountedFor() - Absence.count(undecided),
+        series.combination,
+        series.values(),
+        Double.NaN,
+        true,
+        undecided);
   }
 
   private static void mark(Absence absence, Map<Integer, BitSet> byZone) {
     absence.sources().addTo(byZone.computeIfAbsent(absence.zone(), first -> new BitSet()));
   }
 
-  private static List<Slice> those(List<Slice> members, Map<Integer, BitSet> marks, boolean areMarked) {
+  private static List<Slice> those(
+      List<Slice> members, Map<Integer, BitSet> marks, boolean areMarked) {
     List<Slice> chosen = new ArrayList<>();
     for (Slice slice : members) {
       BitSet marked = marks.get(slice.zone().number());
       if (marked != null) {
-        chosen.add(new Slice(slice.zone(), slice.positions().where(at -> marked.get(at) == areMarked)));
+        chosen.add(
+            new Slice(slice.zone(), slice.positions().where(at -> marked.get(at) == areMarked)));
       } else if (!areMarked) {
         chosen.add(slice);
       }

@@ -67,17 +67,15 @@ final class TermResults {
 
   TermResult of(ResolvedTerm term) {
     return results.computeIfAbsent(
-        term,
-        absent ->
-            complete(
-                term,
-                summaryOf(term), MissingMembers.NONE));
+        term, absent -> complete(term, summaryOf(term), MissingMembers.NONE));
   }
 
   private TermSummary summaryOf(ResolvedTerm term) {
     MemberSet scope = term.resolveMembers(roster);
     TermSummary merged = merger.mergeNamingAll(term, scope);
-    return term.isOfLeases ? LeaseSeries.of(term.term(), scope.slicesIn(merger.coveredZones()), merged) : merged;
+    return term.isOfLeases
+        ? LeaseSeries.of(term.term(), scope.slicesIn(merger.coveredZones()), merged)
+        : merged;
   }
 
   /** The same with some more missing members, of which nothing is assumed. */

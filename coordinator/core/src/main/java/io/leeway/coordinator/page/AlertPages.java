@@ -1,8 +1,5 @@
 package io.leeway.coordinator.page;
 
-import io.leeway.model.query.ResultForm;
-import io.leeway.model.query.Schema;
-import io.leeway.model.roster.Zone;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -17,6 +14,9 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Finding;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.query.ResultForm;
+import io.leeway.model.query.Schema;
+import io.leeway.model.roster.Zone;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +34,7 @@ final class AlertPages {
   private record Unwritten(SortedMap<String, String> group, Sighting firing) {}
 
   private final Absentees absentees;
-private final SilentTargets silentTargets;
+  private final SilentTargets silentTargets;
 
   /** The firings that no row has yet stood for. Each is written again until one does. */
   private final Map<Labels, Unwritten> unwritten = new TreeMap<>();
@@ -47,7 +47,7 @@ private final SilentTargets silentTargets;
 
   AlertPages(Recalls recalls) {
     this.absentees = new Absentees(recalls);
-this.silentTargets = new SilentTargets(recalls);
+    this.silentTargets = new SilentTargets(recalls);
   }
 
   /** Must see every version of a row, or a firing that another wrote would be paged again. */
@@ -79,7 +79,8 @@ this.silentTargets = new SilentTargets(recalls);
         requireNonNull(query.query().alert()).countsSilence()
             ? silentTargets.find(query.query(), answer, catalog.pages().of(query.id()))
             : SilentTargets.Found.NOTHING;
-    if (catalog.pages().of(query.id()).isEmpty() && silent.equals(SilentTargets.Found.NOTHING)
+    if (catalog.pages().of(query.id()).isEmpty()
+        && silent.equals(SilentTargets.Found.NOTHING)
         && unwritten.isEmpty()
         && groups.stream()
             .allMatch(
@@ -100,7 +101,7 @@ this.silentTargets = new SilentTargets(recalls);
     private final StandingQuery query;
     private final Answer answer;
     private final Catalog catalog;
-private final Pages pages;
+    private final Pages pages;
     private final Sightings sightings;
     private final Page overflow;
     private final Map<Labels, Page> writes = new TreeMap<>();
@@ -110,20 +111,23 @@ private final Pages pages;
       this.query = query;
       this.answer = answer;
       this.catalog = catalog;
-this.pages = catalog.pages();
+      this.pages = catalog.pages();
       this.sightings = sightings;
       this.overflow = pages.rowOf(query.id(), Page.OVERFLOW);
     }
 
     Review over(List<Answer.Group> groups, SilentTargets.Found silent) {
       boolean areAllSeen = silent.equals(SilentTargets.Found.NOTHING);
- isOverflowClear = areAllSeen;
-Map<Labels, AlertDecision> decisions = new TreeMap<>();
+      isOverflowClear = areAllSeen;
+      Map<Labels, AlertDecision> decisions = new TreeMap<>();
       groups.forEach(group -> decisions.put(Labels.of(group.labels()), decide(group)));
       Answer told =
           answer.withAlerts(
               group -> decisions.getOrDefault(Labels.of(group.labels()), AlertDecision.UNKNOWN),
-              unlisted -> areAllSeen ? tell(sightings.of(unlisted), underOverflow(sightings.of(unlisted))) : AlertDecision.UNKNOWN);
+              unlisted ->
+                  areAllSeen
+                      ? tell(sightings.of(unlisted), underOverflow(sightings.of(unlisted)))
+                      : AlertDecision.UNKNOWN);
       long instantUs = answer.timestampUs();
       for (Page row : pages.of(query.id()).values()) {
         if (row.equals(overflow) && !sightings.hidesGroups()) {
@@ -246,7 +250,8 @@ Map<Labels, AlertDecision> decisions = new TreeMap<>();
       }
       SortedMap<String, String> kept = new TreeMap<>(zone.member(zone.positionOf(server)).labels());
       kept.keySet().removeAll(row.group().keySet());
-      kept.keySet().removeIf(label -> !ResultForm.keepsServerLabel(query.query().expression(), label));
+      kept.keySet()
+          .removeIf(label -> !ResultForm.keepsServerLabel(query.query().expression(), label));
       return row.labelled(kept);
     }
 

@@ -232,7 +232,11 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private void queue(StandingQuery query, List<Page> writes) {
     List<PageChange.Row> rows =
         writes.stream()
-            .filter(row -> !isReconsidering || row.phase() != Page.Phase.WAITING || row.waited().heldUs() == 0)
+            .filter(
+                row ->
+                    !isReconsidering
+                        || row.phase() != Page.Phase.WAITING
+                        || row.waited().heldUs() == 0)
             .map(row -> PageChange.Row.of(query, row))
             .toList();
     due.compute(query.id(), (id, earlier) -> rows.isEmpty() ? null : rows.iterator());

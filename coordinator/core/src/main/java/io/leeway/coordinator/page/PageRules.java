@@ -1,6 +1,5 @@
 package io.leeway.coordinator.page;
 
-import io.leeway.model.query.Alert;
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertDecision;
@@ -8,6 +7,7 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Finding;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Alert;
 import io.leeway.protocol.time.CatalogTimes;
 
 /**

@@ -42,7 +42,8 @@ final class Sightings {
 
   Sightings(Query query, Answer answer, Catalog catalog, Absentees absentees) {
     this.expression = query.expression();
-    this.excusesTheSilent = !query.tolerance().isNone() && !requireNonNull(query.alert()).countsSilence();
+    this.excusesTheSilent =
+        !query.tolerance().isNone() && !requireNonNull(query.alert()).countsSilence();
     this.answer = answer;
     this.catalog = catalog;
     this.absentees = absentees;

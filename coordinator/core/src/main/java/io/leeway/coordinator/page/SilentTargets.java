@@ -63,12 +63,17 @@ final class SilentTargets {
     Term term = Liveness.targetsOf(query);
     Subjects subjects = new Subjects(term);
     List<String> sought =
-        silent.keySet().stream().filter(id -> !byServer.containsKey(id)).limit(MAX_ASKED_AT_ONCE).toList();
+        silent.keySet().stream()
+            .filter(id -> !byServer.containsKey(id))
+            .limit(MAX_ASKED_AT_ONCE)
+            .toList();
     for (String id : sought) {
       Zone zone = requireNonNull(silent.get(id));
       Recall.Item item = new Recall.Item(id, subjects.questionIn(zone).key());
-      Recalled.LastValue last = recalls.find(answer.query(), answer.timestampUs(), zone.number(), item);
-      long waitedUs = answer.timestampUs() - askedSinceUs.merge(id, answer.timestampUs(), Math::min);
+      Recalled.LastValue last =
+          recalls.find(answer.query(), answer.timestampUs(), zone.number(), item);
+      long waitedUs =
+          answer.timestampUs() - askedSinceUs.merge(id, answer.timestampUs(), Math::min);
       if (last != null && last.count() > 0) {
         byServer.put(id, last.values().stream().map(up -> labelsOf(term, id, up.key())).toList());
       } else if (waitedUs > PATIENCE_US && withRows.contains(id)) {

@@ -125,7 +125,14 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
     if (fires) {
       annotations.putAll(
           MESSAGES
-              .page(query.id(), query.metadata(), page, known.facts().of(page, PageFacts.Facts.NONE), snapshot).written().get());
+              .page(
+                  query.id(),
+                  query.metadata(),
+                  page,
+                  known.facts().of(page, PageFacts.Facts.NONE),
+                  snapshot)
+              .written()
+              .get());
     }
     boolean hasFired = fires || page.isActive();
     return new Item(
@@ -135,7 +142,8 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
         found.entry().answer().timestampUs(),
         page.isActive() ? Long.valueOf(page.sinceUs()) : found.onset().firingUs(),
         found.onset().unknownUs(),
-        labelsOf(query, page), annotations,
+        labelsOf(query, page),
+        annotations,
         hasFired ? PageFacts.serversOf(page) : List.of(),
         hasFired ? known.facts().serversInAll(page) : Integer.valueOf(0),
         known.facts().groupsInAll());

@@ -1,6 +1,5 @@
 package io.leeway.server.alerting;
 
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.catalog.state.Page;
@@ -15,6 +14,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Gives alerts their labels, their annotations and their links. */
 final class AlertMessages {
@@ -97,7 +97,8 @@ final class AlertMessages {
   private Map<String, String> expand(
       Map<String, String> templates, Map<String, String> labels, Facts facts) {
     String servers = facts.annotations().getOrDefault(PageFacts.SERVERS, "");
-    Template.Data data = new Template.Data(labels, facts.value(), servers, clusterLabels, console.get());
+    Template.Data data =
+        new Template.Data(labels, facts.value(), servers, clusterLabels, console.get());
     Map<String, String> expanded = new TreeMap<>(templates);
     expanded.replaceAll((name, template) -> Template.expand(template, data));
     return expanded;

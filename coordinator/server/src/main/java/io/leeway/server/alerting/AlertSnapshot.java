@@ -39,8 +39,8 @@ public record AlertSnapshot(
     Instant now,
     Map<String, Entry> alerts,
     Set<String> pagingElsewhere,
-boolean isShared,
- Map<String, Entry> rankings,
+    boolean isShared,
+    Map<String, Entry> rankings,
     List<PageEnds.End> ends,
     Roster roster) {
 
@@ -60,10 +60,10 @@ boolean isShared,
     Map<String, Entry> alerts = new HashMap<>();
     Map<String, Entry> rankings = new HashMap<>();
     Set<String> pagingElsewhere = new HashSet<>();
-boolean isShared = false;
+    boolean isShared = false;
     for (StandingQuery query : catalog.queries().values()) {
       if (query.query().alert() != null && !api.answers(query.id())) {
-isShared = true;
+        isShared = true;
         if (catalog.pages().of(query.id()).values().stream().anyMatch(Page::isSent)) {
           pagingElsewhere.add(query.id());
         }
@@ -82,7 +82,9 @@ isShared = true;
         catalog.revision() > 0,
         instantOf(api.nowUs()),
         alerts,
-        pagingElsewhere, isShared, rankings,
+        pagingElsewhere,
+        isShared,
+        rankings,
         catalog.pages().ends().all(),
         catalog.rosters().latest());
   }

@@ -30,8 +30,11 @@ public final class Alerting implements MeterBinder, AutoCloseable {
   private volatile String consoleUrl;
 
   public Alerting(AlertingOptions options) {
-consoleUrl = options.consoleUrl().replaceFirst("/$", "");
-    notifiers = options.alertmanagers().stream().map(url -> new Notifier(url, options, () -> consoleUrl)).toList();
+    consoleUrl = options.consoleUrl().replaceFirst("/$", "");
+    notifiers =
+        options.alertmanagers().stream()
+            .map(url -> new Notifier(url, options, () -> consoleUrl))
+            .toList();
   }
 
   /**

@@ -35,7 +35,8 @@ public record AlertingOptions(
     }
   }
 
-  public AlertingOptions(List<URI> alertmanagers, Map<String, String> labels, Duration unknownAfter) {
+  public AlertingOptions(
+      List<URI> alertmanagers, Map<String, String> labels, Duration unknownAfter) {
     this(alertmanagers, labels, unknownAfter, "");
   }
 }

@@ -29,6 +29,7 @@ record AlertmanagerAlert(
 
   /** Alertmanager refuses an alert that ends before it starts. */
   AlertmanagerAlert endingAt(Instant end) {
-    return new AlertmanagerAlert(labels, facts, written, link, end.isBefore(startsAt) ? end : startsAt, end);
+    return new AlertmanagerAlert(
+        labels, facts, written, link, end.isBefore(startsAt) ? end : startsAt, end);
   }
 }

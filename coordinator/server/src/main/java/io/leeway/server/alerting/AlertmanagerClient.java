@@ -1,9 +1,9 @@
 package io.leeway.server.alerting;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -75,13 +75,18 @@ final class AlertmanagerClient implements AutoCloseable {
   record Delivery(Fate fate, String problem) {}
 
   record AlertJson(
-      Map<String, String> labels, Map<String, String> annotations, String startsAt, String endsAt, @JsonProperty("generatorURL") String link) {
+      Map<String, String> labels,
+      Map<String, String> annotations,
+      String startsAt,
+      String endsAt,
+      @JsonProperty("generatorURL") String link) {
     static AlertJson of(AlertmanagerAlert alert) {
       return new AlertJson(
           alert.labels(),
           alert.annotations(),
           alert.startsAt().toString(),
-          alert.endsAt().toString(), alert.link());
+          alert.endsAt().toString(),
+          alert.link());
     }
   }
 

@@ -1,13 +1,12 @@
 package io.leeway.server.alerting;
 
-import java.util.function.Supplier;
-import io.leeway.server.alerting.PageFacts.Facts;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.server.alerting.AlertmanagerClient.Fate;
+import io.leeway.server.alerting.PageFacts.Facts;
 import io.leeway.server.series.LabelOrder;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -173,6 +173,8 @@ final class Mirror {
   private Stream<AlertmanagerAlert> pagesOf(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
     PageFacts facts = new PageFacts(alert, snapshot);
     StandingQuery query = alert.query();
+    // An alert such as vector(1) shows that alerting works, so it must not outlast its senders.
+    boolean isWatchdog = query.query().expression().metrics().isEmpty();
     return alert.pages().stream()
         .map(
             page -> {
@@ -180,7 +182,8 @@ final class Mirror {
               Facts before = last == null || last.isEnd() ? Facts.NONE : last.alert.facts();
               return messages.page(
                   query.id(), query.metadata(), page, facts.of(page, before), snapshot);
-            });
+            })
+        .map(page -> isWatchdog ? page.endingAt(snapshot.now().plus(OwnAlerts.VALIDITY)) : page);
   }
 
   /** Who is at fault must reach Alertmanager at once. A new value can wait for the next resend. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Zone;
 import io.leeway.server.alerting.AlertSnapshot.Entry;
@@ -32,7 +33,7 @@ final class OwnAlerts {
   private static final int MAX_QUERIES_NAMED = 50;
 
   /** One that no coordinator renews ends after this long. */
-  private static final Duration VALIDITY = Duration.ofMinutes(4);
+  static final Duration VALIDITY = Duration.ofMinutes(4);
 
   private record Dark(Zone zone, Instant since) {}
 
@@ -100,7 +101,10 @@ final class OwnAlerts {
   private static List<Object> membersOf(Entry alert) {
     return List.of(
         alert.answer().members(),
-        alert.query().query().expression().terms().stream().map(Term::selector).distinct().toList());
+        alert.query().query().expression().terms().stream()
+            .map(Term::selector)
+            .distinct()
+            .toList());
   }
 
   /** Returns the alerts that are overdue, by cause. A dark zone's page stands for its own. */
@@ -110,17 +114,18 @@ final class OwnAlerts {
     Map<Reason, List<Entry>> overdue = new EnumMap<>(Reason.class);
     for (Entry alert : snapshot.alerts().values()) {
       Set<Reason> causes = Undecided.causesIn(alert.answer());
+      causes.removeIf(cause -> cause == Reason.ZONE_SILENT && isZonePaged);
       if (causes.isEmpty()) {
         continue;
       }
+      Query query = alert.query().query();
       Undecided last =
           undecided.getOrDefault(alert.query().id(), new Undecided(now, Reason.TOO_WIDE, now, now));
-      Undecided current = last.after(causes, isOverdue(last.dueAt(alert.query().query()), now), now);
-      if (current.cause() != Reason.ZONE_SILENT || !isZonePaged) {
-        next.put(alert.query().id(), current);
-        if (isOverdue(current.dueAt(alert.query().query()), now)) {
-          overdue.computeIfAbsent(current.cause(), first -> new ArrayList<>()).add(alert);
-        }
+      Undecided current = last.after(causes, isOverdue(last.dueAt(query), now), now);
+      next.put(alert.query().id(), current);
+      if (isOverdue(current.dueAt(query), now)
+          && (current.cause() != Reason.ZONE_SILENT || !isZonePaged)) {
+        overdue.computeIfAbsent(current.cause(), first -> new ArrayList<>()).add(alert);
       }
     }
     undecided = next;
@@ -168,7 +173,8 @@ final class OwnAlerts {
             .formatted(
                 snapshot.coordinator(), snapshot.hasCatalog() ? alerts : "any", snapshot.problem());
     return messages.own(
-        Map.of(NAME_LABEL, CANNOT_DECIDE, SEVERITY, "critical", "coordinator", snapshot.coordinator()),
+        Map.of(
+            NAME_LABEL, CANNOT_DECIDE, SEVERITY, "critical", "coordinator", snapshot.coordinator()),
         Map.of(SUMMARY, summary),
         snapshot.now(),
         snapshot.now().plus(VALIDITY));

@@ -1,11 +1,10 @@
 package io.leeway.server.alerting;
 
-import io.leeway.coordinator.answer.Silence;
 import io.leeway.catalog.state.Page;
-import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Silence;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.ServerRanking;
@@ -42,15 +41,15 @@ final class PageFacts {
   private static final int MAX_MISSING_NAMED = 20;
 
   private final AlertSnapshot.Entry alert;
-private final String expression;
-private final Set<String> silent;
+  private final String expression;
+  private final Set<String> silent;
   private final Map<Labels, Result> results;
   private final Map<Labels, Result> counts;
 
   PageFacts(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
     this.alert = alert;
-this.silent = Silence.silentAmong(alert.answer().result().coverage().missing()).keySet();
-this.expression = alert.query().query().toString();
+    this.silent = Silence.silentAmong(alert.answer().result().coverage().missing()).keySet();
+    this.expression = alert.query().query().toString();
     this.results = alert.results();
     this.counts = ServerRankings.countsOf(alert.query(), snapshot);
   }
@@ -64,7 +63,11 @@ this.expression = alert.query().query().toString();
     facts.put(SERVERS, list(serversOf(page), serversInAll(page)));
     facts.put(WAITING_FOR, holdersOf(page, result));
     String own = page.labels().get(Schema.INSTANCE);
-    facts.put("silent", silent.contains(own) ? own + " is silent: it is down, cut off, or its agent has stopped" : "");
+    facts.put(
+        "silent",
+        silent.contains(own)
+            ? own + " is silent: it is down, cut off, or its agent has stopped"
+            : "");
     facts.put("groups_total", Objects.toString(groupsInAll(), ""));
     facts.values().removeIf(String::isEmpty);
     return new Facts(facts, firing.value());
@@ -94,7 +97,8 @@ this.expression = alert.query().query().toString();
 
   static String missingOf(Result result) {
     List<String> named = result.missingSources().stream().limit(MAX_MISSING_NAMED).toList();
-    return "%d of %d: %s".formatted(result.missing(), result.members(), list(named, result.missing()));
+    return "%d of %d: %s"
+        .formatted(result.missing(), result.members(), list(named, result.missing()));
   }
 
   /** Returns a short number near the middle of a range, or its one finite end. */
@@ -109,7 +113,8 @@ this.expression = alert.query().query().toString();
     double middle = range.lo() / 2 + range.hi() / 2;
     for (int digits = 1; digits < MathContext.DECIMAL64.getPrecision(); digits++) {
       double rounded = BigDecimal.valueOf(middle).round(new MathContext(digits)).doubleValue();
-      if (range.contains(Range.exactly(rounded)) && Math.abs(rounded - middle) <= Math.abs(middle) / 1_000) {
+      if (range.contains(Range.exactly(rounded))
+          && Math.abs(rounded - middle) <= Math.abs(middle) / 1_000) {
         return rounded;
       }
     }

@@ -1,6 +1,5 @@
 package io.leeway.server.alerting;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertState;
@@ -14,6 +13,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,7 +36,7 @@ record Undecided(Instant since, Reason cause, Instant causedAt, Instant warmedAt
             AlertOnsets.groupsNotClear(answer).stream().map(Answer.Group::result))
         .filter(result -> result.alert() == AlertState.UNKNOWN)
         .map(Undecided::causeOf)
-        .collect(Collectors.toSet());
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** Until the alert is overdue, the gravest of the recent causes is taken. */
@@ -44,7 +45,9 @@ record Undecided(Instant since, Reason cause, Instant causedAt, Instant warmedAt
     boolean isOutdone = !isOverdue && gravest.compareTo(cause) > 0;
     Instant lastSeen = causes.contains(cause) ? now : causedAt;
     Instant lastWarming = causes.contains(Reason.WARMING_UP) ? now : warmedAt;
-    return isOutdone || lastSeen.plus(CAUSE_MEMORY).isBefore(now)
+    // A zone that has gone dark will soon have a page of its own.
+    boolean hasPassed = lastSeen.plus(CAUSE_MEMORY).isBefore(now) && gravest != Reason.ZONE_SILENT;
+    return isOutdone || hasPassed
         ? new Undecided(since, gravest, now, lastWarming)
         : new Undecided(since, cause, lastSeen, lastWarming);
   }
@@ -65,7 +68,9 @@ record Undecided(Instant since, Reason cause, Instant causedAt, Instant warmedAt
         .expression()
         .syntax()
         .parts()
-        .map(part -> part instanceof Syntax.Series it ? it.window().plus(it.offset()) : Duration.ZERO)
+        .map(
+            part ->
+                part instanceof Syntax.Series it ? it.window().plus(it.offset()) : Duration.ZERO)
         .max(Comparator.naturalOrder())
         .orElseThrow();
   }

@@ -91,7 +91,8 @@ class ActiveAlertsTest {
 
     AlertmanagerAlert alert =
         new AlertMessages(Map.of(), () -> "")
-            .page("Hot", repeating, page, PageFacts.Facts.NONE, snapshot(answer(1, FIRING, FIRING)));
+            .page(
+                "Hot", repeating, page, PageFacts.Facts.NONE, snapshot(answer(1, FIRING, FIRING)));
 
     assertThat(alert.annotations().get("summary")).hasSizeBetween(1_000, 6_000).endsWith("xend");
   }
@@ -105,7 +106,16 @@ class ActiveAlertsTest {
     Map<String, AlertSnapshot.Entry> alerts =
         Map.of("Hot", new AlertSnapshot.Entry(QUERY, answer, List.of()));
     return new AlertSnapshot(
-        "c1", null, true, Instant.EPOCH, alerts, Set.of(), false, Map.of(), List.of(), Roster.EMPTY);
+        "c1",
+        null,
+        true,
+        Instant.EPOCH,
+        alerts,
+        Set.of(),
+        false,
+        Map.of(),
+        List.of(),
+        Roster.EMPTY);
   }
 
   private static Answer answer(long timestampUs, AlertState ams, AlertState fra) {

@@ -66,7 +66,14 @@ class AlertmanagerClientTest {
     URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     AlertmanagerClient client = new AlertmanagerClient(url);
     List<AlertmanagerAlert> pages =
-        List.of(new AlertmanagerAlert(Map.of("site", "a"), PageFacts.Facts.NONE, Map::of, "", Instant.EPOCH, Instant.EPOCH));
+        List.of(
+            new AlertmanagerAlert(
+                Map.of("site", "a"),
+                PageFacts.Facts.NONE,
+                Map::of,
+                "",
+                Instant.EPOCH,
+                Instant.EPOCH));
 
     assertThat(client.post(pages, () -> false).fate()).isEqualTo(Fate.UNSENT);
     assertThat(received).isEmpty();
@@ -109,7 +116,8 @@ class AlertmanagerClientTest {
   }
 
   private static AlertmanagerAlert page(String site) {
-    return new AlertmanagerAlert(Map.of("site", site), PageFacts.Facts.NONE, Map::of, "", Instant.EPOCH, Instant.EPOCH);
+    return new AlertmanagerAlert(
+        Map.of("site", site), PageFacts.Facts.NONE, Map::of, "", Instant.EPOCH, Instant.EPOCH);
   }
 
   @ParameterizedTest

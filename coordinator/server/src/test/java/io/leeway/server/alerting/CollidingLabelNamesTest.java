@@ -46,7 +46,8 @@ class CollidingLabelNamesTest {
   void anAlertIsPosted() throws Exception {
     try (AlertmanagerClient client = new AlertmanagerClient(serve(List.of()))) {
       AlertmanagerAlert alert =
-          new AlertmanagerAlert(LABELS, PageFacts.Facts.NONE, Map::of, "", Instant.EPOCH, Instant.EPOCH);
+          new AlertmanagerAlert(
+              LABELS, PageFacts.Facts.NONE, Map::of, "", Instant.EPOCH, Instant.EPOCH);
       assertThat(client.post(List.of(alert), () -> true).fate())
           .isEqualTo(AlertmanagerClient.Fate.TAKEN);
     }

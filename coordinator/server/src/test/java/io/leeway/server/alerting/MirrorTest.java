@@ -1,6 +1,5 @@
 package io.leeway.server.alerting;
 
-import io.leeway.model.query.Metadata;
 import static io.leeway.server.alerting.Snapshots.FIRING;
 import static io.leeway.server.alerting.Snapshots.page;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.roster.Roster;
 import io.leeway.server.alerting.AlertmanagerClient.Fate;
 import java.time.Duration;
@@ -27,7 +27,10 @@ import org.junit.jupiter.api.Test;
 
 class MirrorTest {
   private final Mirror mirror =
-      new Mirror("am", new AlertingOptions(List.of(), Map.of(), Duration.ofMinutes(1)), () -> "http://console");
+      new Mirror(
+          "am",
+          new AlertingOptions(List.of(), Map.of(), Duration.ofMinutes(1)),
+          () -> "http://console");
   private StandingQuery query =
       Snapshots.query("max(load) > 90 tolerate 30 missing", Map.of("team", "ops"));
   private Result result = Snapshots.result(FIRING, List.of());
@@ -215,19 +218,47 @@ class MirrorTest {
   void aRulesPageIsLabelledAsByPrometheusAndKeepsItsNumberWhileItIsUnknown() {
     Metadata metadata =
         Metadata.of(
-            Map.of("alertname", "Load", "disk", "{{ $labels.disk }}", "to", "{{ $labels.site }}-ops"),
+            Map.of(
+                "alertname", "Load", "disk", "{{ $labels.disk }}", "to", "{{ $labels.site }}-ops"),
             Map.of(Metadata.RULE_FILE, "rules.yml", "summary", "{{ $value | printf \"%.2f\" }}"));
     query = new StandingQuery("Hot", query.query(), 3, 0, "", metadata);
-    pages = List.of(page(Map.of("disk", "sda", "cluster", "")).labelled(new TreeMap<>(Map.of("site", "ams"))));
+    pages =
+        List.of(
+            page(Map.of("disk", "sda", "cluster", ""))
+                .labelled(new TreeMap<>(Map.of("site", "ams"))));
     post(Fate.TAKEN);
     result = Snapshots.result(AlertDecision.UNKNOWN, List.of(), "b");
 
     AlertmanagerAlert alert = post(Fate.TAKEN).get(0);
 
     assertThat(alert.labels())
-        .isEqualTo(Map.of("alertname", "Load", "disk", "sda", "site", "ams", "to", "ams-ops", "query", "Hot", "monitor", "leeway"));
-    assertThat(alert.annotations()).containsEntry("summary", "1.50").doesNotContainKey(Metadata.RULE_FILE);
+        .isEqualTo(
+            Map.of(
+                "alertname",
+                "Load",
+                "disk",
+                "sda",
+                "site",
+                "ams",
+                "to",
+                "ams-ops",
+                "query",
+                "Hot",
+                "monitor",
+                "leeway"));
+    assertThat(alert.annotations())
+        .containsEntry("summary", "1.50")
+        .doesNotContainKey(Metadata.RULE_FILE);
     assertThat(alert.link()).isEqualTo("http://console/#/queries/Hot");
+  }
+
+  @Test
+  void aWatchdogLapsesSoonAfterItsSendersAndAnyOtherPageOnlyAfterADay() {
+    assertThat(post(Fate.UNSENT).get(0).endsAt())
+        .isEqualTo(snapshot().now().plus(Duration.ofDays(1)));
+    query = Snapshots.query("vector(1) for 0s", Map.of());
+    assertThat(post(Fate.UNSENT).get(0).endsAt())
+        .isEqualTo(snapshot().now().plus(Duration.ofMinutes(4)));
   }
 
   private void end(String deliveredTo) {
@@ -259,7 +290,9 @@ class MirrorTest {
         true,
         Instant.ofEpochSecond(second),
         isAnswered ? Map.of("Hot", Snapshots.entry(query, result, pages)) : Map.of(),
-        isAnswered ? Set.of() : Set.of("Hot"), isShared || !isAnswered, Map.of(),
+        isAnswered ? Set.of() : Set.of("Hot"),
+        isShared || !isAnswered,
+        Map.of(),
         ends,
         Roster.EMPTY);
   }

@@ -42,8 +42,23 @@ class OwnAlertsTest {
   void aDarkZoneIsOneAlertAndTheWaitsThatFollowItAreNone() {
     assertThat(raisedWhileUnknown(Reason.ZONE_SILENT, 600))
         .containsExactly(
-            Map.of("alertname", "LeewayZoneSilent", "severity", "critical", "zone", SILENT.zone().name()));
+            Map.of(
+                "alertname",
+                "LeewayZoneSilent",
+                "severity",
+                "critical",
+                "zone",
+                SILENT.zone().name()));
     assertThat(raisedWhileUnknown(Reason.TOO_WIDE, 120)).isEmpty();
+  }
+
+  @Test
+  void aDarkZoneIsOneAlertThoughOthersWereOverdueAlready() {
+    raisedWhileUnknown(Reason.SOURCE_SILENT, 200);
+
+    assertThat(raisedWhileUnknown(Reason.ZONE_SILENT, 600))
+        .extracting(labels -> labels.getOrDefault("reason", labels.get("alertname")))
+        .containsExactlyInAnyOrder("source_silent", "LeewayZoneSilent");
   }
 
   @Test
@@ -73,9 +88,15 @@ class OwnAlertsTest {
 
   private Set<Map<String, String>> raisedWhileUnknown(Reason reason, int seconds) {
     MissingMembers missing =
-        new MissingMembers(1, List.of(new MissingMembers.Part(SILENT.zone(), SILENT.sources(), reason, SILENT.assumed())));
+        new MissingMembers(
+            1,
+            List.of(
+                new MissingMembers.Part(
+                    SILENT.zone(), SILENT.sources(), reason, SILENT.assumed())));
     Result result =
-        Result.unavailable(reason).withCoverage(new Coverage(3, missing, false, 0)).withAlert(AlertDecision.UNKNOWN);
+        Result.unavailable(reason)
+            .withCoverage(new Coverage(3, missing, false, 0))
+            .withAlert(AlertDecision.UNKNOWN);
     Map<String, AlertSnapshot.Entry> alerts = new HashMap<>();
     for (int index = 0; index < 40; index++) {
       StandingQuery query = new StandingQuery("a" + index, QUERY, 1, 0, "");
@@ -85,7 +106,18 @@ class OwnAlertsTest {
     for (int left = seconds; left > 0; left--) {
       Instant now = Instant.ofEpochSecond(second++);
       ownAlerts
-          .after(new AlertSnapshot("c1", null, true, now, alerts, Set.of(), false, Map.of(), List.of(), Roster.EMPTY))
+          .after(
+              new AlertSnapshot(
+                  "c1",
+                  null,
+                  true,
+                  now,
+                  alerts,
+                  Set.of(),
+                  false,
+                  Map.of(),
+                  List.of(),
+                  Roster.EMPTY))
           .forEach(alert -> raised.add(alert.labels()));
     }
     return raised;

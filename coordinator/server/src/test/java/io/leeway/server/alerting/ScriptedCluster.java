@@ -128,7 +128,8 @@ final class ScriptedCluster {
   }
 
   private static Map<String, String> labelsOf(SortedMap<String, String> group) {
-    return new AlertMessages(OPTIONS.labels(), () -> "").labels(ID, Metadata.NONE, Page.none(group));
+    return new AlertMessages(OPTIONS.labels(), () -> "")
+        .labels(ID, Metadata.NONE, Page.none(group));
   }
 
   /**
@@ -257,7 +258,9 @@ final class ScriptedCluster {
               null,
               true,
               now,
-              Map.of(ID, new AlertSnapshot.Entry(query(), answer, rows)), Set.of(), false,
+              Map.of(ID, new AlertSnapshot.Entry(query(), answer, rows)),
+              Set.of(),
+              false,
               Map.of(),
               replica.catalog().pages().ends().all().stream()
                   .filter(end -> end.query().equals(ID))

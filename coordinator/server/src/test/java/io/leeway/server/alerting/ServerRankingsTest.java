@@ -95,7 +95,9 @@ class ServerRankingsTest {
             Snapshots.entry(
                 Snapshots.query(alert, Map.of()),
                 result(FIRING, List.of(), missing),
-                List.of(Snapshots.page(Map.of()).naming(named)))), Set.of(), false,
+                List.of(Snapshots.page(Map.of()).naming(named)))),
+        Set.of(),
+        false,
         Map.of(ranking.id(), Snapshots.entry(ranking, result(null, leaders, missing), List.of())),
         List.of(),
         Roster.EMPTY.withZone(

@@ -1,8 +1,8 @@
 package io.leeway.simulation.invariant;
 
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.query.Liveness;
 import io.leeway.protocol.number.Range;
-import io.leeway.coordinator.answer.Answer;
 import io.leeway.simulation.truth.ReceptionLog;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
@@ -42,7 +42,7 @@ final class Lease implements Invariant {
       return;
     }
     long timestampUs = answer.timestampUs();
-    
+
     require(
         answer.expiresUs() <= timestampUs + leaseUs(timestampUs) + FLAG_WITHIN_US,
         "it expires too late",
@@ -52,7 +52,10 @@ final class Lease implements Invariant {
       checkNoSilentSourceIsUp(claim);
       return;
     }
-    require(claim.possibleMembers().anyMatch(members -> allHeardSince(members, timestampUs)), "it vouches for a source that has not been heard since its timestamp", claim);
+    require(
+        claim.possibleMembers().anyMatch(members -> allHeardSince(members, timestampUs)),
+        "it vouches for a source that has not been heard since its timestamp",
+        claim);
     checkNoLapseIsHidden(claim, extendStreak(shown, answer));
   }
 
@@ -62,7 +65,14 @@ final class Lease implements Invariant {
     Range value = claim.answer().range();
     if (value != null && claim.query().expression().toString().equals("sum(leeway_source_up)")) {
       require(
-          claim.possibleMembers().anyMatch(members -> members.stream().filter(id -> truth.hearing().heardSince(id, timestampUs)).count() >= value.lo()),
+          claim
+              .possibleMembers()
+              .anyMatch(
+                  members ->
+                      members.stream()
+                              .filter(id -> truth.hearing().heardSince(id, timestampUs))
+                              .count()
+                          >= value.lo()),
           "it counts a source as up that has not been heard since its timestamp",
           claim);
     }

@@ -1,6 +1,5 @@
 package io.leeway.simulation.invariant;
 
-import io.leeway.model.roster.Roster;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertState;
@@ -11,6 +10,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.truth.TrueValue;
@@ -74,7 +74,7 @@ final class TrueAlerts implements Invariant {
         instantUs ->
             (mayBeOverAll && isCertain(claim, alert, instantUs, firing))
                 || (overReported && isSoOverReported(claim, alert, instantUs, firing))
- || (!firing && instantUs < timestampUs && didNotExist(claim, instantUs));
+                || (!firing && instantUs < timestampUs && didNotExist(claim, instantUs));
     require(
         isBorneOut(truth, alert, timestampUs, requireNonNull(state), bearsOut)
             || (firing

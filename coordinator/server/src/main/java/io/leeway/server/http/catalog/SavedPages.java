@@ -1,10 +1,8 @@
 package io.leeway.server.http.catalog;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.leeway.catalog.state.Command;
@@ -12,6 +10,7 @@ import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.StandingQuery;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -39,7 +38,8 @@ record SavedPages(
 
     @JsonCreator
     Open(
-        @JsonProperty("labels") @JsonSetter(contentNulls = Nulls.FAIL) SortedMap<String, String> labels,
+        @JsonProperty("labels") @JsonSetter(contentNulls = Nulls.FAIL)
+            SortedMap<String, String> labels,
         @JsonProperty("fired_us") long firedUs,
         @JsonProperty("excused") @JsonSetter(contentNulls = Nulls.FAIL) List<String> excused,
         @JsonProperty("members") int members,
@@ -54,7 +54,14 @@ record SavedPages(
     }
 
     static Open of(Page page) {
-      Open open = new Open(page.group(), page.sinceUs(), List.copyOf(page.excused().ids()), page.members(), page.servers(), page.number());
+      Open open =
+          new Open(
+              page.group(),
+              page.sinceUs(),
+              List.copyOf(page.excused().ids()),
+              page.members(),
+              page.servers(),
+              page.number());
       open.serverLabels = page.serverLabels();
       return open;
     }
@@ -66,7 +73,8 @@ record SavedPages(
       Excused list = Excused.of(excused);
       return Page.none(labels)
           .opened(firedUs, list, members)
-          .naming(servers).labelled(serverLabels)
+          .naming(servers)
+          .labelled(serverLabels)
           .stored(0, list, number);
     }
   }
