@@ -79,3 +79,15 @@ Two recorded runs broke the recorder's checks of ends. Each breach was traced in
 
 An earlier check had taken the last for a matter of words. But the alert was clear at an instant at which it held, both truly and as last heard.
 A relay now recalls no value for an instant before the value's own. That costs nothing, since the next answer hears the server.
+
+## A recall of the wrong question
+
+Work on silent targets showed, by reading, another way for a dead server's page to end. A script then confirmed it.
+
+A relay keeps last values by its question, and says "has given nothing" of a server that joined in its session and has no entry. The question is specialised if all of a term's members in the zone lack a label that it tests.
+
+- The recall worked that out from all the zone's servers, and the layout from the members. So one server with the label, which was no member, made the recall ask a question that had never been put.
+- A member that joined with the label changed the question. If another query kept the old one, nothing marked the dead server's values as lost.
+
+The recall now makes its question as the layout does, and a value counts as lost if the question has changed since its server went missing.
+A rule at the relay, that only a question older than the server can say "nothing", was not enough: a third query may have put the new question long before.

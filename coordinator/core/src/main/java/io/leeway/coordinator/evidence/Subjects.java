@@ -66,7 +66,12 @@ public final class Subjects {
   }
 
   public Question questionIn(Zone zone) {
-    return requireNonNullElse(commonQuestion(zone), question);
+    Question common = commonQuestion(zone);
+    if (common != null || term.gaugeLabels() != null) {
+      return requireNonNullElse(common, question);
+    }
+    Positions members = zone.membersOf(term);
+    return withVariants(members, variantsOf(zone, members)).question();
   }
 
   Subject of(Zone zone, Positions sources) {

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.page;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers;
@@ -10,6 +12,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +21,16 @@ import org.jspecify.annotations.Nullable;
  * Says what the missing members of one alert count for, when it is asked whether a page may end.
  */
 final class Absentees {
-  private static final int UNKNOWN_ZONE = -1;
-
   private final Recalls recalls;
 
-  /** The zone in which each missing server went missing, or null while they are not followed. */
-  private @Nullable Map<String, Integer> lostIn;
+  /**
+   * Each missing server's zone as it was before the server went missing, if that is known. It is
+   * null while they are not followed.
+   */
+  private @Nullable Map<String, Optional<Zone>> lostIn;
+
+  /** The roster of the last answer that was followed. */
+  private Roster before = Roster.EMPTY;
 
   private MissingMembers followed = MissingMembers.NONE;
 
@@ -37,19 +44,21 @@ final class Absentees {
       return;
     }
     MissingMembers missing = answer.result().coverage().missing();
+    Roster previous = before;
+    before = requireNonNullElse(catalog.rosters().at(answer.timestampUs()), previous);
     if (lostIn != null && missing.areListedAs(followed)) {
       return;
     }
     followed = missing;
-    Map<String, Integer> next = new HashMap<>(2 * missing.count());
+    Map<String, Optional<Zone>> next = new HashMap<>(2 * missing.count());
     for (MissingMembers.Part part : missing.parts()) {
+      Optional<Zone> asItWas =
+          Optional.of(requireNonNullElse(previous.zone(part.zone().number()), part.zone()));
       for (int member = 0;
           member < part.sources().size() && !part.zone().isOfUnenrolled();
           member++) {
         String server = part.id(member);
-        next.put(
-            server,
-            lostIn == null ? UNKNOWN_ZONE : lostIn.getOrDefault(server, part.zone().number()));
+        next.put(server, lostIn == null ? Optional.empty() : lostIn.getOrDefault(server, asItWas));
       }
     }
     lostIn = next;
@@ -58,6 +67,7 @@ final class Absentees {
   void stopFollowing() {
     followed = MissingMembers.NONE;
     lostIn = null;
+    before = Roster.EMPTY;
   }
 
   /**
@@ -74,14 +84,16 @@ final class Absentees {
     if (home == null || home.isOfUnenrolled()) {
       return lostIn == null || lostIn.containsKey(server) ? null : nothingOf(server);
     }
-    int zone = home.number();
+    long key = question.apply(home).key();
+    Zone then = lostIn == null ? null : lostIn.getOrDefault(server, Optional.empty()).orElse(null);
+    boolean mayHaveMoved = then == null || then.number() != home.number();
+    if (!mayHaveMoved && then != home && question.apply(then).key() != key) {
+      // The relay's question follows the labels of the zone's members, and its values went with it.
+      return null;
+    }
     Recalled.LastValue last =
         recalls.find(
-            answer.query(),
-            answer.timestampUs(),
-            zone,
-            new Recall.Item(server, question.apply(home).key()));
-    boolean mayHaveMoved = lostIn == null || lostIn.getOrDefault(server, UNKNOWN_ZONE) != zone;
+            answer.query(), answer.timestampUs(), home.number(), new Recall.Item(server, key));
     return last == null || (last.count() == 0 && mayHaveMoved) ? null : last;
   }
 
