@@ -1,5 +1,6 @@
 package io.leeway.coordinator.page;
 
+import io.leeway.protocol.time.AnswerTimes;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
@@ -38,9 +39,6 @@ final class SilentTargets {
     static final Found NOTHING = new Found(List.of(), true);
   }
 
-  /** Last values that have not come after this long are taken to be lost. */
-  private static final long PATIENCE_US = 5_000_000;
-
   private static final int MAX_ASKED_AT_ONCE = 1_000;
 
   private final Recalls recalls;
@@ -76,9 +74,9 @@ final class SilentTargets {
           answer.timestampUs() - askedSinceUs.merge(id, answer.timestampUs(), Math::min);
       if (last != null && last.count() > 0) {
         byServer.put(id, last.values().stream().map(up -> labelsOf(term, id, up.key())).toList());
-      } else if (waitedUs > PATIENCE_US && withRows.contains(id)) {
+      } else if (waitedUs > AnswerTimes.RECALL_US && withRows.contains(id)) {
         byServer.put(id, List.of());
-      } else if (waitedUs > PATIENCE_US && isSurelyMeant(zone.member(zone.positionOf(id)), term)) {
+      } else if (waitedUs > AnswerTimes.RECALL_US && isSurelyMeant(zone.member(zone.positionOf(id)), term)) {
         byServer.put(id, List.of(labelsOf(term, id, Key.NONE)));
       }
     }
