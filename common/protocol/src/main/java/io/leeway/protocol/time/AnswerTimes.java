@@ -20,6 +20,9 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
   /** After a pause, an alert's condition must hold for this long, or for all of a shorter "for". */
   public static final long UNBROKEN_WAIT_US = 10_000_000;
 
+  /** A silent server's last values are taken to be lost if they have not come after this long. */
+  public static final long RECALL_US = 5_000_000;
+
   /** All of a beat's evidence is due by then if every link is short: the last lease has ended. */
   public static final long LOCAL_DUE_US = ReportTimes.WIDEST_SPREAD_US + GRACE_US;
 
