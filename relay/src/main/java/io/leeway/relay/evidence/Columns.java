@@ -1,5 +1,11 @@
 package io.leeway.relay.evidence;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.stream.IntStream;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -48,21 +54,23 @@ public final class Columns {
   private final class Wishes {
     final Map<Integer, BitSet> deferredBySource = new TreeMap<>();
 
-    /* By column, the sources that have been dealt with. Most subjects add none to them. */
-    private final Int2ObjectMap<BitSet> ordered = new Int2ObjectOpenHashMap<>();
+    /** By column, the sources for which it has been deferred. Most subjects add none to them. */
     private final Int2ObjectMap<BitSet> deferred = new Int2ObjectOpenHashMap<>();
 
-    private final Map<Positions, BitSet> groups = new HashMap<>();
-    private final BitSet left = new BitSet();
     private final BitSet fresh = new BitSet();
 
-    void add(Positions members, Choice[] choices) {
-      left.or(setOf(members));
-      for (Choice choice : choices) {
-        BitSet chosen = setOf(choice.sources);
+    void add(BitSet members, Choice[] choices) {
+      BitSet left = choices.length == 1 ? members : (BitSet) members.clone();
+      for (int index = 0; index < choices.length; index++) {
+        Choice choice = choices[index];
+        BitSet chosen = left;
+        if (index < choices.length - 1) {
+          chosen = setOf(choice.sources);
+          chosen.and(left);
+          left.andNot(chosen);
+        }
         want(chosen, choice.column, choice.standsForGauge);
         want(chosen, choice.countColumn, choice.standsForGauge);
-        left.andNot(chosen);
       }
     }
 
@@ -71,28 +79,18 @@ public final class Columns {
         return;
       }
       boolean defers = standsForGauge || columns.get(index).screen() != null;
-      BitSet dealtWith =
-          (defers ? deferred : ordered).computeIfAbsent(index, (int first) -> new BitSet());
+      BitSet dealtWith = defers ? deferred.computeIfAbsent(index, (int first) -> new BitSet()) : orderedByColumn.get(index);
       fresh.clear();
       fresh.or(chosen);
-      fresh.and(left);
       fresh.andNot(dealtWith);
-      dealtWith.or(fresh);
       for (int source = fresh.nextSetBit(0); source >= 0; source = fresh.nextSetBit(source + 1)) {
         if (defers) {
+          dealtWith.set(source);
           deferredBySource.computeIfAbsent(source, first -> new BitSet()).set(index);
         } else {
           order(source, index);
         }
       }
-    }
-
-    private BitSet setOf(Positions group) {
-      BitSet set = groups.computeIfAbsent(group, first -> new BitSet());
-      if (set.isEmpty()) {
-        group.addTo(set);
-      }
-      return set;
     }
   }
 
@@ -109,17 +107,20 @@ public final class Columns {
   /** By an expression's id, the token of the oldest subject that needs it. */
   private final Map<Long, Integer> tokenById = new HashMap<>();
 
-  /** By source, the columns that its agent is to evaluate. */
-  private final BitSet[] orderedBySource;
+  /** By column, the sources whose agents are to evaluate it. */
+  private final List<BitSet> orderedByColumn = new ArrayList<>();
 
-  /** By source, how many those are. Every report asks, so they are kept in one array. */
+  private final int mostPerSource;
+  private final int[] subjectsByColumn;
+
+  /** By source, how many columns it is to evaluate. Every report asks, so they are kept in one array. */
   private final int[] orderedCounts;
 
   /** By source, the sum of the ids of those columns. */
   private final long[] orderedSums;
 
-  /** By column, the keys that are wanted by the subjects which list no others. */
-  private final Map<Integer, Set<Key>> pickedKeys = new HashMap<>();
+  /** By column, the listings of the subjects which list only the keys that they want. */
+  private final Map<Integer, Set<Listing>> picks = new HashMap<>();
 
   /** By the id of such a column's expression, the sources that have too many keys for it. */
   private final Long2ObjectMap<BitSet> overflowing = new Long2ObjectOpenHashMap<>();
@@ -127,6 +128,7 @@ public final class Columns {
   /** By column, its shards, once any source has needed them. */
   private final Map<Integer, List<Shard>> shards = new HashMap<>();
 
+  private @Nullable ReadingSlots slots;
   private boolean hasNewOverflow;
   private long memberBytes;
 
@@ -134,33 +136,24 @@ public final class Columns {
    * Takes over the columns that an earlier version of the layout had too, since each is costly to
    * decode.
    */
-  Columns(Layout layout, int sources, @Nullable Columns earlier) {
+  Columns(Layout layout, int sources, ZoneBudget budget, @Nullable Columns earlier) {
     this.choicesBySubject = new Choice[layout.size()][];
-    this.orderedBySource = new BitSet[sources];
+    this.mostPerSource = budget.expressionsOfEach(sources);
     this.orderedSums = new long[sources];
     this.orderedCounts = new int[sources];
-    Arrays.setAll(orderedBySource, source -> new BitSet());
     if (earlier != null) {
       earlier.columns.stream()
           .map(Column::validator)
           .filter(Objects::nonNull)
           .forEach(known -> validators.put(known, known));
     }
-    Map<Integer, Listing> picked = new HashMap<>();
-    Wishes wishes = new Wishes();
-    for (int number : layout.numbers()) {
-      Subject subject = requireNonNull(layout.subject(number));
-      choicesBySubject[number] = choicesOf(subject, layout.token(number), earlier);
-      notePicks(number, layout.rule(number).listing(), picked);
-      boolean isOfGauge = !columns.get(columnOf(number)).isEvaluatedByAgents();
-      memberBytes +=
-          (long) subject.sources().size()
-              * (isOfGauge ? BYTES_PER_MEMBER_OF_A_GAUGE : Integer.BYTES);
-      boolean asksAgents = !isOfGauge || !subject.variants().isEmpty();
-      if (asksAgents) {
-        wishes.add(subject.sources(), choicesBySubject[number]);
-      }
+    this.subjectsByColumn = layout.numbers();
+    Wishes wishes = wishesOf(layout, earlier);
+    int[] columnsBySubject = new int[layout.size()];
+    for (int number : subjectsByColumn) {
+      columnsBySubject[number] = columnOf(number);
     }
+    IntArrays.radixSortIndirect(subjectsByColumn, columnsBySubject, true);
     wishes.deferredBySource.forEach((source, deferred) -> orderDeferred(source, deferred, earlier));
     for (Plan.Warmup warmup : layout.warmups()) {
       int index = indexOf(warmup.expression(), 0, earlier);
@@ -199,6 +192,7 @@ public final class Columns {
       return false;
     }
     hasNewOverflow = false;
+    slots = null;
     overflowing.values().removeIf(BitSet::isEmpty);
     overflowing.forEach(
         (id, sources) -> {
@@ -216,7 +210,7 @@ public final class Columns {
 
   /** Returns the expressions that a source's agent is to evaluate, the oldest first. */
   public List<EncodedExpression> orderedOf(int source) {
-    return orderedBySource[source].stream()
+    return IntStream.range(0, columns.size()).filter(column -> orderedByColumn.get(column).get(source))
         .mapToObj(column -> columns.get(column).encoded())
         .toList();
   }
@@ -232,7 +226,7 @@ public final class Columns {
 
   public boolean isOrderedOf(int source, long expression) {
     int column = indexOf(expression);
-    return column != NONE && orderedBySource[source].get(column);
+    return column != NONE && orderedByColumn.get(column).get(source);
   }
 
   /** Returns the number of the token that an expression is charged to. */
@@ -243,6 +237,23 @@ public final class Columns {
   /** Returns about how much of the heap the members of the layout's subjects take. */
   public long memberBytes() {
     return memberBytes;
+  }
+
+  /** Returns whether any source has been noted to overflow. */
+  boolean hasOverflows() {
+    return !overflowing.isEmpty();
+  }
+
+  /** Returns the subjects' numbers by their columns, and then the oldest first. The caller must not change them. */
+  int[] subjectsByColumn() {
+    return subjectsByColumn;
+  }
+
+  ReadingSlots slots() {
+    if (slots == null) {
+      slots = new ReadingSlots(orderedByColumn, orderedCounts.length);
+    }
+    return slots;
   }
 
   List<Column> all() {
@@ -282,24 +293,51 @@ public final class Columns {
     return screen == null ? NONE : indexOf(screen.id());
   }
 
-  /**
-   * Most subjects of a column have the listing of the last, whose keys are not gone through again.
-   */
-  private void notePicks(int number, Listing listing, Map<Integer, Listing> last) {
-    for (Choice choice : choicesBySubject[number]) {
-      if (isPicked(listing) && !listing.equals(last.put(choice.column, listing))) {
-        pickedKeys
-            .computeIfAbsent(choice.column, first -> new HashSet<>())
-            .addAll(listing.wanted());
+  /** Goes through the subjects, the oldest first. Those that have no variants share their question's choice. */
+  private Wishes wishesOf(Layout layout, @Nullable Columns earlier) {
+    Wishes wishes = new Wishes();
+    Choice[][] byQuestion = new Choice[layout.questions()][];
+    BitSet[] groups = new BitSet[layout.groups()];
+    for (int number : subjectsByColumn) {
+      Subject subject = requireNonNull(layout.subject(number));
+      boolean isUsual = subject.variants().isEmpty();
+      Choice[] choices = isUsual ? byQuestion[layout.questionNumber(number)] : null;
+      if (choices == null) {
+        choices = choicesOf(subject, layout.token(number), earlier);
       }
+      if (isUsual) {
+        byQuestion[layout.questionNumber(number)] = choices;
+      }
+      choicesBySubject[number] = choices;
+      notePicks(choices, layout.listing(number));
+      boolean isOfGauge = !columns.get(columnOf(number)).isEvaluatedByAgents();
+      memberBytes += (long) subject.sources().size() * (isOfGauge ? BYTES_PER_MEMBER_OF_A_GAUGE : Integer.BYTES);
+      if (!isOfGauge || !isUsual) {
+        int group = layout.groupNumber(number);
+        groups[group] = groups[group] == null ? setOf(subject.sources()) : groups[group];
+        wishes.add(groups[group], choices);
+      }
+    }
+    return wishes;
+  }
+
+  private static BitSet setOf(Positions group) {
+    BitSet set = new BitSet();
+    group.addTo(set);
+    return set;
+  }
+
+  private void notePicks(Choice[] choices, Listing listing) {
+    for (int index = 0; index < choices.length && isPicked(listing); index++) {
+      picks.computeIfAbsent(choices[index].column, first -> Collections.newSetFromMap(new IdentityHashMap<>())).add(listing);
     }
   }
 
   private List<Shard> divide(int column) {
     ServerExpression whole = columns.get(column).expression();
-    return whole == null
-        ? List.of()
-        : Shard.allOf(whole, pickedKeys.getOrDefault(column, Set.of()));
+    Set<Key> wanted = new HashSet<>();
+    picks.getOrDefault(column, Set.of()).forEach(listing -> wanted.addAll(listing.wanted()));
+    return whole == null ? List.of() : Shard.allOf(whole, wanted);
   }
 
   private Choice[] choicesOf(Subject subject, int token, @Nullable Columns earlier) {
@@ -314,7 +352,7 @@ public final class Columns {
               indexOf(asked.count(), token, earlier)));
     }
     int usual = indexOf(subject.question().expression(), token, earlier);
-    choices.add(new Choice(subject.sources(), usual, false, NONE));
+    choices.add(new Choice(Positions.NONE, usual, false, NONE));
     return choices.toArray(Choice[]::new);
   }
 
@@ -323,7 +361,7 @@ public final class Columns {
    * then gets the expressions with the rarest screens, since a crowd is likely to be screened out.
    */
   private void orderDeferred(int source, BitSet deferred, @Nullable Columns earlier) {
-    if (countOrderedOf(source) + deferred.cardinality() <= EncodedReadings.MAX_EXPRESSIONS) {
+    if (countOrderedOf(source) + deferred.cardinality() <= mostPerSource) {
       deferred.stream().forEach(index -> order(source, index));
       return;
     }
@@ -341,9 +379,8 @@ public final class Columns {
   }
 
   private void order(int source, int column) {
-    if (countOrderedOf(source) < EncodedReadings.MAX_EXPRESSIONS
-        && !orderedBySource[source].get(column)) {
-      orderedBySource[source].set(column);
+    if (countOrderedOf(source) < mostPerSource && !orderedByColumn.get(column).get(source)) {
+      orderedByColumn.get(column).set(source);
       orderedCounts[source]++;
       orderedSums[source] += columns.get(column).encoded().id();
     }
@@ -359,6 +396,7 @@ public final class Columns {
     if (column == columns.size()) {
       Column known = earlier == null ? null : earlier.find(expression);
       columns.add(known == null ? new Column(expression, validators) : known);
+      orderedByColumn.add(new BitSet());
     }
     return column;
   }

@@ -62,7 +62,7 @@ public final class DigestChecker {
     this.layout = layout;
     this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources());
     this.columns =
-        new Columns(layout, assignment.sources().size(), earlier == null ? null : earlier.columns);
+        new Columns(layout, assignment.sources().size(), budget, earlier == null ? null : earlier.columns);
     this.lastValues = earlier == null ? new LastValues(assignment, budget) : earlier.lastValues;
     List<Key> servers = assignment.sources().stream().map(source -> Key.of(source.id())).toList();
     this.kept =
@@ -99,7 +99,7 @@ public final class DigestChecker {
     layout.apply(plan);
     if (changesColumns(plan)) {
       lastValues.follow(layout);
-      columns = new Columns(layout, assignment.sources().size(), columns);
+      columns = new Columns(layout, assignment.sources().size(), budget, columns);
       outliers.watch(columns.all());
     }
   }

@@ -1,5 +1,8 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.link.evidence.Layout;
+import io.leeway.model.keyed.Question;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Subject;
@@ -41,111 +44,138 @@ final class Folder {
 
   private final Workspace space;
   private final ZoneReadings readings;
-  private final Combiner combiner;
+  private final Layout layout;
   private final InstantReports reports;
   private final Columns columns;
   private final KeyTable keys;
   private final Kept session;
 
+  /** By the layout's number for a question, its last values, once they have been needed. */
+  private final LastValues.OfQuestion[] lastValues;
+
   /* These are of the subject that is being folded. */
   private final Map<Unknown, BitSet> unknown = new EnumMap<>(Unknown.class);
   private Combination combination = Combination.SUM;
   private Listing listing = Listing.ALL;
-  private boolean isPicked;
+  private boolean isCombining;
   private int extraSeries;
   private double peak;
 
-  Folder(Workspace space, ZoneReadings.Inputs inputs, Kept session) {
+  Folder(Workspace space, ZoneReadings.Inputs inputs, Layout layout, Kept session) {
     this.space = space;
     this.readings = space.readings;
-    this.combiner = space.combiner;
+    this.layout = layout;
+    this.lastValues = new LastValues.OfQuestion[layout.questions()];
     this.reports = inputs.reports();
     this.columns = inputs.columns();
     this.keys = inputs.keys();
     this.session = session;
   }
 
-  /** Names the columns that a subject needs. All subjects do so before any demands a reading. */
-  void want(int number) {
-    for (Columns.Choice choice : columns.choicesOf(number)) {
-      if (isEvaluatedByAgents(choice.column())) {
-        readings.want(choice.column());
-      }
-      if (isEvaluatedByAgents(choice.countColumn())) {
-        readings.want(choice.countColumn());
-      }
-    }
-  }
-
   /** Demands the readings that a subject needs. All subjects do so before any is folded. */
-  void demand(int number, Subject subject) {
-    Positions members = subject.sources();
+  void demand(int number) {
     Columns.Choice[] choices = columns.choicesOf(number);
-    boolean asksAgents = choices.length > 1 || isEvaluatedByAgents(choices[0].column());
-    for (int member = 0; asksAgents && member < members.size(); member++) {
-      int source = members.get(member);
-      if (reports.isPresent(source)) {
-        Columns.Choice choice = Columns.choose(choices, source);
-        demand(source, choice.column());
-        demand(source, choice.countColumn());
+    Positions left = layout.members(number);
+    for (int index = 0; index < choices.length; index++) {
+      Columns.Choice choice = choices[index];
+      Positions chosen = left;
+      if (index < choices.length - 1) {
+        chosen = left.where(choice.sources()::contains);
+        left = left.without(chosen);
+      }
+      readings.demand(chosen, choice.column());
+      readings.demand(chosen, choice.countColumn());
+      List<Shard> shards = columns.shardsOf(choice.column());
+      for (int shard = 0; shard < shards.size(); shard++) {
+        readings.demand(chosen, columns.indexOf(shards.get(shard).expression().id()));
       }
     }
   }
 
   /**
-   * Writes a subject's tally, and leaves its values in the workspace's combiner too. It gives up,
+   * Writes a subject's tally. It gives up,
    * and returns false, if the table of keys comes to take more than so many bytes.
    */
-  boolean fold(int number, Subject subject, Listing served, long mostKeyBytes) {
-    combination = subject.combination();
+  boolean fold(int number, Listing served, long mostKeyBytes) {
+    Question question = layout.question(number);
+    combination = question.combination();
     listing = served;
-    isPicked =
-        Columns.isPicked(served)
-            && !combination.keepsServersApart()
-            && combination != Combination.DISTRIBUTION;
+    isCombining = false;
     extraSeries = 0;
     peak = Double.NaN;
-    combiner.begin(keys, combination, served);
-    LastValues.OfQuestion last = session.lastValues().of(subject.question());
-    Columns.Choice[] choices = columns.choicesOf(number);
-    Positions members = subject.sources();
-    for (int member = 0; member < members.size(); member++) {
-      int source = members.get(member);
-      Unknown reason =
-          reports.isPresent(source) ? add(source, Columns.choose(choices, source), last) : null;
-      if (reason != null) {
-        unknown.computeIfAbsent(reason, first -> new BitSet()).set(source);
-      } else if (keys.footprint() > mostKeyBytes) {
-        unknown.clear();
-        return false;
-      }
+    space.sums.clear();
+    Positions members = layout.members(number);
+    if (!addAll(members, columns.choicesOf(number), lastValuesOf(number), mostKeyBytes)) {
+      unknown.clear();
+      return false;
     }
-    Aggregation sum = histogramOf(number, subject);
-    if (sum != null) {
-      makeCells(sum, requireNonNull(subject.question().histogramQuantile()), members.size());
+    Aggregation sum = histogramOf(number);
+    if (sum == null) {
+      writeAll(space.truth.values(), number);
+    } else {
+      writeCells(number, sum, requireNonNull(question.histogramQuantile()), members.size());
     }
-    combiner.writeAll(space.truth.values(), number);
-    space.truth.put(number, subject, takeUnknown(), extraSeries, peak, true);
+    space.truth.put(number, requireNonNull(layout.subject(number)), takeUnknown(), extraSeries, peak, true);
     return true;
   }
 
   /** Returns the sum of buckets whose cells are a subject's values, if it has one. */
-  @Nullable Aggregation histogramOf(int number, Subject subject) {
-    return subject.question().histogramQuantile() != null
+  @Nullable Aggregation histogramOf(int number) {
+    return layout.question(number).histogramQuantile() != null
             && columns.get(columns.columnOf(number)).expression() instanceof Aggregation sum
             && sum.by().mode() == LabelChoice.Mode.ONLY
         ? sum
         : null;
   }
 
-  private void demand(int source, int column) {
-    if (isEvaluatedByAgents(column)) {
-      readings.demand(source, column);
+  private LastValues.OfQuestion lastValuesOf(int number) {
+    int question = layout.questionNumber(number);
+    if (lastValues[question] == null) {
+      lastValues[question] = session.lastValues().of(layout.question(number));
     }
+    return lastValues[question];
   }
 
-  private boolean isEvaluatedByAgents(int column) {
-    return column != Columns.NONE && columns.get(column).isEvaluatedByAgents();
+  /** Nearly every member of a sum has a plain reading, to which none of the special cases apply. */
+  private boolean addAll(Positions members, Columns.Choice[] choices, LastValues.OfQuestion last, long mostKeyBytes) {
+    boolean mayBePlain = combination == Combination.SUM && choices.length == 1;
+    int column = choices[0].column();
+    for (int member = 0; member < members.size(); member++) {
+      int source = members.get(member);
+      int plain = mayBePlain ? readings.findPlain(source, column) : -1;
+      if (plain >= 0 && !columns.hasOverflows()) {
+        space.sums.add(readings.kept(), plain);
+        last.keepSeries(source, reports, readings.offsetOf(plain), 0);
+      } else if (reports.isPresent(source)) {
+        Unknown reason = add(source, Columns.choose(choices, source), last);
+        if (reason != null) {
+          unknown.computeIfAbsent(reason, first -> new BitSet()).set(source);
+        } else if (keys.footprint() > mostKeyBytes) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns the combiner of the values that are not plain, which few sums need. */
+  private Combiner combiner() {
+    if (!isCombining) {
+      isCombining = true;
+      space.combiner.begin(keys, combination, listing);
+    }
+    return space.combiner;
+  }
+
+  private void writeAll(Rows into, int row) {
+    if (isCombining) {
+      space.scratch.clear(keys);
+      space.sums.moveTo(space.scratch, 0);
+      space.combiner.add(space.scratch, 0);
+      space.combiner.writeAll(into, row);
+    } else {
+      space.sums.moveTo(into, row);
+    }
   }
 
   /** Adds a present source's values, or else returns why it has none. */
@@ -176,7 +206,7 @@ final class Folder {
       lo = passes.lo();
       hi = passes.hi();
     }
-    combiner.addServer(keyOf(source), lo, hi);
+    combiner().addServer(keyOf(source), lo, hi);
     last.keepGauge(source, reports.instantUs(), lo, hi);
     if (combination == Combination.MAX || combination == Combination.MIN) {
       peak =
@@ -189,6 +219,7 @@ final class Folder {
   private @Nullable Unknown addSeries(
       int source, Columns.Choice choice, LastValues.OfQuestion last) {
     int reading = readings.find(source, choice.column());
+    boolean isPicked = Columns.isPicked(listing) && !combination.keepsServersApart() && combination != Combination.DISTRIBUTION;
     boolean isSharded = isPicked && !choice.standsForGauge() && ZoneReadings.overflows(reading);
     if (isPicked) {
       columns.noteOverflow(source, columns.get(choice.column()).encoded().id(), isSharded);
@@ -217,8 +248,10 @@ final class Folder {
     }
     if (combination.keepsServersApart() && !readings.isKept(reading)) {
       addForemost(source, rows, row);
+    } else if (combination == Combination.SUM && readings.findPlain(source, choice.column()) >= 0) {
+      space.sums.add(rows, row);
     } else {
-      combiner.addServer(keyOf(source), rows, row);
+      combiner().addServer(keyOf(source), rows, row);
     }
     last.keepSeries(source, reports, readings.offsetOf(reading), inPlaceOfGauge);
     return null;
@@ -249,7 +282,7 @@ final class Folder {
     }
     all.close(0, Range.ALL.lo(), Range.ALL.hi(), 1);
     if (all.size(0) > 0) {
-      combiner.add(all, 0);
+      combiner().add(all, 0);
     }
     return all.size(0) > 0;
   }
@@ -265,7 +298,7 @@ final class Folder {
         KeyedSummary.MAX_WEIGHT,
         space.scratch,
         0);
-    combiner.add(space.scratch, 0);
+    combiner().add(space.scratch, 0);
   }
 
   private int keyOf(int source) {
@@ -325,17 +358,18 @@ final class Folder {
     return null;
   }
 
-  /** Replaces the sum of a histogram's buckets with its cells, of the listing's window only. */
-  private void makeCells(Aggregation sum, double q, int members) {
-    space.scratch.clear(keys);
-    space.cells.clear(keys);
-    combiner.writeAll(space.scratch, 0);
-    session.cellWriter().write(space.scratch, 0, sum, q, listing.window(), members, space.cells);
-    combiner.begin(keys, combination, Listing.ALL);
-    if (KeyedSummary.weightOf(space.cells, 0) <= KeyedSummary.MAX_WEIGHT) {
-      combiner.add(space.cells, 0);
+  /** Writes the cells of the sum of a histogram's buckets, of the listing's window only. */
+  private void writeCells(int number, Aggregation sum, double q, int members) {
+    Rows buckets = space.cells;
+    Rows cells = space.scratch;
+    buckets.clear(keys);
+    writeAll(buckets, 0);
+    cells.clear(keys);
+    session.cellWriter().write(buckets, 0, sum, q, listing.window(), members, cells);
+    if (KeyedSummary.weightOf(cells, 0) <= KeyedSummary.MAX_WEIGHT) {
+      space.truth.values().copy(cells, 0, number);
     } else {
-      combiner.add(HistogramCells.fit(KeyedSummary.of(space.cells, 0), q, listing.wanted()));
+      HistogramCells.fit(KeyedSummary.of(cells, 0), q, listing.wanted()).copyTo(space.truth.values(), number);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.protocol.keyed.ReadingsDecoder;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
@@ -20,6 +22,7 @@ public final class InstantReports {
   private final List<Enrolled> sources;
   private final List<Metric> metrics;
   private final @Nullable SourceReport[] reports;
+  private final ReadingsDecoder.Readings[] expressions;
   private final BitSet expected = new BitSet();
   private final BitSet present = new BitSet();
   private final BitSet relabelled = new BitSet();
@@ -33,6 +36,7 @@ public final class InstantReports {
     this.sources = sources;
     this.metrics = metrics;
     this.reports = new SourceReport[sources.size()];
+    this.expressions = new ReadingsDecoder.Readings[sources.size()];
     this.gauges = new GaugeReadings(sources.size());
     this.ranges =
         IntStream.range(0, metrics.size())
@@ -48,6 +52,7 @@ public final class InstantReports {
       throw new IllegalArgumentException("a report was filed under the wrong source or instant");
     }
     reports[source] = said;
+    expressions[source] = said.expressions();
     present.set(source);
     gauges.add(source, said);
     relabelled.set(source, enrolled(source).isRelabelled(said.member(), said.fingerprint()));
@@ -113,6 +118,11 @@ public final class InstantReports {
 
   int slots() {
     return reports.length;
+  }
+
+  /** Returns a present source's readings of server expressions. */
+  ReadingsDecoder.Readings readingsOf(int source) {
+    return expressions[source];
   }
 
   /** The source must be present. */

@@ -108,7 +108,7 @@ final class LastValues {
       long instantUs = reports.instantUs();
       if (get(position, INSTANT) < instantUs) {
         forget(position);
-        Readings readings = reports.report(position).expressions();
+        Readings readings = reports.readingsOf(position);
         boolean isHeld = hold(position, instantUs, readings);
         set(position, instantUs, IN_REPORT, (long) offset << Integer.SIZE | inPlaceOfGauge);
         if (!isHeld) {
@@ -264,7 +264,7 @@ final class LastValues {
   void follow(Layout layout) {
     LongSet gone = new LongOpenHashSet(byQuestion.keySet());
     for (int number : layout.numbers()) {
-      gone.remove(requireNonNull(layout.subject(number)).question().key());
+      gone.remove(layout.question(number).key());
     }
     for (long key : gone.toLongArray()) {
       IntStream.range(0, sources.length).forEach(byQuestion.remove(key)::clear);

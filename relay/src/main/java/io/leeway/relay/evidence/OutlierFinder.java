@@ -1,5 +1,7 @@
 package io.leeway.relay.evidence;
 
+import java.util.stream.IntStream;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
@@ -46,6 +48,8 @@ final class OutlierFinder {
   /** The declared metrics that each watched expression names. */
   private Map<Column, List<String>> watched = Map.of();
 
+  private int[] watchedColumns = {};
+
   OutlierFinder(List<Metric> metrics, List<Enrolled> sources) {
     this.metrics = metrics;
     this.sources = sources;
@@ -59,17 +63,19 @@ final class OutlierFinder {
     watched = new IdentityHashMap<>();
     for (Column column : columns) {
       ServerExpression expression = column.expression();
-      if (expression != null && column.isEvaluatedByAgents()) {
+      if (expression != null && column.isEvaluatedByAgents() && !metrics.isEmpty()) {
         watched.put(
             column, expression.metrics().stream().filter(indexByName::containsKey).toList());
       }
     }
     watched.values().removeIf(List::isEmpty);
     checks.keySet().removeIf(one -> !watched.containsKey(one.column()));
+    watchedColumns = IntStream.range(0, columns.size()).filter(index -> watched.containsKey(columns.get(index))).toArray();
   }
 
-  boolean watches(Column column) {
-    return !watched.isEmpty() && watched.containsKey(column);
+  /** Returns the indexes of the columns whose values are to be inspected. */
+  int[] watchedColumns() {
+    return watchedColumns;
   }
 
   /** A value counts as outside if it may be so by more than rounding, as an infinite one is. */

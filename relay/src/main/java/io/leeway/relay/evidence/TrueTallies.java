@@ -1,5 +1,8 @@
 package io.leeway.relay.evidence;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.leeway.protocol.number.Range;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -41,10 +44,6 @@ public final class TrueTallies {
   /** By number, which of a tally's keys are to be listed. */
   private final @Nullable Listing[] listings;
 
-  /** The subjects' numbers, the oldest first, and the weight of each one's listing. */
-  private final int[] oldestFirst;
-
-  private final int[] weights;
 
   /** By token, how much each of its subjects may list, or null if there is room for all. */
   private final @Nullable Int2IntMap mostWeights;
@@ -63,28 +62,24 @@ public final class TrueTallies {
     this.reports = inputs.reports();
     this.present = reports.present();
     this.listings = listings;
-    this.oldestFirst = layout.numbers(number -> listings[number] != null);
-    this.weights = new int[oldestFirst.length];
-
     space.truth.clear(inputs.keys());
     space.readings.begin(inputs);
-    Folder folder = new Folder(space, inputs, session);
-    for (int number : oldestFirst) {
-      numbers.set(number);
-      folder.want(number);
+    Folder folder = new Folder(space, inputs, layout, session);
+    // The subjects of one column are folded together, while its readings are in the processor's cache.
+    IntArrayList byColumn = space.numbers;
+    byColumn.clear();
+    for (int number : inputs.columns().subjectsByColumn()) {
+      if (listings[number] != null) {
+        byColumn.add(number);
+        numbers.set(number);
+        folder.demand(number);
+      }
     }
-    for (int number : oldestFirst) {
-      folder.demand(number, subject(number));
-    }
-    space.readings.shareOut(present.cardinality());
-    foldAll(folder, agesByColumn(inputs.columns()));
-
-    boolean hasRoom = FairShare.of(weights, MAX_WEIGHT) == FairShare.UNLIMITED;
-    this.mostWeights = hasRoom ? null : FairShare.byToken(weights, tokens(), MAX_WEIGHT);
-    for (int age = 0; age < weights.length; age++) {
-      int number = oldestFirst[age];
-      if (weights[age] > mostWeight(number)
-          && subject(number).combination() == Combination.DISTRIBUTION) {
+    space.readings.decodeAll(present);
+    this.mostWeights = foldAll(folder, byColumn) <= MAX_WEIGHT ? null : shareWeights();
+    for (int index = 0; index < byColumn.size(); index++) {
+      int number = byColumn.getInt(index);
+      if (combinationOf(number) == Combination.DISTRIBUTION && weightOf(number) > mostWeight(number)) {
         combinerOf(number).fitBins(mostWeight(number));
         space.combiner.writeAll(space.truth.values(), number);
       }
@@ -105,7 +100,14 @@ public final class TrueTallies {
    * Writes a subject's row with only the keys of its listing, or fewer if the digest has no room.
    */
   public void writeListed(int number, Rows into) {
-    combinerOf(number).write(requireNonNull(listings[number]), mostWeight(number), into, number);
+    Rows values = all().values();
+    Listing listing = requireNonNull(listings[number]);
+    boolean listsAll = values.size(number) <= listing.leaders() && values.rest(number) == Rows.ABSENT && listing.window().contains(Range.ALL) && KeyedSummary.weightOf(values, number) <= mostWeight(number);
+    if (listsAll) {
+      into.copy(values, number, number);
+    } else {
+      combinerOf(number).write(listing, mostWeight(number), into, number);
+    }
   }
 
   /** Returns whether a digest has room for every subject's listing. */
@@ -135,30 +137,42 @@ public final class TrueTallies {
   }
 
   /**
-   * Once the keys fill their budget, each further subject may add an equal share of half as much.
+   * Once the keys fill their budget, each further subject may add an equal share of half as much. It returns the weight of all the tallies' keys.
    */
-  private void foldAll(Folder folder, int[] ages) {
+  private long foldAll(Folder folder, IntArrayList inOrder) {
     int mostCells = budget.cells();
-    for (int age : ages) {
-      int number = oldestFirst[age];
-      Subject subject = subject(number);
-      long ownShare = layout.keys().footprint() + budget.keyBytes() / 2 / oldestFirst.length;
-      if (folder.fold(
-          number,
-          subject,
-          requireNonNull(listings[number]),
-          Math.max(budget.keyBytes(), ownShare))) {
-        listings[number] =
-            folder.histogramOf(number, subject) == null ? listings[number] : Listing.ALL;
-        weights[age] = space.combiner.weight(requireNonNull(listings[number]));
-      } else {
-        refuse(age);
+    long keyBytes = budget.keyBytes();
+    long ownShare = keyBytes / 2 / Math.max(1, inOrder.size());
+    long weight = 0;
+    for (int index = 0; index < inOrder.size(); index++) {
+      int number = inOrder.getInt(index);
+      long mostKeyBytes = Math.max(keyBytes, layout.keys().footprint() + ownShare);
+      if (!folder.fold(number, requireNonNull(listings[number]), mostKeyBytes)) {
+        refuse(number);
+      } else if (folder.histogramOf(number) != null) {
+        listings[number] = Listing.ALL;
       }
+      weight += KeyedSummary.weightOf(space.truth.values(), number);
       if (space.truth.values().cells() > mostCells) {
         makeRoom();
         mostCells = Math.max(mostCells, space.truth.values().cells() + budget.cells() / 8);
       }
     }
+    return weight;
+  }
+
+  /** Returns how much each token's subjects may list, or null if there is room for all. */
+  private @Nullable Int2IntMap shareWeights() {
+    int[] weights = numbers.stream().map(this::weightOf).toArray();
+    return FairShare.of(weights, MAX_WEIGHT) == FairShare.UNLIMITED ? null : FairShare.byToken(weights, numbers.stream().map(layout::token).toArray(), MAX_WEIGHT);
+  }
+
+  /** Returns about how many bytes the keys of a subject's listing would take, if they were spelt out. */
+  private int weightOf(int number) {
+    Rows values = space.truth.values();
+    Listing listing = requireNonNull(listings[number]);
+    long listed = Math.min(values.size(number), (long) listing.leaders() + listing.wanted().size());
+    return listed == 0 ? 0 : (int) (KeyedSummary.weightOf(values, number) * listed / values.size(number));
   }
 
   /**
@@ -168,20 +182,20 @@ public final class TrueTallies {
   private void makeRoom() {
     Rows values = space.truth.values();
     int target = budget.cells() - budget.cells() / 8;
+    int[] oldestFirst = Arrays.stream(layout.numbers()).filter(numbers::get).toArray();
     int[] held = Arrays.stream(oldestFirst).map(values::size).toArray();
-    int[] tokens = tokens();
+    int[] tokens = Arrays.stream(oldestFirst).map(layout::token).toArray();
     Int2IntMap shares = FairShare.byToken(held, tokens, target);
     for (int age = held.length - 1; age >= 0 && values.cells() > target; age--) {
       if (held[age] > Math.max(1, shares.get(tokens[age]))) {
-        refuse(age);
+        refuse(oldestFirst[age]);
       }
     }
     values.compact();
   }
 
   /** Has every present member of a subject count as having no value. */
-  private void refuse(int age) {
-    int number = oldestFirst[age];
+  private void refuse(int number) {
     Positions members = subject(number).sources().within(present);
     space.truth.values().close(number);
     space.truth.put(
@@ -191,25 +205,17 @@ public final class TrueTallies {
         0,
         Double.NaN,
         true);
-    weights[age] = 0;
   }
 
   private Combiner combinerOf(int number) {
     Rows values = all().values();
-    space.combiner.begin(values.keys(), subject(number).combination(), Listing.ALL);
+    space.combiner.begin(values.keys(), combinationOf(number), Listing.ALL);
     space.combiner.add(values, number);
     return space.combiner;
   }
 
-  /**
-   * The subjects of one column are folded together, while its readings are in the processor's
-   * cache.
-   */
-  private int[] agesByColumn(Columns columns) {
-    int[] ages = IntStream.range(0, oldestFirst.length).toArray();
-    IntArrays.radixSortIndirect(
-        ages, Arrays.stream(oldestFirst).map(columns::columnOf).toArray(), true);
-    return ages;
+  private Combination combinationOf(int number) {
+    return layout.question(number).combination();
   }
 
   private int mostWeight(int number) {
@@ -218,9 +224,6 @@ public final class TrueTallies {
         mostWeights == null ? FairShare.UNLIMITED : mostWeights.get(layout.token(number)));
   }
 
-  private int[] tokens() {
-    return Arrays.stream(oldestFirst).map(layout::token).toArray();
-  }
 
   private Subject subject(int number) {
     return requireNonNull(layout.subject(number));

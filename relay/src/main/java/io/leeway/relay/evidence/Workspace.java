@@ -1,5 +1,8 @@
 package io.leeway.relay.evidence;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.leeway.protocol.keyed.PlainSums;
+
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.Combiner;
@@ -15,8 +18,10 @@ final class Workspace {
   private static final ThreadLocal<Workspace> OF_THREAD = ThreadLocal.withInitial(Workspace::new);
 
   final ZoneReadings readings = new ZoneReadings();
+  final PlainSums sums = new PlainSums();
   final Combiner combiner = new Combiner();
   final Combiner ofOneServer = new Combiner();
+  final IntArrayList numbers = new IntArrayList();
   final RowIndex index = new RowIndex();
   final Rows scratch = new Rows(new KeyTable());
   final Rows cells = new Rows(scratch.keys());

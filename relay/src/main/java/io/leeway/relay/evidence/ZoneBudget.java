@@ -1,5 +1,7 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.protocol.keyed.EncodedReadings;
+
 /**
  * What one digest of a zone may cost its relay.
  *
@@ -21,6 +23,12 @@ public record ZoneBudget(int values, int cells) {
 
   private static final int MAX_CELLS = 2_000_000;
 
+  /** A reading without values takes about a quarter of a cell's memory. */
+  private static final int READINGS_PER_CELL = 4;
+
+  /** A source may be asked for so many expressions, however small its relay's heap is. */
+  private static final int FEWEST_EXPRESSIONS = 256;
+
   public static ZoneBudget ofHeap(long heapBytes) {
     return new ZoneBudget(VALUES, (int) Math.min(MAX_CELLS, heapBytes / HEAP_BYTES_PER_CELL));
   }
@@ -33,6 +41,12 @@ public record ZoneBudget(int values, int cells) {
   /** Returns how much memory the reports may take that are held for their last values. */
   long heldBytes() {
     return (long) cells * HEAP_BYTES_PER_CELL / 8;
+  }
+
+  /** Returns how many expressions each of so many sources may be asked for. */
+  int expressionsOfEach(int sources) {
+    int share = READINGS_PER_CELL * cells / Math.max(1, sources);
+    return Math.min(EncodedReadings.MAX_EXPRESSIONS, Math.max(FEWEST_EXPRESSIONS, share));
   }
 
   /** Returns the budget once so much of the heap is taken. A fifth of its cells always stay. */

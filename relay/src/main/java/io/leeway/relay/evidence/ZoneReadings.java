@@ -1,38 +1,53 @@
 package io.leeway.relay.evidence;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.Arrays;
 import io.leeway.link.Assignment;
-import io.leeway.model.roster.KeyValidator;
-import io.leeway.protocol.expression.Unknown;
+import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.protocol.keyed.ReadingsDecoder;
-import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
-import io.leeway.protocol.keyed.Rows;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
+import io.leeway.model.roster.KeyValidator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.keyed.ReadingsDecoder;
+import io.leeway.protocol.keyed.Rows;
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
+import io.leeway.protocol.expression.Unknown;
+import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 
 /**
- * The readings of server expressions that one digest needs. A report is decoded when its source is
- * first asked for. Each reading that has values then has a number, and a negative number stands for
+ * The readings of server expressions that one digest needs. The subjects first {@linkplain #demand demand} them, and each report is then
+ * {@linkplain #decodeAll decoded} once. A reading that has values is known by its {@linkplain ReadingSlots slot}, and a negative number stands for
  * the reason why a source has none.
  *
  * <p>Decoded values take ten times the memory of a report. Once the zone's budget is spent they are
  * not kept, and are decoded again for each subject.
  */
 final class ZoneReadings {
-  /**
-   * The reading of a source that has shown by a {@linkplain Screens screen} that it has no series.
-   */
-  private static final int NO_SERIES = 0;
+  /** The reading of a source that has shown by a {@linkplain Screens screen} that it has no series. */
+  private static final int NO_SERIES = ReadingSlots.NONE;
 
   private static final Unknown[] REASONS = Unknown.values();
 
   /** Limits the work that one source causes: its values count once for each tally that has them. */
   static final int MAX_VALUES_PER_SOURCE = 20_000;
+
+  /* These are the fields of a slot: its state, how many more tallies may use it, where it is in its report, and how many values it has. */
+  private static final int STATE = 0;
+  private static final int USES = 1;
+  private static final int OFFSET = 2;
+  private static final int SIZE = 3;
+  private static final int FIELDS = 4;
+
+  /* These are the states of a slot that is not negative. A plain one is kept, and no tally is refused it. */
+  private static final int LACKING = 0;
+  private static final int ENCODED = 1;
+  private static final int KEPT = 2;
+  private static final int PLAIN = 3;
 
   /** What one digest is made from. */
   record Inputs(
@@ -44,21 +59,14 @@ final class ZoneReadings {
 
   private final Rows kept = new Rows(new KeyTable());
   private final Rows passing = new Rows(kept.keys());
-  private final ReadingIndex numbers = new ReadingIndex();
-  private final BitSet wantedColumns = new BitSet();
-  private final BitSet decoded = new BitSet();
 
-  /* By reading: where it is in its report, how many values it has, and how many the tallies want. */
-  private final IntArrayList offsets = new IntArrayList();
-  private final IntArrayList sizes = new IntArrayList();
+  /* The readings with values of the report that is being decoded, and how many values the tallies want of each. */
+  private final IntArrayList ofReport = new IntArrayList();
   private final IntArrayList demands = new IntArrayList();
 
-  /** The first reading of each decoded report. A report's readings follow one another. */
-  private final IntArrayList firstOfReports = new IntArrayList();
-
-  /** The readings below this number are the rows of {@link #kept}. */
-  private int keptReadings;
-
+  private ReadingSlots slots = new ReadingSlots(List.of(), 0);
+  private int[] fields = {};
+  private boolean[] isDemandedOf = {};
   private @Nullable Inputs inputs;
 
   /** Returns why a reading has no values, or null if it has. */
@@ -73,91 +81,75 @@ final class ZoneReadings {
 
   void begin(Inputs next) {
     inputs = next;
+    slots = next.columns.slots();
     kept.clear(next.keys());
-    numbers.clear(next.reports.slots(), next.columns.all().size());
-    wantedColumns.clear();
-    decoded.clear();
-    List.of(offsets, sizes, demands, firstOfReports).forEach(IntArrayList::clear);
-    add(Readings.NOWHERE, 0);
-    keptReadings = NO_SERIES + 1;
+    fields = IntArrays.grow(fields, FIELDS * slots.size());
+    Arrays.fill(fields, 0, FIELDS * slots.size(), 0);
+    fields[FIELDS * NO_SERIES + OFFSET] = Readings.NOWHERE;
+    isDemandedOf = BooleanArrays.grow(isDemandedOf, next.reports.slots());
+    Arrays.fill(isDemandedOf, false);
   }
 
-  /** Has a column decoded. All that are wanted are named before any reading is asked for. */
-  void want(int column) {
-    if (!wantedColumns.get(column)) {
-      wantedColumns.set(column);
-      inputs()
-          .columns
-          .shardsOf(column)
-          .forEach(shard -> wantedColumns.set(inputs().columns.indexOf(shard.expression().id())));
-      int screen = inputs().columns.screenOf(inputs().columns.get(column));
-      if (screen != Columns.NONE) {
-        wantedColumns.set(screen);
-      }
+  /** Notes that one more tally wants the readings of a column that some sources have. */
+  void demand(Positions sources, int column) {
+    Columns columns = inputs().columns;
+    if (column == Columns.NONE || !columns.get(column).isEvaluatedByAgents()) {
+      return;
     }
-  }
-
-  /** Returns a present source's reading of a wanted column. */
-  int find(int source, int column) {
-    if (!decoded.get(source)) {
-      decode(source);
+    for (int member = 0; member < sources.size(); member++) {
+      isDemandedOf[sources.get(member)] = true;
+      fields[FIELDS * slots.of(sources.get(member), column) + USES]++;
     }
-    int reading = numbers.get(source, column);
-    return reading == ReadingIndex.NONE ? inPlaceOf(source, column) : reading;
-  }
-
-  /** Notes that one more tally wants a reading. */
-  void demand(int source, int column) {
-    int reading = find(source, column);
-    if (reading > NO_SERIES) {
-      int before = demands.getInt(reading);
-      demands.set(reading, before + sizes.getInt(reading));
-      Column asked = inputs().columns.get(column);
-      if (before == 0 && inputs().outliers.watches(asked)) {
-        inputs().outliers.inspect(source, asked, rowsOf(source, reading), rowOf(reading));
-      }
-    } else if (overflows(reading)) {
-      inputs()
-          .columns
-          .shardsOf(column)
-          .forEach(shard -> demand(source, inputs().columns.indexOf(shard.expression().id())));
+    int screen = columns.screenOf(columns.get(column));
+    for (int member = 0; screen != Columns.NONE && member < sources.size(); member++) {
+      int uses = FIELDS * slots.of(sources.get(member), screen) + USES;
+      fields[uses] = Math.max(1, fields[uses]);
     }
   }
 
   /**
-   * Cuts the largest demands on each source, once all have been made. After half of the zone's
+   * Decodes all that has been demanded, and cuts the largest demands on each source. After half of the zone's
    * budget is spent, the sources have equal shares of the other half.
    */
-  void shareOut(int sources) {
+  void decodeAll(BitSet present) {
     int half = inputs().budget.values() / 2;
-    int[] all = demands.elements();
     long spent = 0;
-    firstOfReports.add(demands.size());
-    for (int report = 0; report + 1 < firstOfReports.size(); report++) {
-      int first = firstOfReports.getInt(report);
-      int end = firstOfReports.getInt(report + 1);
-      int most = Math.min(MAX_VALUES_PER_SOURCE, spent < half ? half : half / sources);
-      int share = FairShare.of(all, first, end, most);
-      for (int reading = first; reading < end; reading++) {
-        all[reading] = Math.min(all[reading], share);
-        spent += all[reading];
+    for (int source = present.nextSetBit(0); source >= 0; source = present.nextSetBit(source + 1)) {
+      if (isDemandedOf[source]) {
+        decode(source);
+        spent += shareOut(Math.min(MAX_VALUES_PER_SOURCE, spent < half ? half : half / present.cardinality()));
       }
     }
   }
 
-  /** Counts one use of a reading, and returns whether its share allows that. The first is free. */
+  /** Returns a present source's reading of a column that has been demanded of it. */
+  int find(int source, int column) {
+    int slot = slots.of(source, column);
+    int state = fields[FIELDS * slot + STATE];
+    return state == LACKING ? inPlaceOf(source, column) : state < 0 ? state : slot;
+  }
+
+  /** Returns a source's reading if it is a plain row of {@link #kept} that need not be {@linkplain #spend spent}, and else -1. */
+  int findPlain(int source, int column) {
+    int slot = slots.of(source, column);
+    return fields[FIELDS * slot + STATE] == PLAIN ? slot : -1;
+  }
+
+  /** Counts one use of a reading, and returns whether its share allows that. */
   boolean spend(int reading) {
-    int left = demands.getInt(reading);
-    demands.set(reading, left - sizes.getInt(reading));
-    return left >= 0;
+    return reading == NO_SERIES || fields[FIELDS * reading + USES]-- > 0;
   }
 
   int offsetOf(int reading) {
-    return offsets.getInt(reading);
+    return fields[FIELDS * reading + OFFSET];
+  }
+
+  Rows kept() {
+    return kept;
   }
 
   boolean isKept(int reading) {
-    return reading < keptReadings;
+    return fields[FIELDS * reading + STATE] != ENCODED;
   }
 
   /** Returns the rows that have a reading's values until the next call. */
@@ -165,7 +157,7 @@ final class ZoneReadings {
     if (isKept(reading)) {
       return kept;
     }
-    inputs().reports.report(source).expressions().read(offsetOf(reading), emptyPassing());
+    inputs().reports.readingsOf(source).read(offsetOf(reading), emptyPassing());
     passing.close(0);
     return passing;
   }
@@ -189,21 +181,44 @@ final class ZoneReadings {
   }
 
   private void decode(int source) {
-    decoded.set(source);
-    firstOfReports.add(offsets.size());
-    boolean keeps = kept.cells() < inputs().budget.cells() && hasRoomForKeys();
-    Rows into = keeps ? kept : emptyPassing();
-    if (!inputs().reports.report(source).expressions().read(into, new Filer(source, into))) {
-      wantedColumns.stream().forEach(column -> numbers.put(source, column, ReadingIndex.NONE));
+    ofReport.clear();
+    demands.clear();
+    Columns columns = inputs().columns;
+    Rows into = kept.cells() < inputs().budget.cells() && hasRoomForKeys() ? kept : emptyPassing();
+    if (!inputs().reports.readingsOf(source).read(into, new Filer(source, into))) {
+      ofReport.clear();
+      for (int column = 0; column < columns.all().size(); column++) {
+        fields[FIELDS * slots.of(source, column) + STATE] = LACKING;
+      }
     }
-    keptReadings = keeps ? offsets.size() : keptReadings;
+    for (int column : inputs().outliers.watchedColumns()) {
+      int reading = slots.of(source, column);
+      if (fields[FIELDS * reading + STATE] > LACKING) {
+        inputs().outliers.inspect(source, columns.get(column), rowsOf(source, reading), rowOf(reading));
+      }
+    }
+  }
+
+  /** Shares out so many values among the last report's readings, and returns how many they take. The first use of each is free. */
+  private int shareOut(int most) {
+    int share = FairShare.of(demands.elements(), 0, demands.size(), most);
+    int spent = 0;
+    for (int index = 0; index < ofReport.size(); index++) {
+      spent += Math.min(share, demands.getInt(index));
+      if (demands.getInt(index) > share) {
+        int at = FIELDS * ofReport.getInt(index);
+        fields[at + USES] = 1 + share / fields[at + SIZE];
+        fields[at + STATE] = Math.min(KEPT, fields[at + STATE]);
+      }
+    }
+    return spent;
   }
 
   /** Returns what stands for a reading that a source's report lacks. */
   private int inPlaceOf(int source, int index) {
     Columns columns = inputs().columns;
     Column column = columns.get(index);
-    Readings said = inputs().reports.report(source).expressions();
+    Readings said = inputs().reports.readingsOf(source);
     if (column.namesLostGauge(inputs().reports.enrolled(source))) {
       return ~Unknown.INPUT_FAILED.ordinal();
     } else if (said.isCutShort()) {
@@ -211,32 +226,24 @@ final class ZoneReadings {
     } else if (said == Readings.OF_OLD_AGENT) {
       return ~Unknown.AGENT_OUTDATED.ordinal();
     }
-    int screen =
-        columns.screenOf(column) == Columns.NONE
-            ? ReadingIndex.NONE
-            : numbers.get(source, columns.screenOf(column));
-    if (screen > NO_SERIES && sizes.getInt(screen) == 0) {
+    int screen = columns.screenOf(column);
+    int at = FIELDS * (screen == Columns.NONE ? ReadingSlots.NONE : slots.of(source, screen));
+    if (fields[at + STATE] > LACKING && fields[at + SIZE] == 0) {
       return NO_SERIES;
     }
-    boolean isOrdered = columns.isOrderedOf(source, column.encoded().id());
+    boolean isOrdered = slots.of(source, index) != ReadingSlots.NONE;
     return ~(isOrdered ? Unknown.NOT_EVALUATED : Unknown.TOO_MANY_EXPRESSIONS).ordinal();
   }
 
-  private int add(int offset, int size) {
-    offsets.add(offset);
-    sizes.add(size);
-    demands.add(0);
-    return offsets.size() - 1;
-  }
-
-  /** Numbers the readings of one source's report. */
+  /** Puts the readings of one source's report in their slots. */
   private final class Filer implements ReadingsDecoder.Sink {
     private final int source;
     private final SourceReport said;
     private final Assignment.Enrolled enrolled;
     private final Columns columns = inputs().columns;
     private final Rows into;
-    private int column;
+    private @Nullable Column column;
+    private int slot;
 
     Filer(int source, Rows into) {
       this.source = source;
@@ -247,34 +254,47 @@ final class ZoneReadings {
 
     @Override
     public boolean begin(long expression) {
-      column = columns.indexOf(expression);
-      return column != Columns.NONE && wantedColumns.get(column);
+      int index = columns.indexOf(expression);
+      if (index == Columns.NONE) {
+        return false;
+      }
+      column = columns.get(index);
+      slot = slots.of(source, index);
+      return slot != ReadingSlots.NONE && fields[FIELDS * slot + USES] > 0;
     }
 
     @Override
     public @Nullable KeyValidator testOfKeys() {
-      return columns.get(column).validator();
+      return requireNonNull(column).validator();
     }
 
     @Override
     public boolean accepts(Key key) {
-      return requireNonNull(columns.get(column).validator()).accepts(key, said.member());
+      return requireNonNull(testOfKeys()).accepts(key, said.member());
     }
 
     @Override
-    public void end(@Nullable Unknown given, int offset, int size) {
+    public void end(@Nullable Unknown given, int offset, int size, boolean isPlain) {
       Unknown reason = given;
-      if (columns.get(column).namesLostGauge(enrolled)) {
+      if (requireNonNull(column).namesLostGauge(enrolled)) {
         // The agent would say that it has no such series, and so shrink a sum.
         reason = Unknown.INPUT_FAILED;
       } else if (said.fingerprint() != enrolled.fingerprint()) {
         // The series have the labels that the agent states, and the roster chose it by its own.
         reason = Unknown.INVALID_KEY;
       }
-      int reading = reason == null ? add(offset, size) : ~reason.ordinal();
-      numbers.put(source, column, reading);
-      if (reason == null && into == kept) {
-        kept.close(reading);
+      int at = FIELDS * slot;
+      if (reason != null) {
+        fields[at + STATE] = ~reason.ordinal();
+        return;
+      }
+      fields[at + STATE] = into != kept ? ENCODED : isPlain ? PLAIN : KEPT;
+      fields[at + OFFSET] = offset;
+      fields[at + SIZE] = size;
+      ofReport.add(slot);
+      demands.add(size * fields[at + USES]);
+      if (into == kept) {
+        kept.close(slot);
       }
     }
   }

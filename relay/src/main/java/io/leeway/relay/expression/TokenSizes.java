@@ -55,7 +55,10 @@ final class TokenSizes implements ReadingsDecoder.Sink {
   }
 
   @Override
-  public void end(@Nullable Unknown reason, int offset, int size) {
+  public void end(@Nullable Unknown reason, int offset, int size, boolean isPlain) {
+    if (reason != null) {
+      values.discard();
+    }
     values.close(0);
     byToken.merge(token, (long) KeyedSummary.weightOf(values, 0), Long::sum);
   }

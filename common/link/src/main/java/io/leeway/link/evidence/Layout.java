@@ -54,8 +54,18 @@ public final class Layout {
     void onRecentred(int number, Rows centres, Rows values);
   }
 
-  private static final class Entry {
+  private final class Entry {
     Subject subject;
+
+    /* These repeat parts of the subject and the rule, which a beat then need not fetch. */
+    final Question question;
+    final int questionNumber;
+    Positions members;
+    int groupNumber;
+    Listing listing = Listing.ALL;
+    boolean isExact = true;
+    boolean lacksBuckets;
+
     final long sinceUs;
     final int token;
     Rule rule = Rule.exact(Listing.ALL);
@@ -68,15 +78,26 @@ public final class Layout {
     /** The memory that its centres take, in cells. */
     int cells;
 
-    Entry(Subject subject, long sinceUs, int token) {
-      this.subject = subject;
+    Entry(Subject given, long sinceUs, int token) {
+      this.questionNumber = questions.acquire(given.question());
+      this.question = questions.get(questionNumber);
       this.sinceUs = sinceUs;
       this.token = token;
+      setGroup(given);
     }
 
-    /** Returns whether it is a histogram of which a probe could tell more buckets. */
-    boolean lacksBuckets() {
-      return subject.question().histogramQuantile() != null && !rule.listing().equals(Listing.ALL);
+    /** Equal questions and groups share one object, which stays in the processor's cache through a beat. */
+    void setGroup(Subject given) {
+      groupNumber = groups.acquire(given.sources());
+      members = groups.get(groupNumber);
+      subject = new Subject(question, members, given.variants());
+    }
+
+    void setRule(Rule next) {
+      rule = next;
+      listing = next.listing();
+      isExact = next.isExact();
+      lacksBuckets = question.histogramQuantile() != null && !listing.equals(Listing.ALL);
     }
   }
 
@@ -95,7 +116,8 @@ public final class Layout {
   private final List<@Nullable Entry> entries = new ArrayList<>();
   private final Object2IntMap<Subject> numbers = new Object2IntOpenHashMap<>();
   private final IntSet oldestFirst = new IntLinkedOpenHashSet();
-  private final Map<Question, Question> questions = new HashMap<>();
+  private final Numbering<Question> questions = new Numbering<>();
+  private final Numbering<Positions> groups = new Numbering<>();
   private final RowIndex index = new RowIndex();
   private final BitSet placed = new BitSet();
 
@@ -157,17 +179,7 @@ public final class Layout {
     return oldestFirst.toIntArray();
   }
 
-  /** Returns those of the numbers that pass a test. */
-  public int[] numbers(IntPredicate test) {
-    IntList chosen = new IntArrayList();
-    for (IntIterator all = oldestFirst.iterator(); all.hasNext(); ) {
-      int number = all.nextInt();
-      if (test.test(number)) {
-        chosen.add(number);
-      }
-    }
-    return chosen.toIntArray();
-  }
+
 
   /** Returns a negative number if it has no such subject. */
   public int numberOf(Subject subject) {
@@ -178,6 +190,40 @@ public final class Layout {
   public @Nullable Subject subject(int number) {
     Entry entry = number < entries.size() ? entries.get(number) : null;
     return entry == null ? null : entry.subject;
+  }
+
+  public Question question(int number) {
+    return entry(number).question;
+  }
+
+  public Positions members(int number) {
+    return entry(number).members;
+  }
+
+  /** Returns a number below {@link #questions} that just the subjects with the same question have. */
+  public int questionNumber(int number) {
+    return entry(number).questionNumber;
+  }
+
+  public int questions() {
+    return questions.size();
+  }
+
+  /** Returns a number below {@link #groups} that just the subjects with the same members have. */
+  public int groupNumber(int number) {
+    return entry(number).groupNumber;
+  }
+
+  public int groups() {
+    return groups.size();
+  }
+
+  public Listing listing(int number) {
+    return entry(number).listing;
+  }
+
+  public boolean isExact(int number) {
+    return entry(number).isExact;
   }
 
   /** Returns the first instant for which a subject is wanted. */
@@ -229,7 +275,7 @@ public final class Layout {
       Entry entry = entry(number);
       entry.rule.writeFilters(centres, number, entry.subject, entry.named, filters.values());
       boolean isSharp =
-          entry.rule.isExact() && !entry.lacksBuckets() && !isAnyRounded(centres, number);
+          entry.isExact && !entry.lacksBuckets && !isAnyRounded(centres, number);
       filters.put(number, entry.subject, entry.unknown, entry.extraSeries, Double.NaN, isSharp);
     }
     if (!stale.isEmpty()) {
@@ -279,16 +325,16 @@ public final class Layout {
           warmups.stream().allMatch(some -> some.sources().allBelow(slots)), "an unknown source");
     }
     plan.removed().stream().forEach(this::remove);
-    plan.regrouped().forEach(changed -> regroup(changed.number(), intern(changed.subject())));
+    plan.regrouped().forEach(changed -> regroup(changed.number(), changed.subject()));
     plan.added()
         .forEach(
             added ->
                 add(
                     added.number(),
-                    new Entry(intern(added.subject()), plan.sinceUs(), added.token())));
+                    new Entry(added.subject(), plan.sinceUs(), added.token())));
     for (Plan.NewRule changed : plan.rules()) {
       Entry entry = entry(changed.number());
-      entry.rule = changed.replacing(entry.rule);
+      entry.setRule(changed.replacing(entry.rule));
       entry.named = changed.rule() == null ? entry.named : null;
       stale.set(changed.number());
     }
@@ -307,7 +353,7 @@ public final class Layout {
     for (int number = 0; number < entries.size() && !factors.isEmpty(); number++) {
       Entry entry = entries.get(number);
       Float factor = entry == null ? null : byQuestion.get(entry.subject.question());
-      if (entry != null && factor != null && !entry.rule.isExact()) {
+      if (entry != null && factor != null && !entry.isExact) {
         scale(number, factor);
       }
     }
@@ -422,8 +468,8 @@ public final class Layout {
         switch (kind) {
           case CHANGES -> filters.isSharp(number);
           case WHOLE ->
-              !entry.lacksBuckets()
-                  && (entry.rule.isExact() || !isAnyRounded(updates.values(), number));
+              !entry.lacksBuckets
+                  && (entry.isExact || !isAnyRounded(updates.values(), number));
           case PROBED -> true;
         };
     claims.put(
@@ -519,19 +565,7 @@ public final class Layout {
     return false;
   }
 
-  /**
-   * Has equal questions share one object, which stays in the processor's cache through a beat.
-   * Forgetting the questions only loses some of the sharing.
-   */
-  private Subject intern(Subject subject) {
-    if (questions.size() > numbers.size()) {
-      questions.clear();
-    }
-    return new Subject(
-        questions.computeIfAbsent(subject.question(), first -> first),
-        subject.sources(),
-        subject.variants());
-  }
+
 
   private void add(int number, Entry entry) {
     require(number < MAX_SUBJECTS && subject(number) == null, "a subject's number is taken");
@@ -552,8 +586,9 @@ public final class Layout {
     require(entry.subject.question().equals(subject.question()), "a subject changes its question");
     checkNew(subject);
     numbers.removeInt(entry.subject);
-    numbers.put(subject, number);
-    entry.subject = subject;
+    groups.release(entry.groupNumber);
+    entry.setGroup(subject);
+    numbers.put(entry.subject, number);
     if (centres.size(number) != 1 || centres.key(centres.start(number)) != KeyTable.NONE) {
       closeCentres(number, entry);
     }
@@ -575,6 +610,8 @@ public final class Layout {
     stale.clear(number);
     subjectsVersion++;
     numbers.removeInt(entry(number).subject);
+    questions.release(entry(number).questionNumber);
+    groups.release(entry(number).groupNumber);
     entries.set(number, null);
   }
 

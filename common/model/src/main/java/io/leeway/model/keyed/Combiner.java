@@ -17,7 +17,6 @@ public final class Combiner {
   private final Totals totals = new Totals();
   private final Bins bins = new Bins();
   private final Contenders contenders = new Contenders(totals);
-  private final PlainSums sums = new PlainSums(totals);
   private final Lister lister = new Lister(totals);
   private final Rows scratch = new Rows(totals.keys());
   private Combination combination = Combination.SUM;
@@ -42,7 +41,6 @@ public final class Combiner {
     served = listing;
     totals.clear(keys, how);
     contenders.clear();
-    sums.clear();
   }
 
   /**
@@ -57,8 +55,6 @@ public final class Combiner {
       for (int cell = rows.start(row); cell < rows.end(row); cell++) {
         count(rows.lo(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
       }
-    } else if (combination == Combination.SUM) {
-      sums.add(rows, row);
     } else {
       totals.addListed(rows, row);
     }
@@ -98,18 +94,12 @@ public final class Combiner {
   /** Returns how many keys it has. */
   public int size() {
     contenders.settle(served);
-    sums.settle();
     return totals.size();
   }
 
-  /** Returns about how many bytes a listing's row would take, with its keys spelt out. */
-  public int weight(Listing listing) {
-    long listed = Math.min(size(), (long) listing.leaders() + listing.wanted().size());
-    return listed == 0 ? 0 : (int) (totals.weight() * listed / size());
-  }
 
   /**
-   * Joins a distribution's neighbouring bins until they have no more than this {@link #weight}. A
+   * Joins a distribution's neighbouring bins until they have no more than this {@linkplain KeyedSummary#weightOf weight}. A
    * bin that was left out instead would leave every quantile open.
    */
   public void fitBins(int mostWeight) {
@@ -124,11 +114,10 @@ public final class Combiner {
   /** Writes a row with every key, which may be more than one on the wire can hold. */
   public void writeAll(Rows into, int row) {
     contenders.settle(served);
-    sums.settle();
     totals.writeAll(into, row);
   }
 
-  /** Writes a row with a listing's keys, or fewer if they have more than this {@link #weight}. */
+  /** Writes a row with a listing's keys, or fewer if they have more than this weight. */
   public void write(Listing listing, int mostWeight, Rows into, int row) {
     fitBins(mostWeight);
     int room = Math.min(mostWeight, KeyedSummary.MAX_WEIGHT);

@@ -85,11 +85,7 @@ public final class KeyedSummary {
 
   /** Returns about how many bytes a row would take on the wire, with its keys spelt out. */
   public static long weightOf(Rows rows, int row) {
-    long weight = 0;
-    for (int cell = rows.start(row); cell < rows.end(row); cell++) {
-      weight += weightOf(rows.keyOf(cell));
-    }
-    return weight;
+    return (long) VALUE_WEIGHT * rows.size(row) + rows.lengthOfKeys(row);
   }
 
   static int weightOf(Key key) {

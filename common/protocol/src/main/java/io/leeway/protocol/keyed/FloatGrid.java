@@ -35,7 +35,11 @@ public record FloatGrid(int bits) {
   public double valueAt(long point) {
     long last = INFINITY >> (BITS_OF_A_DOUBLE - bits);
     WireReader.require(-last <= point && point <= last, "a value is beyond infinity");
-    double magnitude = Double.longBitsToDouble(Math.abs(point) << (BITS_OF_A_DOUBLE - bits));
-    return point < 0 ? -magnitude : magnitude;
+    return point < 0 ? -magnitudeAt(-point) : magnitudeAt(point);
+  }
+
+  /** Returns the value at a point that is known to be from zero to infinity. */
+  double magnitudeAt(long point) {
+    return Double.longBitsToDouble(point << (BITS_OF_A_DOUBLE - bits));
   }
 }

@@ -18,11 +18,15 @@ public final class KeyTable {
   /** By number, the number that the key had in the last table into which it was translated. */
   private int[] hints = {NONE};
 
+  /** By number, each key's length, so that weighing a row need not fetch its keys. */
+  private int[] lengths = {0};
+
   /** An open hash table of the numbers, in which {@link #NONE} marks a free slot. */
   private int[] slots = new int[2];
 
   private int size = 1;
   private long footprint;
+  private int largestFootprint;
 
   public int size() {
     return size;
@@ -35,6 +39,15 @@ public final class KeyTable {
   /** Returns about how many bytes of memory its keys take. */
   public long footprint() {
     return footprint;
+  }
+
+  /** Returns the greatest {@linkplain Key#footprint footprint} that any of its keys has. */
+  public int largestFootprint() {
+    return largestFootprint;
+  }
+
+  int lengthOf(int number) {
+    return lengths[number];
   }
 
   /** Returns whether it has grown so large that its owner should start a new one. */
@@ -127,13 +140,16 @@ public final class KeyTable {
     if (size == keys.length) {
       keys = Arrays.copyOf(keys, 2 * size);
       hints = Arrays.copyOf(hints, 2 * size);
+      lengths = Arrays.copyOf(lengths, 2 * size);
       slots = new int[4 * size];
       for (int number = 1; number < size; number++) {
         enter(number);
       }
     }
     keys[size] = key;
+    lengths[size] = key.length();
     footprint += key.footprint();
+    largestFootprint = Math.max(largestFootprint, key.footprint());
     enter(size);
     return size++;
   }

@@ -20,6 +20,7 @@ public final class ReadingsDecoder {
   private static final Unknown[] REASONS = Unknown.values();
   private static final int BYTES_PER_EXPRESSION = 32;
   private static final char[] NO_ENDS = {};
+  private static final Object NO_TEST = new Object();
 
   /** Takes a report's readings, one after another. */
   public interface Sink {
@@ -41,8 +42,9 @@ public final class ReadingsDecoder {
      *
      * @param reason why nothing is known, or null if the values are
      * @param offset is where the values can be {@linkplain Readings#read(int, Rows) read again}
+     * @param isPlain whether the values may be added to {@link PlainSums}
      */
-    void end(@Nullable Unknown reason, int offset, int size);
+    void end(@Nullable Unknown reason, int offset, int size, boolean isPlain);
   }
 
   /** The dictionaries, from when the agent empties them until it next does. */
@@ -219,17 +221,12 @@ public final class ReadingsDecoder {
   }
 
   /** Reads one report, and holds each reading to the limits to which its agent holds it. */
-  private static final class Reader implements IntUnaryOperator {
+  private static final class Reader {
     private final SpeltKeys names;
     private final KeyTable table;
     private final Rows into;
     private final Sink sink;
 
-    /* These are of the reading that is being read. */
-    private @Nullable Object test;
-    private boolean hasLargeKey;
-    private boolean hasInvalidKey;
-    private int lengthOfKeys;
 
     Reader(SpeltKeys names, Rows into, Sink sink) {
       this.names = names;
@@ -240,58 +237,50 @@ public final class ReadingsDecoder {
     }
 
     void read(boolean isWanted, WireReader in) {
-      test = isWanted ? sink.testOfKeys() : null;
       int state = in.octet();
       WireReader.require(state <= REASONS.length, "an unknown reason");
       int offset = in.position();
       int first = into.nextCell();
-      Unknown reason = state > 0 ? REASONS[state - 1] : readValues(in);
+      boolean isPlain = state > 0 || RowCodec.readNamed(in, names.size(), into);
+      for (int cell = first; !isPlain && cell < into.nextCell(); cell++) {
+        WireReader.require(into.possibly(cell) == 1, "one server counts as several");
+      }
       if (isWanted) {
-        sink.end(reason, offset, into.nextCell() - first);
+        Unknown reason = state > 0 ? REASONS[state - 1] : numberKeys(first);
+        sink.end(reason, offset, into.nextCell() - first, isPlain);
       }
       into.discard();
     }
 
-    @Override
-    public int applyAsInt(int name) {
-      if (name >= names.size()) {
-        return -1;
+    /** Gives the cells from one on their keys' numbers, and returns what is wrong with those, if anything. */
+    private @Nullable Unknown numberKeys(int first) {
+      Object given = sink.testOfKeys();
+      Object test = given == null ? NO_TEST : given;
+      boolean areValid = true;
+      int cell = first;
+      while ((cell = names.numberPassed(into, cell, test)) < into.nextCell()) {
+        int name = into.key(cell);
+        into.setKey(cell, names.remembered(name, table));
+        Key key = into.keyOf(cell++);
+        if (!key.isReportable()) {
+          return Unknown.KEY_TOO_LARGE;
+        } else if (given == null || sink.accepts(key)) {
+          names.notePassed(name, test);
+        } else {
+          areValid = false;
+        }
       }
-      int number = names.remembered(name, table);
-      Key key = table.key(number);
-      lengthOfKeys += key.length();
-      if (test == null || !names.hasPassed(name, test)) {
-        check(name, key);
-      }
-      return number;
+      return areTooMany(first) ? Unknown.TOO_MANY_KEYS : areValid ? null : Unknown.INVALID_KEY;
     }
 
-    private void check(int name, Key key) {
-      if (!key.isReportable()) {
-        hasLargeKey = true;
-      } else if (test != null && sink.accepts(key)) {
-        names.notePassed(name, test);
-      } else {
-        hasInvalidKey |= test != null;
+    private boolean areTooMany(int first) {
+      int size = into.nextCell() - first;
+      boolean mayBeTooLong = size * names.longest() > EncodedReadings.MAX_BYTES;
+      int length = 0;
+      for (int cell = first; mayBeTooLong && cell < into.nextCell(); cell++) {
+        length += table.lengthOf(into.key(cell));
       }
-    }
-
-    private @Nullable Unknown readValues(WireReader in) {
-      int first = into.nextCell();
-      hasLargeKey = false;
-      hasInvalidKey = false;
-      lengthOfKeys = 0;
-      RowCodec.read(in, this, into);
-      for (int cell = first; cell < into.nextCell(); cell++) {
-        WireReader.require(into.possibly(cell) == 1, "one server counts as several");
-      }
-      if (hasLargeKey) {
-        return Unknown.KEY_TOO_LARGE;
-      } else if (into.nextCell() - first > ExpressionReading.MAX_KEYS
-          || lengthOfKeys > EncodedReadings.MAX_BYTES) {
-        return Unknown.TOO_MANY_KEYS;
-      }
-      return hasInvalidKey ? Unknown.INVALID_KEY : null;
+      return size > ExpressionReading.MAX_KEYS || length > EncodedReadings.MAX_BYTES;
     }
   }
 

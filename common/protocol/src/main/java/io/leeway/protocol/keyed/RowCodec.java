@@ -36,6 +36,9 @@ public final class RowCodec {
 
   private static final double LARGEST_WHOLE = 0x1p53;
 
+  /** No sum of {@link KeyedValue#MAX_HOLDERS} values of this size overflows. */
+  private static final double LARGEST_PLAIN = 0x1p900;
+
   /* These are the forms of a value: a whole number, one step of the grid, several, or a double. */
   private static final int WHOLE = 0;
   private static final int ONE_STEP = 1;
@@ -73,20 +76,31 @@ public final class RowCodec {
    */
   public static void read(WireReader in, IntUnaryOperator fromWire, Rows into) {
     int start = into.nextCell();
-    for (int left = in.length(); left > 0; ) {
+    readNamed(in, Integer.MAX_VALUE, into);
+    for (int cell = start; cell < into.nextCell(); cell++) {
+      int key = fromWire.applyAsInt(into.key(cell));
+      require(key >= 0, "an unknown name");
+      into.setKey(cell, key);
+    }
+  }
+
+  /**
+   * Adds cells that have the writer's names for keys, which the caller must replace. It returns whether the values are all <i>plain</i>: each is certainly of one server, and far from overflowing.
+   *
+   * @param names how many names there are
+   */
+  static boolean readNamed(WireReader in, int names, Rows into) {
+    int start = into.addUnset(in.length());
+    int end = into.nextCell();
+    for (int cell = start; cell < end; ) {
       int head = in.index();
       int length = head % 2 == 0 ? 1 : in.index();
-      require(length <= left, "an unknown name");
-      for (int number = head / 2; number < head / 2 + length; number++) {
-        int key = fromWire.applyAsInt(number);
-        require(key >= 0, "an unknown name");
-        into.addKey(key);
+      require(length <= end - cell && length <= names - head / 2, "an unknown name");
+      for (int name = head / 2; name < head / 2 + length; name++) {
+        into.setKey(cell++, name);
       }
-      left -= length;
     }
-    if (start < into.nextCell()) {
-      readValues(in, into, start);
-    }
+    return start == end || readValues(in, into, start, end);
   }
 
   public static void writeRest(Rows rows, int row, WireWriter out) {
@@ -173,32 +187,45 @@ public final class RowCodec {
     }
   }
 
-  private static void readValues(WireReader in, Rows into, int start) {
+  private static boolean readValues(WireReader in, Rows into, int start, int end) {
     int bits = in.octet();
     require(bits <= MOST_BITS, "an unknown precision");
     FloatGrid grid = FloatGrid.of(bits);
+    long largest = grid.floor(LARGEST_PLAIN);
     long point = grid.floor(1);
     int surely = 1;
     int possibly = 1;
-    for (int cell = start; cell < into.nextCell(); cell++) {
+    boolean arePlain = true;
+    for (int cell = start; cell < end; cell++) {
       long head = in.signed();
       int form = (int) head & FORM_MASK;
       double lo;
       double hi;
+      boolean isUsual;
       if (form == WHOLE || form == EXACT) {
-        lo = form == WHOLE ? (double) (head >> HEAD_BITS) : in.float64();
+        isUsual = form == WHOLE;
+        lo = isUsual ? (double) (head >> HEAD_BITS) : in.float64();
         hi = lo;
       } else {
         point += head >> HEAD_BITS;
-        lo = grid.valueAt(point);
-        hi = grid.valueAt(point + (form == ONE_STEP ? 1 : in.unsigned()));
+        long top = point + (form == ONE_STEP ? 1 : in.unsigned());
+        isUsual = (point | top) >= 0 && top < largest;
+        lo = isUsual ? grid.magnitudeAt(point) : grid.valueAt(point);
+        hi = isUsual ? grid.magnitudeAt(top) : grid.valueAt(top);
       }
       if ((head & NEW_HOLDERS) != 0) {
         int holders = in.index();
         surely = holders / 2;
         possibly = holders % 2 == 0 ? surely : surely + in.index();
+        isUsual = false;
       }
-      into.set(cell, lo, hi, surely, possibly);
+      if (isUsual) {
+        into.setValid(cell, lo, hi, surely, possibly);
+      } else {
+        into.set(cell, lo, hi, surely, possibly);
+        arePlain &= surely == 1 && possibly == 1 && lo > -LARGEST_PLAIN && hi < LARGEST_PLAIN;
+      }
     }
+    return arePlain;
   }
 }

@@ -114,6 +114,15 @@ public final class Rows {
     return counts[3 * cell + 2];
   }
 
+  /** Returns the sum of the {@linkplain Key#length lengths} of a row's keys. */
+  public long lengthOfKeys(int row) {
+    long length = 0;
+    for (int cell = start(row), end = end(row); cell < end; cell++) {
+      length += keys.lengthOf(key(cell));
+    }
+    return length;
+  }
+
   /** Searches a row for a key's cell, and returns the rest if the key is not listed. */
   public int find(int row, int key) {
     for (int cell = start(row); cell < end(row); cell++) {
@@ -151,15 +160,29 @@ public final class Rows {
     nextCell++;
   }
 
-  /** Adds a cell whose value is about to be {@linkplain #set set}. */
-  void addKey(int key) {
-    makeRoom(1);
-    counts[3 * nextCell++] = key;
+  /** Adds so many cells, whose keys and values are about to be set, and returns the first. */
+  int addUnset(int count) {
+    makeRoom(count);
+    nextCell += count;
+    return nextCell - count;
+  }
+
+  void setKey(int cell, int key) {
+    counts[3 * cell] = key;
+  }
+
+  /** Sets a value that {@link #set} would neither refuse nor change. */
+  void setValid(int cell, double lo, double hi, int surely, int possibly) {
+    ends[2 * cell] = lo;
+    ends[2 * cell + 1] = hi;
+    counts[3 * cell + 1] = surely;
+    counts[3 * cell + 2] = possibly;
   }
 
   public void add(Rows from, int cell) {
-    int key = keys.numberOf(from.keys, from.key(cell));
-    add(key, from.lo(cell), from.hi(cell), from.surely(cell), from.possibly(cell));
+    int added = addUnset(1);
+    setKey(added, from.keys == keys ? from.key(cell) : keys.numberOf(from.keys, from.key(cell)));
+    setValid(added, from.lo(cell), from.hi(cell), from.surely(cell), from.possibly(cell));
   }
 
   /**
@@ -172,10 +195,7 @@ public final class Rows {
     }
     KeyedValue.check(lo, hi, surely, possibly);
     // Adding zero turns -0.0 into 0.0.
-    ends[2 * cell] = lo > Double.MAX_VALUE ? Double.MAX_VALUE : lo + 0.0;
-    ends[2 * cell + 1] = hi < -Double.MAX_VALUE ? -Double.MAX_VALUE : hi + 0.0;
-    counts[3 * cell + 1] = surely;
-    counts[3 * cell + 2] = possibly;
+    setValid(cell, lo > Double.MAX_VALUE ? Double.MAX_VALUE : lo + 0.0, hi < -Double.MAX_VALUE ? -Double.MAX_VALUE : hi + 0.0, surely, possibly);
   }
 
   /** Makes a row of the cells that were added since the last one. No server has any other key. */

@@ -26,12 +26,15 @@ final class SpeltKeys {
   private int[] numbers = {};
   private @Nullable Object[] passed = {};
 
+  private int longest;
+  private int footprint;
+
   int size() {
-    return starts.length - 1;
+    return numbers.length;
   }
 
   int footprint() {
-    return bytes.length + Integer.BYTES * (starts.length + numbers.length + passed.length);
+    return footprint;
   }
 
   void addAll(List<Key> keys) {
@@ -40,15 +43,17 @@ final class SpeltKeys {
     int next = starts.length;
     starts = Arrays.copyOf(starts, next + keys.size());
     for (Key key : keys) {
+      longest = Math.max(longest, key.length());
       WireWriter out = new WireWriter();
       key.write(out);
       all.writeBytes(out.toBytes());
       starts[next++] = all.size();
     }
     bytes = all.toByteArray();
-    numbers = Arrays.copyOf(numbers, size());
+    numbers = Arrays.copyOf(numbers, starts.length - 1);
     Arrays.fill(numbers, passed.length, size(), -1);
     passed = Arrays.copyOf(passed, size());
+    footprint = bytes.length + Integer.BYTES * (starts.length + numbers.length + passed.length);
   }
 
   /** Turns to a table, whose numbers it then remembers. */
@@ -56,6 +61,7 @@ final class SpeltKeys {
     if (!numberedIn.refersTo(table)) {
       numberedIn = new WeakReference<>(table);
       Arrays.fill(numbers, -1);
+      Arrays.fill(passed, null);
     }
   }
 
@@ -75,9 +81,20 @@ final class SpeltKeys {
     return numbers[name];
   }
 
-  /** Returns whether a key has passed a test, and no other since. */
-  boolean hasPassed(int name, Object test) {
-    return passed[name] == test;
+  /**
+   * Gives the cells from one on their keys' numbers in place of their names, for as long as the keys have passed a test, and no other since. It returns the first cell that it has left.
+   */
+  int numberPassed(Rows rows, int first, Object test) {
+    int cell = first;
+    for (; cell < rows.nextCell() && passed[rows.key(cell)] == test; cell++) {
+      rows.setKey(cell, numbers[rows.key(cell)]);
+    }
+    return cell;
+  }
+
+  /** Returns a number that no key's {@linkplain Key#length length} is above. */
+  int longest() {
+    return longest;
   }
 
   void notePassed(int name, Object test) {

@@ -1,8 +1,10 @@
 package io.leeway.protocol.wire;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
-import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -24,15 +26,27 @@ public final class WireReader {
 
   private static final byte[] NO_TEXT = {};
 
-  private final ByteBuffer bytes;
+  private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle FLOATS = MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.BIG_ENDIAN);
+
+  /* A buffer's own checks would take as long as the decoding, so its array is read directly. */
+  private final byte[] bytes;
+  private final int origin;
+  private final int limit;
+  private int next;
+
 
   private int elementsLeft;
   private final List<Object> sharedItems = new ArrayList<>();
   private byte[] lastFrontCoded = NO_TEXT;
   private int lastLength;
 
-  private WireReader(ByteBuffer bytes, int maxElements) {
-    this.bytes = bytes;
+  private WireReader(ByteBuffer given, int maxElements) {
+    ByteBuffer buffer = given.hasArray() ? given : ByteBuffer.allocate(given.remaining()).put(given).flip();
+    this.bytes = buffer.array();
+    this.origin = buffer.arrayOffset();
+    this.limit = origin + buffer.limit();
+    this.next = origin + buffer.position();
     this.elementsLeft = maxElements;
   }
 
@@ -54,11 +68,11 @@ public final class WireReader {
    */
   public static <T> T decode(ByteBuffer bytes, int maxElements, Function<WireReader, T> read) {
     try {
-      T message = read.apply(new WireReader(bytes, maxElements));
-      require(!bytes.hasRemaining(), "bytes are left over");
+      WireReader in = new WireReader(bytes, maxElements);
+      T message = read.apply(in);
+      require(!in.hasRemaining(), "bytes are left over");
+      bytes.position(bytes.limit());
       return message;
-    } catch (BufferUnderflowException e) {
-      throw new MalformedMessageException("the message is cut short");
     } catch (IllegalArgumentException e) {
       throw new MalformedMessageException(String.valueOf(e.getMessage()));
     }
@@ -89,7 +103,7 @@ public final class WireReader {
   }
 
   public int octet() {
-    return bytes.get() & 0xFF;
+    return bytes[take(1)] & 0xFF;
   }
 
   public boolean flag() {
@@ -128,15 +142,15 @@ public final class WireReader {
   }
 
   public long fixed64() {
-    return bytes.getLong();
+    return Long.reverseBytes((long) WORDS.get(bytes, take(Long.BYTES)));
   }
 
   public double float64() {
-    return bytes.getDouble();
+    return Double.longBitsToDouble(fixed64());
   }
 
   public float float32() {
-    return bytes.getFloat();
+    return (float) FLOATS.get(bytes, take(Float.BYTES));
   }
 
   /** The length of something whose every element takes at least a byte. */
@@ -167,27 +181,26 @@ public final class WireReader {
   }
 
   public byte[] bytes() {
-    byte[] value = new byte[lengthInBytes()];
-    bytes.get(value);
-    return value;
+    int start = take(lengthInBytes());
+    return Arrays.copyOfRange(bytes, start, next);
   }
 
   /** Returns the offset of the next byte. */
   public int position() {
-    return bytes.position();
+    return next - origin;
   }
 
   /** Goes on reading from an offset that {@link #position} has given. */
   public void moveTo(int position) {
-    bytes.position(position);
+    next = origin + position;
   }
 
   public boolean hasRemaining() {
-    return bytes.hasRemaining();
+    return next < limit;
   }
 
   public void skipRest() {
-    bytes.position(bytes.limit());
+    next = limit;
   }
 
   /** Refuses bytes that are not UTF-8, since different ones would decode to the same text. */
@@ -204,7 +217,7 @@ public final class WireReader {
     if (lastLength > lastFrontCoded.length) {
       lastFrontCoded = Arrays.copyOf(lastFrontCoded, lastLength);
     }
-    bytes.get(lastFrontCoded, prefix, lastLength - prefix);
+    System.arraycopy(bytes, take(lastLength - prefix), lastFrontCoded, prefix, lastLength - prefix);
     return textOf(lastFrontCoded, lastLength);
   }
 
@@ -265,9 +278,16 @@ public final class WireReader {
     return flag() ? read.apply(this) : null;
   }
 
+  /** Passes over so many bytes, and returns where they are in the array. */
+  private int take(int count) {
+    require(count <= limit - next, "the message is cut short");
+    next += count;
+    return next - count;
+  }
+
   private int lengthInBytes() {
     int length = index();
-    require(length <= bytes.remaining(), "a length exceeds the message");
+    require(length <= limit - next, "a length exceeds the message");
     return length;
   }
 
@@ -275,13 +295,12 @@ public final class WireReader {
    * Reads a number of up to eight bytes without a branch on its length, which is hard to predict.
    */
   private long raw() {
-    int start = bytes.position();
-    long word = bytes.remaining() < Long.BYTES ? -1 : Long.reverseBytes(bytes.getLong(start));
+    long word = limit - next < Long.BYTES ? -1 : (long) WORDS.get(bytes, next);
     long lastBytes = ~word & 0x8080808080808080L;
     if (lastBytes == 0) {
       return rawByteByByte();
     }
-    bytes.position(start + Long.numberOfTrailingZeros(lastBytes) / Byte.SIZE + 1);
+    next += (Long.numberOfTrailingZeros(lastBytes) + 1) >>> 3;
     long value = word & (lastBytes ^ (lastBytes - 1));
     value = (value & 0x007F007F007F007FL) | (value & 0x7F007F007F007F00L) >>> 1;
     value = (value & 0x00003FFF00003FFFL) | (value & 0x3FFF00003FFF0000L) >>> 2;
@@ -291,9 +310,9 @@ public final class WireReader {
   private long rawByteByByte() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int next = octet();
-      value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
+      int octet = octet();
+      value |= (long) (octet & 0x7F) << shift;
+      if (octet < 0x80) {
         return value;
       }
     }

@@ -38,7 +38,7 @@ public final class Decoded implements ReadingsDecoder.Sink {
   }
 
   @Override
-  public void end(@Nullable Unknown reason, int offset, int size) {
+  public void end(@Nullable Unknown reason, int offset, int size, boolean isPlain) {
     List<KeyedValue> values = new ArrayList<>();
     for (int cell = rows.nextCell() - size; reason == null && cell < rows.nextCell(); cell++) {
       values.add(

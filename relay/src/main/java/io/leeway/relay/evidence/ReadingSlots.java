@@ -1,0 +1,48 @@
+package io.leeway.relay.evidence;
+
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Numbers each pair of a column and a source that is asked for it. A column's numbers follow one another, so its readings lie together
+ * in memory.
+ */
+final class ReadingSlots {
+  /** The number of every pair that is not asked for. */
+  static final int NONE = 0;
+
+  private final int wordsPerColumn;
+
+  /* For each column and each 64 sources: which are asked, and the number of the first of them. */
+  private final long[] asked;
+  private final int[] firsts;
+
+  private final int size;
+
+  ReadingSlots(List<BitSet> sourcesByColumn, int sources) {
+    wordsPerColumn = sources / Long.SIZE + 1;
+    asked = new long[wordsPerColumn * sourcesByColumn.size()];
+    firsts = new int[asked.length];
+    for (int column = 0; column < sourcesByColumn.size(); column++) {
+      long[] words = sourcesByColumn.get(column).toLongArray();
+      System.arraycopy(words, 0, asked, column * wordsPerColumn, words.length);
+    }
+    int next = NONE + 1;
+    for (int word = 0; word < asked.length; word++) {
+      firsts[word] = next;
+      next += Long.bitCount(asked[word]);
+    }
+    size = next;
+  }
+
+  /** Returns a number that is above every pair's. */
+  int size() {
+    return size;
+  }
+
+  int of(int source, int column) {
+    int word = column * wordsPerColumn + source / Long.SIZE;
+    long bit = 1L << source;
+    return (asked[word] & bit) == 0 ? NONE : firsts[word] + Long.bitCount(asked[word] & (bit - 1));
+  }
+}
