@@ -1,5 +1,10 @@
 package io.leeway.relay;
 
+import java.util.Arrays;
+import io.leeway.relay.evidence.Columns;
+import java.util.stream.IntStream;
+import io.leeway.link.evidence.Slacks;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -65,8 +70,6 @@ final class DigestProposal implements DigestChecker.Proposal {
   /** The numbers of the subjects that lack no dropout. */
   private final BitSet steady;
 
-  /** Marks the filters of one subject whose keys have values. */
-  private final BitSet matched = new BitSet();
 
   /**
    * Takes the listing with which each subject was probed, if it was, whether the digest may have
@@ -92,7 +95,7 @@ final class DigestProposal implements DigestChecker.Proposal {
     this.steady = truth.numbers();
     if (!dropouts.isEmpty()) {
       numbers.stream()
-          .filter(number -> subject(number).sources().anyIn(dropouts))
+          .filter(number -> layout.members(number).anyIn(dropouts))
           .forEach(steady::clear);
     }
   }
@@ -109,21 +112,20 @@ final class DigestProposal implements DigestChecker.Proposal {
 
   @Override
   public void addUpdates(Updates updates) {
-    Tallies filters = layout.filters();
     BitSet needed = new BitSet();
-    Set<Positions> reported = new ObjectOpenHashSet<>();
+    BitSet reported = new BitSet();
     for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
-      if (probes.apply(number) != null || needsUpdate(number, filters)) {
+      if (probes.apply(number) != null || needsUpdate(number, layout.filters(number))) {
         needed.set(number);
-        reported.add(subject(number).sources());
+        reported.set(layout.groupNumber(number));
       }
     }
     for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
       if (needed.get(number)
           || (steady.get(number)
-              && !layout.rule(number).isExact()
-              && reported.contains(subject(number).sources()))) {
-        propose(number, needed.get(number), filters.values(), updates);
+              && !layout.isExact(number)
+              && reported.get(layout.groupNumber(number)))) {
+        propose(number, needed.get(number), layout.filters(number).values(), updates);
       }
     }
   }
@@ -165,10 +167,11 @@ final class DigestProposal implements DigestChecker.Proposal {
   /** Returns as much of a drift as leaves each of an update's values well inside its new filter. */
   private double leanOf(Rows rows, int number, double drift) {
     Rule rule = layout.rule(number);
+    Slacks slacks = layout.slacks(number);
     double most = Math.abs(drift);
     for (int cell = rows.start(number); cell < rows.end(number) && most > 0; cell++) {
       double value = Math.abs(rows.middle(cell));
-      double reach = rule.reachOf(rows.keyOf(cell), value, Combination.SUM);
+      double reach = slacks.of(rows.key(cell), rule.others()).reach(value, rule.stretch(), Combination.SUM);
       // A filter that reaches a whole number either way holds most counts if its centre is whole.
       boolean isCount = reach == Math.rint(reach) && reach < FEW;
       most = value > 0 ? Math.min(most, isCount ? 0 : FURTHEST_LEAN * reach / value) : most;
@@ -198,9 +201,10 @@ final class DigestProposal implements DigestChecker.Proposal {
   }
 
   private boolean areRoaming(Rows rows, int number) {
-    Rule rule = layout.rule(number);
+    Slack others = layout.rule(number).others();
+    Slacks slacks = layout.slacks(number);
     for (int cell = rows.start(number); cell < rows.end(number); cell++) {
-      if (!rule.slackOf(rows.keyOf(cell)).roams(rows.lo(cell), rows.hi(cell))) {
+      if (!slacks.of(rows.key(cell), others).roams(rows.lo(cell), rows.hi(cell))) {
         return false;
       }
     }
@@ -208,8 +212,9 @@ final class DigestProposal implements DigestChecker.Proposal {
   }
 
   private boolean maySendChanges(int number, Rows filters) {
-    return subject(number).combination().adds()
-        && filters.size(number) > 1
+    return filters.size(number) > 1
+        && combinationOf(number).adds()
+        && !Columns.isPicked(layout.listing(number))
         && values.rest(number) == Rows.ABSENT
         && truth.hasRoomForAll()
         && canList(values, number);
@@ -222,59 +227,46 @@ final class DigestProposal implements DigestChecker.Proposal {
   private void writeChanges(int number, Rows filters, boolean isProbed, Rows changes) {
     Rule rule = layout.rule(number);
     index.index(filters, number);
-    Int2ObjectMap<Slack> named = layout.namedSlacks(number);
-    matched.clear();
-    for (int cell = values.start(number); cell < values.end(number); cell++) {
-      int own = index.find(values.key(cell));
-      if (own >= 0) {
-        matched.set(own - filters.start(number));
+    Slacks slacks = layout.slacks(number);
+    int rest = filters.rest(number);
+    boolean rounds = rule.listing().valueBits() < FloatGrid.BITS_OF_A_DOUBLE;
+    int members = layout.members(number).size();
+    for (int cell = values.start(number), end = values.end(number); cell < end; cell++) {
+      int key = values.key(cell);
+      int own = index.match(key);
+      if (filters.contains(own, values, cell)
+          && !((own == rest || isProbed) && slacks.names(key))
+          && !(own != rest && isWorthRecentring(cell, filters.hi(own), slacks.of(key, rule.others()), rule))) {
+        continue;
       }
-      if (!filters.contains(own < 0 ? filters.rest(number) : own, values, cell)
-          || ((own < 0 || isProbed) && named.containsKey(values.key(cell)))
-          || (own >= 0 && isWorthRecentring(cell, filters.hi(own), rule, named))) {
-        addChange(number, cell, changes);
+      if (rounds && values.possibly(cell) > 0) {
+        // A listing that rounds its values also leaves open how many servers have each key.
+        changes.add(key, values.lo(cell), values.hi(cell), Math.min(1, values.surely(cell)), members);
+      } else {
+        changes.add(values, cell);
       }
     }
-    for (int cell = filters.start(number); cell < filters.end(number); cell++) {
-      if (!matched.get(cell - filters.start(number))
-          && (filters.possibly(cell) > 0 || (isProbed && named.containsKey(filters.key(cell))))) {
+    for (int cell = filters.start(number), end = filters.end(number); cell < end; cell++) {
+      if (!index.isMatched(cell) && (filters.possibly(cell) > 0 || (isProbed && slacks.names(filters.key(cell))))) {
         changes.add(filters.key(cell), 0, 0, 0, 0);
       }
     }
-    if (lacksNamed(number, filters)) {
-      List<Key> owed =
-          rule.named().keySet().stream().filter(key -> !isIndexed(key)).sorted().toList();
+    if (lacksNamed(slacks)) {
+      int[] owed = IntStream.range(0, slacks.size()).map(slacks::key).filter(key -> index.find(key) < 0).sorted().toArray();
       index.index(values, number);
-      owed.stream()
-          .filter(key -> !isIndexed(key))
-          .forEach(key -> changes.add(changes.keys().numberOf(key), 0, 0, 0, 0));
+      Arrays.stream(owed).filter(key -> index.find(key) < 0).forEach(key -> changes.add(key, 0, 0, 0, 0));
     }
     changes.close(number);
   }
 
-  /** A listing that rounds its values also leaves open how many servers have each key. */
-  private void addChange(int number, int cell, Rows changes) {
-    if (layout.rule(number).listing().valueBits() == FloatGrid.BITS_OF_A_DOUBLE
-        || values.possibly(cell) == 0) {
-      changes.add(values, cell);
-    } else {
-      changes.add(
-          values.key(cell),
-          values.lo(cell),
-          values.hi(cell),
-          Math.min(1, values.surely(cell)),
-          subject(number).sources().size());
-    }
-  }
 
   /**
    * Returns whether a value has used up enough of its slack to be sent with the others. A cell that
    * has only a ceiling has its centre one slack below that.
    */
   private boolean isWorthRecentring(
-      int cell, double ceiling, Rule rule, Int2ObjectMap<Slack> named) {
+int cell, double ceiling, Slack slack, Rule rule) {
     double middle = values.middle(cell);
-    Slack slack = named.getOrDefault(values.key(cell), rule.others());
     double reach = slack.reach(middle, rule.stretch(), Combination.SUM);
     return Math.abs(ceiling - reach - middle)
         > reach * (slack.weight() > 0 ? USED_IF_BUDGETED : USED);
@@ -285,30 +277,27 @@ final class DigestProposal implements DigestChecker.Proposal {
    * leaders.
    */
   private boolean lacksCells(int number, Rows filters) {
-    Rule rule = layout.rule(number);
     if (filters.rest(number) == Rows.ABSENT) {
       return false;
-    } else if (subject(number).combination().adds()) {
-      return lacksNamed(number, filters);
+    } else if (combinationOf(number).adds()) {
+      index.index(filters, number);
+      return lacksNamed(layout.slacks(number));
     }
     int held = 0;
     for (int cell = filters.start(number); cell < filters.end(number); cell++) {
       held += filters.possibly(cell) > 0 ? 1 : 0;
     }
-    return held < Math.min(rule.listing().leaders(), values.size(number));
+    return held < Math.min(layout.listing(number).leaders(), values.size(number));
   }
 
-  /** Returns whether a subject has no filter for a key that its rule names. */
-  private boolean lacksNamed(int number, Rows filters) {
-    int lacking = layout.rule(number).named().size();
-    for (int cell = filters.start(number); cell < filters.end(number) && lacking > 0; cell++) {
-      lacking -= layout.namedSlacks(number).containsKey(filters.key(cell)) ? 1 : 0;
+  /** Returns whether the row that is indexed has no cell for some key that a rule names. */
+  private boolean lacksNamed(Slacks slacks) {
+    for (int named = 0; named < slacks.size(); named++) {
+      if (index.find(slacks.key(named)) < 0) {
+        return true;
+      }
     }
-    return lacking > 0;
-  }
-
-  private boolean isIndexed(Key key) {
-    return index.find(values.keys().find(key)) >= 0;
+    return false;
   }
 
   /**
@@ -319,7 +308,7 @@ final class DigestProposal implements DigestChecker.Proposal {
     double peak = tallies.peak(number);
     int cell = Double.isNaN(peak) ? Rows.ABSENT : values.find(number, KeyTable.NONE);
     return values.possibly(cell) > 0
-        && (subject(number).combination().direction() > 0
+        && (combinationOf(number).direction() > 0
             ? peak > values.hi(cell)
             : peak < values.lo(cell))
         && !layout.rule(number).slackOf(Key.NONE).roams(peak, peak);
@@ -328,18 +317,20 @@ final class DigestProposal implements DigestChecker.Proposal {
   /** Returns the fewest bits at which rounding is small beside each value's slack. */
   private int bitsFor(Rows rows, int number) {
     Rule rule = layout.rule(number);
+    Slacks slacks = layout.slacks(number);
+    Combination combination = combinationOf(number);
     int most = Math.min(rule.listing().valueBits(), RowCodec.MOST_BITS);
     int bits = RowCodec.COARSEST_BITS;
     for (int cell = rows.start(number); cell < rows.end(number) && bits < most; cell++) {
       double size = Math.max(-rows.lo(cell), rows.hi(cell));
-      double slack = rule.reachOf(rows.keyOf(cell), size, subject(number).combination());
+      double slack = slacks.of(rows.key(cell), rule.others()).reach(size, rule.stretch(), combination);
       bits = Math.max(bits, Math.getExponent(size) - Math.getExponent(slack) + SPARE_BITS);
     }
     return Math.min(bits, most);
   }
 
-  private Subject subject(int number) {
-    return requireNonNull(tallies.subject(number));
+  private Combination combinationOf(int number) {
+    return layout.question(number).combination();
   }
 
   private static boolean canList(Rows rows, int number) {

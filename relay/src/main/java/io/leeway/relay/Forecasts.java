@@ -68,7 +68,7 @@ final class Forecasts {
     makeRoom(layout.size());
     for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
       Subject subject = requireNonNull(layout.subject(number));
-      if (!observed.get(number) && isForeseen(subject) && !layout.rule(number).isExact()) {
+      if (!observed.get(number) && isForeseen(layout.question(number)) && !layout.isExact(number)) {
         observed.set(number);
         double total = 0;
         for (int cell = values.start(number); cell < values.end(number); cell++) {
@@ -140,8 +140,7 @@ final class Forecasts {
   }
 
   /** A histogram's cells are differences, which do not move in proportion. */
-  private static boolean isForeseen(Subject subject) {
-    return subject.combination() == Combination.SUM
-        && subject.question().histogramQuantile() == null;
+  private static boolean isForeseen(Question question) {
+    return question.combination() == Combination.SUM && question.histogramQuantile() == null;
   }
 }

@@ -34,7 +34,9 @@ final class InstantDigests {
   private final Forecasts forecasts;
   private final boolean isBeat;
   private final int sources;
-  private final Map<Integer, Request> requests = new HashMap<>();
+  
+  /** By number, what each subject has been probed with. */
+  private @Nullable Request[] requests = {};
 
   /** By number, the subjects that have been covered with all the members that are now present. */
   private @Nullable Subject[] covered = {};
@@ -54,17 +56,12 @@ final class InstantDigests {
 
   /** Has the next digest that can give the values of these subjects. */
   void request(Probe probe) {
-    covered = Arrays.copyOf(covered, layout.size());
+    makeRoom();
     for (Probe.Request request : probe.requests()) {
       Subject subject = layout.subject(request.number());
       WireReader.require(subject != null, "an unknown subject");
-      requests.merge(
-          request.number(),
-          new Request(requireNonNull(subject), request.listing()),
-          (one, other) ->
-              one.subject() == subject && covered[request.number()] == null
-                  ? new Request(subject, one.listing().and(other.listing()))
-                  : other);
+      Listing earlier = covered[request.number()] == null ? requestedListing(request.number()) : null;
+      requests[request.number()] = new Request(requireNonNull(subject), earlier == null ? request.listing() : earlier.and(request.listing()));
       covered[request.number()] = null;
     }
   }
@@ -90,7 +87,7 @@ final class InstantDigests {
     BitSet arrived = (BitSet) presence.present().clone();
     arrived.andNot(present);
     present = presence.present();
-    covered = Arrays.copyOf(covered, layout.size());
+    makeRoom();
     @Nullable Listing[] listings = new Listing[layout.size()];
     for (int number = 0; number < listings.length; number++) {
       Subject subject = layout.subject(number);
@@ -115,25 +112,32 @@ final class InstantDigests {
         nowUs);
   }
 
+  private void makeRoom() {
+    if (covered.length < layout.size()) {
+      covered = Arrays.copyOf(covered, layout.size());
+      requests = Arrays.copyOf(requests, layout.size());
+    }
+  }
+
   /**
    * Returns the listing with which to cover a subject now, or null if this digest is to leave it
    * out.
    */
   private @Nullable Listing choose(int number, Subject subject, BitSet unsettled, BitSet arrived) {
-    if (covered[number] == subject && !arrived.isEmpty() && subject.sources().anyIn(arrived)) {
+    if (covered[number] == subject && !arrived.isEmpty() && layout.members(number).anyIn(arrived)) {
       covered[number] = null;
     }
     if (covered[number] == subject
-        || (!unsettled.isEmpty() && subject.sources().anyIn(unsettled))) {
+        || (!unsettled.isEmpty() && layout.members(number).anyIn(unsettled))) {
       return null;
     }
     Listing listing = requestedListing(number);
     boolean isDue = isBeat && layout.sinceUs(number) <= reports.instantUs();
     if (listing == null ? isDue : listing.equals(Listing.NAMED)) {
-      listing = layout.rule(number).listing();
+      listing = layout.listing(number);
     } else if (listing != null && subject.combination().keepsServersApart()) {
       // The answer replaces the tally, which a longer ranking than the one probed may share.
-      listing = listing.and(layout.rule(number).listing());
+      listing = listing.and(layout.listing(number));
     }
     covered[number] = listing == null ? null : subject;
     return listing;
@@ -143,7 +147,7 @@ final class InstantDigests {
    * A request stands, so that a late report does not put a filter in the place of a probed value.
    */
   private @Nullable Listing requestedListing(int number) {
-    Request request = requests.isEmpty() ? null : requests.get(number);
+    Request request = requests[number];
     return request != null && request.subject() == layout.subject(number)
         ? request.listing()
         : null;

@@ -39,22 +39,18 @@ final class ScaleFactors {
    * clearly not 1.
    */
   static List<ScaleFactor> find(Tallies truth, BitSet numbers, Layout layout) {
-    Map<Question, Ratios> byQuestion = new LinkedHashMap<>();
+    Ratios[] byQuestion = new Ratios[layout.questions()];
     Rows centres = layout.centres();
     for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
-      Question question = requireNonNull(truth.subject(number)).question();
-      if (question.combination() == Combination.SUM
-          && centres.size(number) > 0
-          && !layout.rule(number).isExact()) {
-        Ratios ratios = byQuestion.get(question);
-        if (ratios == null) {
-          ratios = new Ratios(number, new DoubleArrayList());
-          byQuestion.put(question, ratios);
+      if (layout.question(number).combination() == Combination.SUM && !layout.isExact(number) && centres.size(number) > 0) {
+        int question = layout.questionNumber(number);
+        if (byQuestion[question] == null) {
+          byQuestion[question] = new Ratios(number, new DoubleArrayList());
         }
-        addRatio(centres, truth.values(), number, ratios.values());
+        addRatio(centres, truth.values(), number, byQuestion[question].values());
       }
     }
-    return byQuestion.values().stream()
+    return Arrays.stream(byQuestion).filter(Objects::nonNull)
         .map(ScaleFactors::factorOf)
         .filter(Objects::nonNull)
         .toList();

@@ -170,7 +170,7 @@ public final class Columns {
   /**
    * Returns whether a listing is that of a shared term, which has only the keys that are picked.
    */
-  static boolean isPicked(Listing listing) {
+  public static boolean isPicked(Listing listing) {
     return listing.leaders() == 0 && !listing.wanted().isEmpty();
   }
 

@@ -1,5 +1,7 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.link.evidence.Tallies;
+
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -107,7 +109,9 @@ public final class DigestChecker {
   /** Works out the tallies of the subjects that have a listing, which is null for the others. */
   public TrueTallies tally(InstantReports reports, @Nullable Listing[] listings) {
     ZoneBudget left = budget.besides(columns.memberBytes());
-    layout.renewKeys(left.keyBytes() / 2);
+    if (layout.renewKeys(left.keyBytes() / 2)) {
+      layout.forgetNames();
+    }
     ZoneReadings.Inputs inputs =
         new ZoneReadings.Inputs(reports, columns, outliers, layout.keys(), left);
     TrueTallies truth = new TrueTallies(inputs, layout, kept, listings);
@@ -147,9 +151,10 @@ public final class DigestChecker {
     boolean isBeat = assignment.timetable().isBeat(reports.instantUs());
     BitSet covered = truth.numbers();
     Digest.Changes changes =
-        layout.apply(factors, space.updates.encode(), isBeat, covered, space.claims);
+        layout.apply(factors, space.updates, isBeat, covered, space.claims);
     for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
-      covered.set(number, space.claims.contains(number, truth.all(), space.index));
+      Tallies claims = space.claims.subject(number) == null ? layout.filters(number) : space.claims;
+      covered.set(number, claims.contains(number, truth.all(), space.index));
     }
     boolean first = !reports.isDigested();
     reports.markDigested();

@@ -106,7 +106,7 @@ public final class TrueTallies {
     if (listsAll) {
       into.copy(values, number, number);
     } else {
-      combinerOf(number).write(listing, mostWeight(number), into, number);
+      combinerOf(number).write(listing, layout.wanted(number, listing), mostWeight(number), into, number);
     }
   }
 

@@ -72,8 +72,9 @@ public final class Layout {
     List<UnknownSources> unknown = List.of();
     int extraSeries;
 
-    /** The rule's named slacks by the numbers of their keys, once a relay has asked for them. */
-    @Nullable Int2ObjectMap<Slack> named;
+    /* The keys that the rule names and that its listing wants, by their numbers, once they have been needed. */
+    Slacks.@Nullable Named named;
+    int @Nullable [] wanted;
 
     /** The memory that its centres take, in cells. */
     int cells;
@@ -101,6 +102,15 @@ public final class Layout {
     }
   }
 
+  /** All the layouts on a thread work in the same arrays, which so stay in the processor's cache. */
+  private static final class Scratch {
+    final RowIndex index = new RowIndex();
+    final Slacks slacks = new Slacks();
+    final Updates updates = new Updates(new KeyTable());
+  }
+
+  private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
   /** Passing over so many subjects takes about as long as working on one cell. */
   private static final int SUBJECTS_PER_STEP = 16;
 
@@ -118,8 +128,7 @@ public final class Layout {
   private final IntSet oldestFirst = new IntLinkedOpenHashSet();
   private final Numbering<Question> questions = new Numbering<>();
   private final Numbering<Positions> groups = new Numbering<>();
-  private final RowIndex index = new RowIndex();
-  private final BitSet placed = new BitSet();
+  private final KeyNames names = new KeyNames();
 
   /** The subjects whose filters are to be worked out again when they are next needed. */
   private final BitSet stale = new BitSet();
@@ -127,7 +136,6 @@ public final class Layout {
   private KeyTable keys = new KeyTable();
   private Rows centres = new Rows(keys);
   private final Tallies filters = new Tallies(keys);
-  private final Updates updates = new Updates(keys);
 
   /** The footprint of the table after its first digests, and how many digests it has served. */
   private long neededKeyBytes;
@@ -244,15 +252,27 @@ public final class Layout {
     return entry(number).rule;
   }
 
-  /** Returns a rule's named slacks by the numbers of their keys, so that no labels are compared. */
-  public Int2ObjectMap<Slack> namedSlacks(int number) {
+  /** Returns the slacks of a subject's rule. They last until another subject is worked on, or the table grows. */
+  public Slacks slacks(int number) {
     Entry entry = entry(number);
     if (entry.named == null) {
-      Int2ObjectMap<Slack> byKey = new Int2ObjectOpenHashMap<>(entry.rule.named().size());
-      entry.rule.named().forEach((key, slack) -> byKey.put(keys.numberOf(key), slack));
-      entry.named = byKey;
+      entry.named = entry.rule.named().isEmpty() ? Slacks.Named.NONE : new Slacks.Named(entry.rule.named(), keys);
     }
-    return entry.named;
+    Slacks slacks = SCRATCH.get().slacks;
+    slacks.turnTo(entry.named, keys);
+    return slacks;
+  }
+
+  /** Returns the numbers of the keys that a listing of a subject wants. The caller must not change them. */
+  @SuppressWarnings("ReferenceEquality") // An equal listing only has its keys looked up again.
+  public int[] wanted(int number, Listing listing) {
+    Entry entry = entry(number);
+    int[] wanted = listing == entry.listing ? entry.wanted : null;
+    if (wanted == null) {
+      wanted = listing.wanted().stream().mapToInt(keys::numberOf).toArray();
+      entry.wanted = listing == entry.listing ? wanted : entry.wanted;
+    }
+    return wanted;
   }
 
   /**
@@ -269,18 +289,14 @@ public final class Layout {
     return centres;
   }
 
-  /** Returns what a digest claims of each subject if it covers it and has no update of it. */
-  public Tallies filters() {
-    for (int number = stale.nextSetBit(0); number >= 0; number = stale.nextSetBit(number + 1)) {
+  /** Returns tallies that have what a digest claims of this subject, if it covers it and has no update of it. */
+  public Tallies filters(int number) {
+    if (stale.get(number)) {
+      stale.clear(number);
       Entry entry = entry(number);
-      entry.rule.writeFilters(centres, number, entry.subject, entry.named, filters.values());
-      boolean isSharp =
-          entry.isExact && !entry.lacksBuckets && !isAnyRounded(centres, number);
+      entry.rule.writeFilters(centres, number, entry.question.combination(), entry.members.size(), slacks(number), filters.values());
+      boolean isSharp = entry.isExact && !entry.lacksBuckets && !isAnyRounded(centres, number);
       filters.put(number, entry.subject, entry.unknown, entry.extraSeries, Double.NaN, isSharp);
-    }
-    if (!stale.isEmpty()) {
-      stale.clear();
-      filters.values().compact();
     }
     return filters;
   }
@@ -288,9 +304,9 @@ public final class Layout {
   /**
    * Starts a new table with only the centres' keys, if most of the others are likely to be dead or
    * they take more than so many bytes. Each end does so in its own time, since no number of a table
-   * is sent.
+   * is sent. It returns whether it has.
    */
-  public void renewKeys(long mostBytes) {
+  public boolean renewKeys(long mostBytes) {
     neededKeyBytes = digestsOfTable++ < FIRST_DIGESTS ? keys.footprint() : neededKeyBytes;
     if (keys.footprint() - centresKeyBytes
         > Math.min(mostBytes, SPARE_KEY_BYTES + 2 * neededKeyBytes)) {
@@ -299,6 +315,7 @@ public final class Layout {
       for (int number : numbers()) {
         kept.copy(centres, number, number);
         entry(number).named = null;
+        entry(number).wanted = null;
         stale.set(number);
       }
       centres = kept;
@@ -307,6 +324,12 @@ public final class Layout {
       centresKeyBytes = keys.footprint();
       digestsOfTable = 0;
     }
+    return digestsOfTable == 0;
+  }
+
+  /** Has the relay's next digest start a new dictionary. */
+  public void forgetNames() {
+    names.forget();
   }
 
   /** Follows a change of the roster, after which the zone has so many slots and sources. */
@@ -336,6 +359,7 @@ public final class Layout {
       Entry entry = entry(changed.number());
       entry.setRule(changed.replacing(entry.rule));
       entry.named = changed.rule() == null ? entry.named : null;
+      entry.wanted = changed.rule() == null ? entry.wanted : null;
       stale.set(changed.number());
     }
   }
@@ -344,17 +368,16 @@ public final class Layout {
    * Applies a digest's scale factors, which come before its updates. Exact cells are not scaled.
    */
   public void scale(List<Digest.ScaleFactor> factors) {
-    Map<Question, Float> byQuestion = new HashMap<>();
+    float[] byQuestion = new float[factors.isEmpty() ? 0 : questions()];
     for (Digest.ScaleFactor scale : factors) {
       require(scale.factor() > 0 && Float.isFinite(scale.factor()), "an impossible scale factor");
-      byQuestion.put(entry(scale.subject()).subject.question(), scale.factor());
+      byQuestion[questionNumber(scale.subject())] = scale.factor();
     }
     steps += factors.isEmpty() ? 0 : size();
     for (int number = 0; number < entries.size() && !factors.isEmpty(); number++) {
       Entry entry = entries.get(number);
-      Float factor = entry == null ? null : byQuestion.get(entry.subject.question());
-      if (entry != null && factor != null && !entry.isExact) {
-        scale(number, factor);
+      if (entry != null && byQuestion[entry.questionNumber] > 0 && !entry.isExact) {
+        scale(number, byQuestion[entry.questionNumber]);
       }
     }
   }
@@ -364,41 +387,46 @@ public final class Layout {
    * it covers.
    */
   public void apply(Digest.Changes changes, BitSet covered, Listener listener, Tallies claims) {
-    int groups =
-        apply(changes.factors(), changes.updates(), changes.recentres(), covered, listener, claims);
-    require(groups == changes.groups(), "a digest miscounts its groups");
+    int told = apply(changes.factors(), changes.updates(), changes.recentres(), covered, listener, claims);
+    require(told == changes.groups(), "a digest miscounts its groups");
+    for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
+      if (claims.subject(number) == null) {
+        require(entries.get(number) != null, "an unknown subject");
+        claims.copy(filters(number), number);
+        steps += 1 + centres.size(number);
+      }
+    }
   }
 
-  /** Does the same for a digest that is being made, and returns its changes. */
-  public Digest.Changes apply(
-      List<Digest.ScaleFactor> factors,
-      Bytes encoded,
-      boolean recentres,
-      BitSet covered,
-      Tallies claims) {
-    int groups = apply(factors, encoded, recentres, covered, Listener.NONE, claims);
-    return new Digest.Changes(plans, factors, encoded, recentres, groups);
+  /**
+   * Does the same for a digest that is being made, from the very bytes that will be sent, and returns its changes. The claims have only the subjects that it updates, since
+   * it claims the {@link #filters} of the others.
+   */
+  public Digest.Changes apply(List<Digest.ScaleFactor> factors, Updates proposed, boolean recentres, BitSet covered, Tallies claims) {
+    Bytes encoded = proposed.encode(names);
+    int told = apply(factors, encoded, recentres, covered, Listener.NONE, claims);
+    return new Digest.Changes(plans, factors, encoded, recentres, told);
   }
 
   /**
    * Returns empty tallies that are likely to have room for what a digest claims of some subjects.
    */
   public Tallies roomFor(BitSet covered) {
-    Rows expected = filters().values();
     int needed = 0;
     for (int number = covered.nextSetBit(0);
         number >= 0 && number < size();
         number = covered.nextSetBit(number + 1)) {
-      needed += expected.size(number) + (expected.rest(number) == Rows.ABSENT ? 0 : 1);
+      needed += centres.size(number);
     }
     return new Tallies(keys, Math.min(size(), covered.length()), needed + needed / 8);
   }
 
   /** Returns the memory that a row's values take, in cells. */
   public static int cellsOf(Rows rows, int row) {
-    int size = 0;
-    for (int cell = rows.start(row); cell < rows.end(row); cell++) {
-      size += 1 + rows.keyOf(cell).footprint() / BYTES_PER_CELL;
+    int size = rows.size(row);
+    boolean mayBeLarge = rows.keys().largestFootprint() >= BYTES_PER_CELL;
+    for (int cell = rows.start(row); mayBeLarge && cell < rows.end(row); cell++) {
+      size += rows.keyOf(cell).footprint() / BYTES_PER_CELL;
     }
     return size;
   }
@@ -413,53 +441,47 @@ public final class Layout {
       Tallies claims) {
     require(covered.length() <= size(), "an unknown subject");
     steps += 1 + size() / SUBJECTS_PER_STEP;
-    updates.decode(encoded, keys, size());
-    int groups = countGroups(factors);
-    Tallies before = filters();
+    Updates updates = SCRATCH.get().updates;
+    updates.decode(encoded, names, keys, size());
+    int told = countGroups(factors, updates);
     claims.clear(keys);
     for (int update = 0; update < updates.size(); update++) {
       int number = updates.number(update);
-      checkUnknown(updates.unknown(update), entry(number).subject.sources());
+      checkUnknown(updates.unknown(update), members(number));
       steps += updates.kind(update) == Updates.Kind.CHANGES ? centres.size(number) : 0;
       if (covered.get(number)) {
-        claim(update, claims);
+        claim(updates, update, claims);
       }
       if (recentres && !updates.keepsCentres(update)) {
         listener.onRecentred(number, centres, updates.values());
-        recentre(update);
-      }
-    }
-    for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
-      if (claims.subject(number) == null) {
-        require(entries.get(number) != null, "an unknown subject");
-        claims.copy(before, number);
-        steps += 1 + before.values().size(number);
+        recentre(updates, update);
       }
     }
     centres.compact();
-    return groups;
+    filters.values().compact();
+    return told;
   }
 
   /** Scale factors are a statistic of the whole zone, which so counts as a group. */
-  private int countGroups(List<Digest.ScaleFactor> factors) {
-    Set<Positions> groups = new ObjectOpenHashSet<>(updates.size());
+  private int countGroups(List<Digest.ScaleFactor> factors, Updates updates) {
+    BitSet told = new BitSet(groups());
     boolean addsZone = !factors.isEmpty();
     for (int update = 0; update < updates.size(); update++) {
-      Positions group = entry(updates.number(update)).subject.sources();
-      groups.add(group);
-      addsZone &= group.size() != sources;
+      Entry entry = entry(updates.number(update));
+      told.set(entry.groupNumber);
+      addsZone &= entry.members.size() != sources;
     }
-    return groups.size() + (addsZone ? 1 : 0);
+    return told.cardinality() + (addsZone ? 1 : 0);
   }
 
-  private void claim(int update, Tallies claims) {
+  private void claim(Updates updates, int update, Tallies claims) {
     int number = updates.number(update);
     Entry entry = entry(number);
     Updates.Kind kind = updates.kind(update);
     if (kind == Updates.Kind.CHANGES) {
-      Rows others = filters.values();
+      Rows others = filters(number).values();
       int rest = others.rest(number);
-      addChanged(others, number, null, claims.values());
+      addChanged(others, number, updates.values(), claims.values());
       claims.values().close(number, others.lo(rest), others.hi(rest), others.possibly(rest));
     } else {
       claims.values().copy(updates.values(), number, number);
@@ -481,16 +503,21 @@ public final class Layout {
         isSharp);
   }
 
-  private void recentre(int update) {
+  private void recentre(Updates updates, int update) {
     int number = updates.number(update);
     Entry entry = entry(number);
     Rows values = updates.values();
     multiply(values, number, updates.factorOfCentres(update));
+    int first = centres.nextCell();
     if (updates.kind(update) == Updates.Kind.CHANGES) {
-      addChanged(centres, number, entry, centres);
+      addChanged(centres, number, values, centres);
     } else {
-      for (int cell = values.start(number); cell < values.end(number); cell++) {
-        addIfKept(values, cell, entry, centres);
+      centres.addAll(values, number);
+    }
+    Slacks slacks = slacks(number);
+    for (int cell = centres.nextCell() - 1; cell >= first; cell--) {
+      if (!entry.rule.keeps(centres, cell, entry.question.combination(), slacks)) {
+        centres.drop(cell);
       }
     }
     closeCentres(number, entry);
@@ -511,31 +538,18 @@ public final class Layout {
   }
 
   /** Adds a row's cells with its update's in their places, and then the update's other cells. */
-  private void addChanged(Rows before, int number, @Nullable Entry keeper, Rows into) {
-    Rows changes = updates.values();
-    index.index(changes, number);
-    placed.clear();
-    for (int cell = before.start(number); cell < before.end(number); cell++) {
-      int change = index.find(before.key(cell));
-      if (change < 0) {
-        addIfKept(before, cell, keeper, into);
+  private static void addChanged(Rows before, int number, Rows changes, Rows into) {
+    RowIndex index = SCRATCH.get().index;
+    index.index(before, number);
+    int shift = into.nextCell() - before.start(number);
+    into.addAll(before, number);
+    for (int change = changes.start(number), end = changes.end(number); change < end; change++) {
+      int cell = index.find(changes.key(change));
+      if (cell < 0) {
+        into.add(changes, change);
       } else {
-        placed.set(change - changes.start(number));
-        addIfKept(changes, change, keeper, into);
+        into.set(cell + shift, changes, change);
       }
-    }
-    for (int change = changes.start(number); change < changes.end(number); change++) {
-      if (!placed.get(change - changes.start(number))
-          && index.find(changes.key(change)) == change) {
-        addIfKept(changes, change, keeper, into);
-      }
-    }
-  }
-
-  /** Adds a cell, unless it is to be a centre of a subject whose rule does not keep it. */
-  private static void addIfKept(Rows from, int cell, @Nullable Entry keeper, Rows into) {
-    if (keeper == null || keeper.rule.keeps(from, cell, keeper.subject.combination())) {
-      into.add(from, cell);
     }
   }
 
@@ -546,7 +560,7 @@ public final class Layout {
   }
 
   private static void multiply(Rows rows, int row, double factor) {
-    for (int cell = rows.start(row); cell < rows.end(row); cell++) {
+    for (int cell = rows.start(row), end = rows.end(row); cell < end && factor != 1; cell++) {
       rows.set(
           cell,
           factor * rows.lo(cell),

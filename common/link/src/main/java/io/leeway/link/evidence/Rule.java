@@ -35,10 +35,6 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing, Stretch
     return named.isEmpty() ? others : named.getOrDefault(key, others);
   }
 
-  /** Returns how far a key's filter reaches from a centre. */
-  public double reachOf(Key key, double centre, Combination combination) {
-    return slackOf(key).reach(centre, stretch, combination);
-  }
 
   public Rule with(Stretch other) {
     return new Rule(named, others, listing, other);
@@ -55,29 +51,16 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing, Stretch
     return new Rule(both, others.and(other.others, value), listing.and(other.listing), stretch);
   }
 
-  /**
-   * Writes the filters of a subject's cells. Both ends of a link work them out here.
-   *
-   * @param numbered the named slacks by the numbers of their keys, if the caller has them so
-   */
-  void writeFilters(
-      Rows centres,
-      int number,
-      Subject subject,
-      @Nullable Int2ObjectMap<Slack> numbered,
-      Rows filters) {
-    for (int cell = centres.start(number); cell < centres.end(number); cell++) {
-      Slack slack =
-          numbered == null
-              ? slackOf(centres.keyOf(cell))
-              : numbered.getOrDefault(centres.key(cell), others);
-      slack.addFilter(centres, cell, subject, stretch, filters);
+  /** Writes the filters of a subject's cells. Both ends of a link work them out here. */
+  void writeFilters(Rows centres, int number, Combination combination, int members, Slacks slacks, Rows filters) {
+    for (int cell = centres.start(number), end = centres.end(number); cell < end; cell++) {
+      slacks.of(centres.key(cell), others).addFilter(centres, cell, combination, members, stretch, filters);
     }
     Slack.Band band = others.band();
     if (band == null) {
       filters.close(number);
     } else {
-      filters.close(number, band.filter().lo(), band.filter().hi(), subject.sources().size());
+      filters.close(number, band.filter().lo(), band.filter().hi(), members);
     }
   }
 
@@ -85,9 +68,9 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing, Stretch
    * Returns whether a reported value is kept as the centre of a cell of its own. A ranking of a max
    * keeps even those that roam, so that it can always name enough leaders.
    */
-  boolean keeps(Rows values, int cell, Combination combination) {
+  boolean keeps(Rows values, int cell, Combination combination, Slacks slacks) {
     boolean isCoveredByRest = combination.adds() && others.roams(values.lo(cell), values.hi(cell));
-    return (values.possibly(cell) > 0 && !isCoveredByRest) || named.containsKey(values.keyOf(cell));
+    return (values.possibly(cell) > 0 && !isCoveredByRest) || slacks.names(values.key(cell));
   }
 
   /** Returns whether no cell has any slack. */

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
   public static final Slack NONE = new Slack(HalfWidth.NONE, null);
 
+  /** All rules share the slacks that have only a weight, which so stay in the processor's cache. Threads may race to make one. */
+  private static final @Nullable Slack[] BY_WEIGHT = new Slack[Stretch.shortened(Float.MAX_VALUE) + 1];
+
   /** A centre that is no wider than this share of its value is wide only through rounding. */
   private static final double ROUNDING = 0x1p-12;
 
@@ -29,7 +32,7 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
   public record Band(Range centres, Range filter) {
     /** Adds the filter of a cell of a max or a min, given the ends that it would have alone. */
     private void addFilter(Rows cells, int cell, double lo, double hi, int members, Rows filters) {
-      int key = filters.keys().numberOf(cells.keys(), cells.key(cell));
+      int key = cells.key(cell);
       if (cells.hi(cell) > centres.hi()) {
         filters.add(
             key, Math.max(lo, Math.min(hi, centres.hi())), Math.max(hi, filter.hi()), 1, members);
@@ -75,13 +78,19 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
   }
 
   public static Slack weighing(double weight) {
-    return new Slack(HalfWidth.NONE, null, (float) weight);
+    int index = Stretch.shortened((float) weight);
+    Slack known = index < BY_WEIGHT.length ? BY_WEIGHT[index] : null;
+    if (known == null) {
+      known = new Slack(HalfWidth.NONE, null, (float) weight);
+      BY_WEIGHT[index] = known;
+    }
+    return known;
   }
 
   /** Returns how far a filter reaches. A sum's cell may rise by its band's ceiling besides. */
   public double reach(double centre, Stretch stretch, Combination combination) {
     double reach = halfWidth.at(centre) + (weight == 0 ? 0 : weight * stretch.at(centre));
-    return band != null && combination.adds() ? reach + Math.max(0, band.filter.hi()) : reach;
+    return band != null && combination.adds() && band.filter.hi() > 0 ? reach + band.filter.hi() : reach;
   }
 
   boolean isExact(Stretch stretch) {
@@ -114,9 +123,8 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
    * or the answer would stay wide after the doubt had passed. Only an exact filter says how many of
    * the servers have the key.
    */
-  void addFilter(Rows centres, int cell, Subject subject, Stretch stretch, Rows filters) {
-    int key = filters.keys().numberOf(centres.keys(), centres.key(cell));
-    int members = subject.sources().size();
+  void addFilter(Rows centres, int cell, Combination combination, int members, Stretch stretch, Rows filters) {
+    int key = centres.key(cell);
     int holders = centres.possibly(cell);
     double centreLo = centres.lo(cell);
     double centreHi = centres.hi(cell);
@@ -125,14 +133,17 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
       return;
     }
     double middle = centres.middle(cell);
-    double reach = reach(middle, stretch, subject.combination());
-    boolean isNarrow = isNarrow(centreLo, centreHi);
-    double lo = isNarrow ? Math.min(middle - reach, centreLo) : middle - reach;
-    double hi = isNarrow ? Math.max(middle + reach, centreHi) : middle + reach;
+    double reach = reach(middle, stretch, combination);
+    double lo = middle - reach;
+    double hi = middle + reach;
+    if ((centreLo < lo || hi < centreHi) && isNarrow(centreLo, centreHi)) {
+      lo = Math.min(lo, centreLo);
+      hi = Math.max(hi, centreHi);
+    }
     if (band == null) {
       boolean isExact = isExact(stretch);
       filters.add(key, lo, hi, isExact ? holders : 1, isExact ? holders : members);
-    } else if (subject.combination().adds()) {
+    } else if (combination.adds()) {
       // A key of a sum that is far behind needs only a ceiling, and may come and go.
       filters.add(key, centreLo < band.filter.lo() ? lo : band.filter.lo(), hi, 0, members);
     } else {

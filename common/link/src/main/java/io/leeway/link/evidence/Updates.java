@@ -52,18 +52,18 @@ public final class Updates {
   private static final int MAX_ELEMENTS = 2_000_000;
 
   private final Rows values;
-  private final IntList numbers = new IntArrayList();
+  private final IntArrayList numbers = new IntArrayList();
   private final List<Kind> kinds = new ArrayList<>();
   private final List<List<UnknownSources>> unknown = new ArrayList<>();
-  private final IntList extraSeries = new IntArrayList();
+  private final IntArrayList extraSeries = new IntArrayList();
   private final DoubleArrayList peaks = new DoubleArrayList();
-  private final IntList bits = new IntArrayList();
-  private final IntList leans = new IntArrayList();
+  private final IntArrayList bits = new IntArrayList();
+  private final IntArrayList leans = new IntArrayList();
   private final BitSet keepingCentres = new BitSet();
 
-  /* These number the keys of the digest that is being written or read, in order of their first use. */
-  private final IntList keysByName = new IntArrayList();
-  private int[] namesByKey = {};
+
+  private final WireWriter body = new WireWriter();
+  private final WireWriter whole = new WireWriter();
 
   public Updates(KeyTable keys) {
     this.values = new Rows(keys);
@@ -146,15 +146,12 @@ public final class Updates {
   }
 
   /**
-   * Encodes as many as one digest has room for, and leaves out the largest. Each key is spelt out
-   * once, and values are rounded outwards.
+   * Encodes as many as one digest has room for, and leaves out the largest. Values are rounded outwards.
    */
-  public Bytes encode() {
+  public Bytes encode(KeyNames names) {
     BitSet leftOut = beyondRoom();
-    keysByName.clear();
-    namesByKey = IntArrays.grow(namesByKey, values.keys().size());
-    IntUnaryOperator nameOf = this::nameOf;
-    WireWriter body = new WireWriter().unsigned(size() - leftOut.cardinality());
+    KeyNames.Namer nameOf = names.new Namer(values.keys());
+    body.clear().unsigned(size() - leftOut.cardinality());
     int next = 0;
     for (int index = 0; index < size(); index++) {
       if (!leftOut.get(index)) {
@@ -162,9 +159,8 @@ public final class Updates {
         next = number(index) + 1;
       }
     }
-    WireWriter out = new WireWriter().unsigned(keysByName.size());
-    keysByName.forEach((int key) -> values.keys().key(key).writeFrontCoded(out));
-    return Bytes.of(out.append(body).toBytes());
+    nameOf.write(whole.clear());
+    return Bytes.of(whole.append(body).toBytes());
   }
 
   /**
@@ -173,23 +169,20 @@ public final class Updates {
    * @param subjects is above every subject's number
    * @throws io.leeway.protocol.wire.MalformedMessageException which ends the session
    */
-  public void decode(Bytes encoded, KeyTable keys, int subjects) {
+  public void decode(Bytes encoded, KeyNames names, KeyTable keys, int subjects) {
     clear(keys);
-    encoded.decode(MAX_ELEMENTS, in -> read(in, subjects));
+    encoded.decode(MAX_ELEMENTS, in -> read(in, names.read(in, keys), subjects));
   }
 
-  /** An entry of {@link #namesByKey} counts only if the name has that key, so none is cleared. */
-  private int nameOf(int key) {
-    if (namesByKey[key] >= keysByName.size() || keysByName.getInt(namesByKey[key]) != key) {
-      namesByKey[key] = keysByName.size();
-      keysByName.add(key);
-    }
-    return namesByKey[key];
-  }
+
 
   private BitSet beyondRoom() {
     BitSet leftOut = new BitSet();
-    long elements = IntStream.range(0, size()).mapToLong(this::countElements).sum();
+    long most = 0;
+    for (int index = 0; index < size(); index++) {
+      most += 1 + KeyedSummary.weightOf(values, number(index)) + countUnknown(index);
+    }
+    long elements = most <= MAX_ELEMENTS ? most : IntStream.range(0, size()).mapToLong(this::countElements).sum();
     if (elements > MAX_ELEMENTS) {
       long[] counts = IntStream.range(0, size()).mapToLong(this::countElements).toArray();
       int[] rising = IntStream.range(0, size()).toArray();
@@ -204,10 +197,15 @@ public final class Updates {
 
   /** Returns the most elements that an update adds to a digest's lists. */
   private long countElements(int index) {
-    long elements = 1;
+    long elements = 1 + countUnknown(index);
     for (int cell = values.start(number(index)); cell < values.end(number(index)); cell++) {
       elements += 2 + values.keyOf(cell).values().size();
     }
+    return elements;
+  }
+
+  private long countUnknown(int index) {
+    long elements = 0;
     for (int reason = 0; reason < unknown(index).size(); reason++) {
       elements += 1 + unknown(index).get(reason).sources().size();
     }
@@ -238,12 +236,7 @@ public final class Updates {
     }
   }
 
-  private Updates read(WireReader in, int subjects) {
-    keysByName.clear();
-    for (int left = in.length(); left > 0; left--) {
-      keysByName.add(values.keys().numberOf(Key.readFrontCoded(in)));
-    }
-    IntUnaryOperator keyOf = name -> name < keysByName.size() ? keysByName.getInt(name) : -1;
+  private Updates read(WireReader in, IntUnaryOperator keyOf, int subjects) {
     long next = 0;
     for (int left = in.length(); left > 0; left--) {
       next += in.index();

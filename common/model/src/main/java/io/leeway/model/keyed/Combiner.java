@@ -1,5 +1,7 @@
 package io.leeway.model.keyed;
 
+import org.jspecify.annotations.Nullable;
+
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -119,6 +121,11 @@ public final class Combiner {
 
   /** Writes a row with a listing's keys, or fewer if they have more than this weight. */
   public void write(Listing listing, int mostWeight, Rows into, int row) {
+    write(listing, null, mostWeight, into, row);
+  }
+
+  /** Does the same, given the numbers of the keys that the listing wants, if they are known. */
+  public void write(Listing listing, int @Nullable [] wantedKeys, int mostWeight, Rows into, int row) {
     fitBins(mostWeight);
     int room = Math.min(mostWeight, KeyedSummary.MAX_WEIGHT);
     boolean leavesOut =
@@ -127,7 +134,7 @@ public final class Combiner {
             || !listing.window().contains(Range.ALL)
             || totals.weight() > room;
     if (leavesOut) {
-      lister.write(listing, room, into, row);
+      lister.write(listing, wantedKeys, room, into, row);
     } else {
       totals.writeAll(into, row);
     }

@@ -1,5 +1,7 @@
 package io.leeway.model.keyed;
 
+import org.jspecify.annotations.Nullable;
+
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
@@ -31,10 +33,10 @@ final class Lister {
   }
 
   /** Writes a row whose keys have no more than this weight. */
-  void write(Listing listing, int room, Rows into, int row) {
+  void write(Listing listing, int @Nullable [] wantedKeys, int room, Rows into, int row) {
     boolean namesServers =
         totals.combination().keepsServersApart() && listing.leaders() >= Listing.LONG;
-    findWanted(listing);
+    findWanted(listing, wantedKeys);
     slots.clear();
     steady.clear();
     if (namesServers) {
@@ -52,16 +54,17 @@ final class Lister {
    * Where servers are kept apart, a new key would be listed as absent although the rest may have
    * it.
    */
-  private void findWanted(Listing listing) {
+  private void findWanted(Listing listing, int @Nullable [] wantedKeys) {
     wanted.clear();
     KeyTable keys = totals.keys();
     boolean mayOpen = !totals.combination().keepsServersApart();
-    listing
-        .wanted()
-        .forEach(
-            key ->
-                wanted.set(
-                    mayOpen ? totals.slotOf(keys.numberOf(key)) : totals.find(keys.find(key))));
+    if (wantedKeys == null) {
+    listing.wanted().forEach(key -> wanted.set(mayOpen ? totals.slotOf(keys.numberOf(key)) : totals.find(keys.find(key))));
+    } else {
+      for (int key : wantedKeys) {
+        wanted.set(mayOpen ? totals.slotOf(key) : totals.find(key));
+      }
+    }
     wanted.clear(Totals.REST);
   }
 

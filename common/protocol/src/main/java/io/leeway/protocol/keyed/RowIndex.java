@@ -1,62 +1,84 @@
 package io.leeway.protocol.keyed;
 
-import java.util.Arrays;
-import java.util.BitSet;
-
-/**
- * Finds the cells of one row by their keys. It serves row after row without being cleared, since an
- * entry counts only if it points at a cell of the row that has its key.
- */
+/** Finds the cells of one row by their keys. It serves row after row without being cleared. */
 public final class RowIndex {
-  private final BitSet matched = new BitSet();
-  private int[] cellByKey = {};
-  private Rows rows = new Rows(new KeyTable());
+  /** By key, {@link #base} plus how far its cell is from the row's end. Earlier rows' entries are no more than the base. */
+  private int[] places = {};
+
+  /** By how far they are from the row's end, the cells that have been matched. */
+  private boolean[] isMatched = {false};
+
+  private int base;
   private int start;
   private int end;
+  private int rest;
 
   /** Turns to a row, and returns false if it lists some key twice. */
-  public boolean index(Rows all, int row) {
-    rows = all;
-    start = all.start(row);
-    if (cellByKey.length < all.keys().size()) {
-      cellByKey = Arrays.copyOf(cellByKey, 2 * all.keys().size());
+  public boolean index(Rows rows, int row) {
+    base += end - start;
+    start = rows.start(row);
+    end = rows.end(row);
+    rest = rows.rest(row);
+    if (places.length < rows.keys().size() || base > Integer.MAX_VALUE / 2) {
+      places = new int[2 * rows.keys().size()];
+      base = 0;
     }
-    boolean areDistinct = true;
-    for (end = start; end < all.end(row); end++) {
-      areDistinct &= find(all.key(end)) < 0;
-      cellByKey[all.key(end)] = end;
+    if (isMatched.length <= end - start) {
+      isMatched = new boolean[2 * (end - start)];
     }
-    return areDistinct;
+    int highest = 0;
+    for (int cell = start; cell < end; cell++) {
+      int key = rows.key(cell);
+      highest = Math.max(highest, places[key]);
+      places[key] = base + end - cell;
+      isMatched[end - cell] = false;
+    }
+    return highest <= base;
   }
 
   /** Returns the cell in which the row lists a key, or else -1. No row lists the key -1. */
   public int find(int key) {
-    int cell = key >= 0 && key < cellByKey.length ? cellByKey[key] : -1;
-    return start <= cell && cell < end && rows.key(cell) == key ? cell : -1;
+    int fromEnd = fromEnd(key);
+    return fromEnd == 0 ? -1 : end - fromEnd;
+  }
+
+  /** Returns the cell that holds for a key, which may be the rest, and marks it as matched. */
+  public int match(int key) {
+    int fromEnd = fromEnd(key);
+    isMatched[fromEnd] = true;
+    // Whether a key is listed cannot be predicted, and a rest is at the end.
+    return (fromEnd | rest) == Rows.ABSENT ? Rows.ABSENT : end - fromEnd;
+  }
+
+  /** Returns whether one of the row's listed cells has been {@linkplain #match matched}. */
+  public boolean isMatched(int cell) {
+    return isMatched[end - cell];
   }
 
   /** Returns whether one row is true of some servers whenever another is. It turns to the first. */
   public boolean contains(Rows claim, int row, Rows truth, int truthRow) {
-    int rest = claim.rest(row);
     int trueRest = truth.rest(truthRow);
     // A key that is listed twice would be combined twice.
     if (!index(claim, row) || !claim.contains(rest, truth, trueRest)) {
       return false;
     }
-    matched.clear();
-    for (int cell = truth.start(truthRow); cell < truth.end(truthRow); cell++) {
-      int own = find(claim.keys().find(truth.keys(), truth.key(cell)));
-      if (!claim.contains(own < 0 ? rest : own, truth, cell)) {
+    KeyTable keys = claim.keys();
+    for (int cell = truth.start(truthRow), trueEnd = truth.end(truthRow); cell < trueEnd; cell++) {
+      int key = truth.keys() == keys ? truth.key(cell) : keys.find(truth.keys(), truth.key(cell));
+      if (!claim.contains(match(key), truth, cell)) {
         return false;
-      } else if (own >= 0) {
-        matched.set(own - start);
       }
     }
-    for (int at = matched.nextClearBit(0); at < end - start; at = matched.nextClearBit(at + 1)) {
-      if (!claim.contains(start + at, truth, trueRest)) {
+    for (int cell = start; cell < end; cell++) {
+      if (!isMatched(cell) && !claim.contains(cell, truth, trueRest)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns zero if the row does not list the key. */
+  private int fromEnd(int key) {
+    return key >= 0 && key < places.length ? Math.max(0, places[key] - base) : 0;
   }
 }

@@ -198,6 +198,16 @@ public final class Rows {
     setValid(cell, lo > Double.MAX_VALUE ? Double.MAX_VALUE : lo + 0.0, hi < -Double.MAX_VALUE ? -Double.MAX_VALUE : hi + 0.0, surely, possibly);
   }
 
+  /** Gives a cell the value of another, and leaves its key. */
+  public void set(int cell, Rows from, int fromCell) {
+    setValid(cell, from.lo(fromCell), from.hi(fromCell), from.surely(fromCell), from.possibly(fromCell));
+  }
+
+  /** Drops one of the cells that have been added since the last row. The last of them takes its place. */
+  public void drop(int cell) {
+    move(this, --nextCell, cell, 1);
+  }
+
   /** Makes a row of the cells that were added since the last one. No server has any other key. */
   public void close(int row) {
     place(row, nextCell - firstUnclosed);
@@ -212,16 +222,18 @@ public final class Rows {
     place(row, listed);
   }
 
-  /** Adds the cells of another row, and closes a row that has the same rest. */
-  public void copy(Rows from, int fromRow, int row) {
-    int first = nextCell;
-    int size = from.size(fromRow);
-    makeRoom(size);
-    move(from, from.start(fromRow), first, size);
-    nextCell += size;
+  /** Adds the listed cells of another row. */
+  public void addAll(Rows from, int fromRow) {
+    int first = addUnset(from.size(fromRow));
+    move(from, from.start(fromRow), first, nextCell - first);
     for (int cell = first; from.keys != keys && cell < nextCell; cell++) {
       counts[3 * cell] = keys.numberOf(from.keys, key(cell));
     }
+  }
+
+  /** Adds the cells of another row, and closes a row that has the same rest. */
+  public void copy(Rows from, int fromRow, int row) {
+    addAll(from, fromRow);
     int rest = from.rest(fromRow);
     close(row, from.lo(rest), from.hi(rest), from.possibly(rest));
   }
@@ -295,8 +307,13 @@ public final class Rows {
   }
 
   private void move(Rows from, int fromCell, int cell, int length) {
+    if (length == 1) {
+      setKey(cell, from.key(fromCell));
+      set(cell, from, fromCell);
+    } else if (length > 1) {
     System.arraycopy(from.ends, 2 * fromCell, ends, 2 * cell, 2 * length);
     System.arraycopy(from.counts, 3 * fromCell, counts, 3 * cell, 3 * length);
+    }
   }
 
   private void makeRoom(int more) {
