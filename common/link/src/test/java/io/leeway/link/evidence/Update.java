@@ -1,5 +1,9 @@
 package io.leeway.link.evidence;
 
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
 import io.leeway.link.evidence.Updates.Kind;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.KeyTable;
@@ -23,6 +27,9 @@ public record Update(
     double peak,
     int bits) {
 
+  /** A fuzzer may claim any number of earlier names. */
+  private static final int MAX_NAMES = 10_000;
+
   public Update {
     if (number >= Layout.MAX_SUBJECTS) {
       throw new IllegalArgumentException("no subject has so high a number");
@@ -40,16 +47,20 @@ public record Update(
     this(number, kind, values, unknown, 0, peak, bits);
   }
 
-  /** Encodes one digest's updates, which must be in order of number. */
+  /** Encodes one digest's updates, which must be in order of number. The digest starts a new dictionary. */
   public static Bytes encode(List<Update> updates) {
     Updates flat = new Updates(new KeyTable());
     updates.forEach(update -> update.addTo(flat));
-    return flat.encode();
+    return flat.encode(new KeyNames());
   }
 
+  /** Decodes one digest by itself. A key that an earlier digest spelt is replaced by its number. */
   public static List<Update> decode(Bytes encoded) {
     Updates flat = new Updates(new KeyTable());
-    flat.decode(encoded, new KeyTable(), Layout.MAX_SUBJECTS);
+    List<Key> earlier = IntStream.range(1, WireReader.ofTrusted(encoded.toArray()).index() % MAX_NAMES).mapToObj(name -> Key.of("#" + name)).toList();
+    KeyNames names = new KeyNames();
+    names.read(WireReader.ofTrusted(new WireWriter().unsigned(1).list(earlier, Key::writeFrontCoded).toBytes()), new KeyTable());
+    flat.decode(encoded, names, new KeyTable(), Layout.MAX_SUBJECTS);
     return IntStream.range(0, flat.size()).mapToObj(index -> of(flat, index)).toList();
   }
 

@@ -100,8 +100,14 @@ public final class Combiner {
   }
 
 
+  /** Returns about how many bytes a listing's row would take, with its keys spelt out. */
+  public int weight(Listing listing) {
+    long listed = Math.min(size(), (long) listing.leaders() + listing.wanted().size());
+    return listed == 0 ? 0 : (int) (totals.weight() * listed / size());
+  }
+
   /**
-   * Joins a distribution's neighbouring bins until they have no more than this {@linkplain KeyedSummary#weightOf weight}. A
+   * Joins a distribution's neighbouring bins until they have no more than this {@link #weight}. A
    * bin that was left out instead would leave every quantile open.
    */
   public void fitBins(int mostWeight) {
@@ -119,7 +125,7 @@ public final class Combiner {
     totals.writeAll(into, row);
   }
 
-  /** Writes a row with a listing's keys, or fewer if they have more than this weight. */
+  /** Writes a row with a listing's keys, or fewer if they have more than this {@link #weight}. */
   public void write(Listing listing, int mostWeight, Rows into, int row) {
     write(listing, null, mostWeight, into, row);
   }

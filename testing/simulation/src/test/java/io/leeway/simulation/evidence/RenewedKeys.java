@@ -1,5 +1,7 @@
 package io.leeway.simulation.evidence;
 
+import io.leeway.link.evidence.KeyNames;
+
 import static io.leeway.simulation.evidence.RandomZone.KEYED;
 import static io.leeway.simulation.evidence.RandomZone.ROSTER;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,7 +56,11 @@ public final class RenewedKeys implements Runnable {
     KeyTable original = session.centres().keys();
 
     for (int instantUs = 1; instantUs < LATER_INSTANTS; instantUs++) {
-      claim(instantUs, KeyedSummary.of(KeyedValue.of(Key.of(instantUs + "x".repeat(1_400)), 1, 1)));
+      Key key = Key.of(instantUs + "x".repeat(1_400));
+      claim(instantUs, KeyedSummary.of(KeyedValue.of(key, 1, 1)));
+      if (!session.centres().keyOf(session.centres().start(0)).equals(key)) {
+        throw new Violation(this, "a name is read by an earlier dictionary");
+      }
     }
     evidence.add(held);
     evidence.amend(
@@ -81,7 +87,7 @@ public final class RenewedKeys implements Runnable {
             true,
             new Presence(zone.occupied(), new BitSet(), new BitSet(), new BitSet(), true),
             List.of(),
-            new Digest.Changes(1, List.of(), updates.encode(), true, 1),
+            new Digest.Changes(1, List.of(), updates.encode(new KeyNames()), true, 1),
             BitSet.valueOf(new long[] {1})));
   }
 }

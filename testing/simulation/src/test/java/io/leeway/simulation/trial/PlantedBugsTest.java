@@ -51,6 +51,14 @@ class PlantedBugsTest {
             "Arrays.fill(numbers, -1);",
             "for (int name = 0; name < size(); name++) { int right = table.numberOf(decode(name)); if (numbers[name] < 0 || numbers[name] >= table.size() || table.key(numbers[name]).length() != table.key(right).length()) numbers[name] = right; }")),
 
+    /** A coordinator keeps the names of a dictionary that its relay has started afresh. */
+    A_KEYS_NAME_OUTLASTS_ITS_SESSIONS_DICTIONARY(
+        "RenewedKeys",
+        new Patch(
+            "link.evidence.KeyNames",
+            "if (assumed == 1 && known.size() > 1) {",
+            "if (assumed == 1 && known.size() > 1) { in.list(Key::readFrontCoded); if (true) return name -> keys.numberOf(known, name);")),
+
     /** A server that has no value of an expression is taken to have no such series. */
     UNKNOWN_IS_TAKEN_AS_NO_SERIES(
         "TrueSeries",
@@ -199,7 +207,7 @@ while (layout.plans() < digest.changes().plans()) {
         "AnyProposal",
         new Patch(
             "relay.evidence.DigestChecker",
-            "space.claims.contains(number, truth.all(), space.index)",
+            "claims.contains(number, truth.all(), space.index)",
             "true")),
     A_KEY_THAT_IS_LISTED_TWICE_PASSES_THE_CHECK(
         "AnyProposal",
@@ -250,8 +258,8 @@ layout.apply(
         "Containment",
         new Patch(
             "relay.evidence.Folder",
-            "reports.isPresent(source) ? add(",
-            "reports.isPresent(source) && (member > 0 || members.size() <= 2) ? add(")),
+            "int source = members.get(member);",
+            "if (member == 0 && members.size() > 2) continue; int source = members.get(member);")),
 
     A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING(
         "Containment",
@@ -575,6 +583,7 @@ reports[source] = said = new SourceReport(
               entry(
                   Bug.A_VALUE_HEARD_ABOVE_ITS_LIMIT_IS_ASSUMED_BELOW_IT_ONCE_MISSING,
                   new RareCases.DeathAboveALimit()),
+entry(Bug.A_KEYS_NAME_OUTLASTS_ITS_SESSIONS_DICTIONARY, new RenewedKeys()),
               entry(Bug.A_SUM_WITH_A_HUGE_VALUE_IS_CLOSED, new RareCases.OverflowingSum()),
               entry(
                   Bug.RETIREMENTS_ARE_LIMITED_ONLY_AT_A_TIME,
