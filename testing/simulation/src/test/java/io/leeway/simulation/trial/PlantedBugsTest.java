@@ -213,14 +213,14 @@ while (layout.plans() < digest.changes().plans()) {
         "AnyProposal",
         new Patch(
             "protocol.keyed.RowIndex",
-            "int rest = claim.rest(row);",
+            "int trueRest = truth.rest(truthRow);",
             """
             index(claim, row);
             Rows once = new Rows(claim.keys());
             for (int cell = start; cell < end; cell++) if (find(claim.key(cell)) == cell) once.add(claim, cell);
             once.close(row, claim.lo(claim.rest(row)), claim.hi(claim.rest(row)), claim.possibly(claim.rest(row)));
             claim = once;
-            int rest = claim.rest(row);
+            int trueRest = truth.rest(truthRow);
             """)),
     ONLY_THE_RELAY_APPLIES_A_SCALE_FACTOR(
         "AnyProposal",
