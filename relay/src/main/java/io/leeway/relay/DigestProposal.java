@@ -1,38 +1,30 @@
 package io.leeway.relay;
 
-import java.util.Arrays;
-import io.leeway.relay.evidence.Columns;
-import java.util.stream.IntStream;
-import io.leeway.link.evidence.Slacks;
-
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
-import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Slacks;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Updates;
 import io.leeway.link.evidence.Updates.Kind;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
-import io.leeway.model.roster.Positions;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.relay.evidence.Columns;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.TrueTallies;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +61,6 @@ final class DigestProposal implements DigestChecker.Proposal {
 
   /** The numbers of the subjects that lack no dropout. */
   private final BitSet steady;
-
 
   /**
    * Takes the listing with which each subject was probed, if it was, whether the digest may have
@@ -171,7 +162,8 @@ final class DigestProposal implements DigestChecker.Proposal {
     double most = Math.abs(drift);
     for (int cell = rows.start(number); cell < rows.end(number) && most > 0; cell++) {
       double value = Math.abs(rows.middle(cell));
-      double reach = slacks.of(rows.key(cell), rule.others()).reach(value, rule.stretch(), Combination.SUM);
+      double reach =
+          slacks.of(rows.key(cell), rule.others()).reach(value, rule.stretch(), Combination.SUM);
       // A filter that reaches a whole number either way holds most counts if its centre is whole.
       boolean isCount = reach == Math.rint(reach) && reach < FEW;
       most = value > 0 ? Math.min(most, isCount ? 0 : FURTHEST_LEAN * reach / value) : most;
@@ -236,36 +228,44 @@ final class DigestProposal implements DigestChecker.Proposal {
       int own = index.match(key);
       if (filters.contains(own, values, cell)
           && !((own == rest || isProbed) && slacks.names(key))
-          && !(own != rest && isWorthRecentring(cell, filters.hi(own), slacks.of(key, rule.others()), rule))) {
+          && !(own != rest
+              && isWorthRecentring(cell, filters.hi(own), slacks.of(key, rule.others()), rule))) {
         continue;
       }
       if (rounds && values.possibly(cell) > 0) {
         // A listing that rounds its values also leaves open how many servers have each key.
-        changes.add(key, values.lo(cell), values.hi(cell), Math.min(1, values.surely(cell)), members);
+        changes.add(
+            key, values.lo(cell), values.hi(cell), Math.min(1, values.surely(cell)), members);
       } else {
         changes.add(values, cell);
       }
     }
     for (int cell = filters.start(number), end = filters.end(number); cell < end; cell++) {
-      if (!index.isMatched(cell) && (filters.possibly(cell) > 0 || (isProbed && slacks.names(filters.key(cell))))) {
+      if (!index.isMatched(cell)
+          && (filters.possibly(cell) > 0 || (isProbed && slacks.names(filters.key(cell))))) {
         changes.add(filters.key(cell), 0, 0, 0, 0);
       }
     }
     if (lacksNamed(slacks)) {
-      int[] owed = IntStream.range(0, slacks.size()).map(slacks::key).filter(key -> index.find(key) < 0).sorted().toArray();
+      int[] owed =
+          IntStream.range(0, slacks.size())
+              .map(slacks::key)
+              .filter(key -> index.find(key) < 0)
+              .sorted()
+              .toArray();
       index.index(values, number);
-      Arrays.stream(owed).filter(key -> index.find(key) < 0).forEach(key -> changes.add(key, 0, 0, 0, 0));
+      Arrays.stream(owed)
+          .filter(key -> index.find(key) < 0)
+          .forEach(key -> changes.add(key, 0, 0, 0, 0));
     }
     changes.close(number);
   }
-
 
   /**
    * Returns whether a value has used up enough of its slack to be sent with the others. A cell that
    * has only a ceiling has its centre one slack below that.
    */
-  private boolean isWorthRecentring(
-int cell, double ceiling, Slack slack, Rule rule) {
+  private boolean isWorthRecentring(int cell, double ceiling, Slack slack, Rule rule) {
     double middle = values.middle(cell);
     double reach = slack.reach(middle, rule.stretch(), Combination.SUM);
     return Math.abs(ceiling - reach - middle)
@@ -308,9 +308,7 @@ int cell, double ceiling, Slack slack, Rule rule) {
     double peak = tallies.peak(number);
     int cell = Double.isNaN(peak) ? Rows.ABSENT : values.find(number, KeyTable.NONE);
     return values.possibly(cell) > 0
-        && (combinationOf(number).direction() > 0
-            ? peak > values.hi(cell)
-            : peak < values.lo(cell))
+        && (combinationOf(number).direction() > 0 ? peak > values.hi(cell) : peak < values.lo(cell))
         && !layout.rule(number).slackOf(Key.NONE).roams(peak, peak);
   }
 
@@ -323,7 +321,8 @@ int cell, double ceiling, Slack slack, Rule rule) {
     int bits = RowCodec.COARSEST_BITS;
     for (int cell = rows.start(number); cell < rows.end(number) && bits < most; cell++) {
       double size = Math.max(-rows.lo(cell), rows.hi(cell));
-      double slack = slacks.of(rows.key(cell), rule.others()).reach(size, rule.stretch(), combination);
+      double slack =
+          slacks.of(rows.key(cell), rule.others()).reach(size, rule.stretch(), combination);
       bits = Math.max(bits, Math.getExponent(size) - Math.getExponent(slack) + SPARE_BITS);
     }
     return Math.min(bits, most);

@@ -15,8 +15,6 @@ import io.leeway.relay.evidence.InstantReports;
 import io.leeway.relay.evidence.TrueTallies;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +32,7 @@ final class InstantDigests {
   private final Forecasts forecasts;
   private final boolean isBeat;
   private final int sources;
-  
+
   /** By number, what each subject has been probed with. */
   private @Nullable Request[] requests = {};
 
@@ -60,8 +58,12 @@ final class InstantDigests {
     for (Probe.Request request : probe.requests()) {
       Subject subject = layout.subject(request.number());
       WireReader.require(subject != null, "an unknown subject");
-      Listing earlier = covered[request.number()] == null ? requestedListing(request.number()) : null;
-      requests[request.number()] = new Request(requireNonNull(subject), earlier == null ? request.listing() : earlier.and(request.listing()));
+      Listing earlier =
+          covered[request.number()] == null ? requestedListing(request.number()) : null;
+      requests[request.number()] =
+          new Request(
+              requireNonNull(subject),
+              earlier == null ? request.listing() : earlier.and(request.listing()));
       covered[request.number()] = null;
     }
   }

@@ -1,19 +1,14 @@
 package io.leeway.relay;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.Combination;
-import io.leeway.model.keyed.Question;
 import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +37,9 @@ final class ScaleFactors {
     Ratios[] byQuestion = new Ratios[layout.questions()];
     Rows centres = layout.centres();
     for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
-      if (layout.question(number).combination() == Combination.SUM && !layout.isExact(number) && centres.size(number) > 0) {
+      if (layout.question(number).combination() == Combination.SUM
+          && !layout.isExact(number)
+          && centres.size(number) > 0) {
         int question = layout.questionNumber(number);
         if (byQuestion[question] == null) {
           byQuestion[question] = new Ratios(number, new DoubleArrayList());
@@ -50,7 +47,8 @@ final class ScaleFactors {
         addRatio(centres, truth.values(), number, byQuestion[question].values());
       }
     }
-    return Arrays.stream(byQuestion).filter(Objects::nonNull)
+    return Arrays.stream(byQuestion)
+        .filter(Objects::nonNull)
         .map(ScaleFactors::factorOf)
         .filter(Objects::nonNull)
         .toList();

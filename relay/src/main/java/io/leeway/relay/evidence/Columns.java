@@ -1,11 +1,5 @@
 package io.leeway.relay.evidence;
 
-import java.util.Collections;
-import java.util.IdentityHashMap;
-
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.stream.IntStream;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -17,25 +11,27 @@ import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
-import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.Key;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +75,10 @@ public final class Columns {
         return;
       }
       boolean defers = standsForGauge || columns.get(index).screen() != null;
-      BitSet dealtWith = defers ? deferred.computeIfAbsent(index, (int first) -> new BitSet()) : orderedByColumn.get(index);
+      BitSet dealtWith =
+          defers
+              ? deferred.computeIfAbsent(index, (int first) -> new BitSet())
+              : orderedByColumn.get(index);
       fresh.clear();
       fresh.or(chosen);
       fresh.andNot(dealtWith);
@@ -113,7 +112,10 @@ public final class Columns {
   private final int mostPerSource;
   private final int[] subjectsByColumn;
 
-  /** By source, how many columns it is to evaluate. Every report asks, so they are kept in one array. */
+  /**
+   * By source, how many columns it is to evaluate. Every report asks, so they are kept in one
+   * array.
+   */
   private final int[] orderedCounts;
 
   /** By source, the sum of the ids of those columns. */
@@ -210,7 +212,8 @@ public final class Columns {
 
   /** Returns the expressions that a source's agent is to evaluate, the oldest first. */
   public List<EncodedExpression> orderedOf(int source) {
-    return IntStream.range(0, columns.size()).filter(column -> orderedByColumn.get(column).get(source))
+    return IntStream.range(0, columns.size())
+        .filter(column -> orderedByColumn.get(column).get(source))
         .mapToObj(column -> columns.get(column).encoded())
         .toList();
   }
@@ -244,7 +247,10 @@ public final class Columns {
     return !overflowing.isEmpty();
   }
 
-  /** Returns the subjects' numbers by their columns, and then the oldest first. The caller must not change them. */
+  /**
+   * Returns the subjects' numbers by their columns, and then the oldest first. The caller must not
+   * change them.
+   */
   int[] subjectsByColumn() {
     return subjectsByColumn;
   }
@@ -293,7 +299,10 @@ public final class Columns {
     return screen == null ? NONE : indexOf(screen.id());
   }
 
-  /** Goes through the subjects, the oldest first. Those that have no variants share their question's choice. */
+  /**
+   * Goes through the subjects, the oldest first. Those that have no variants share their question's
+   * choice.
+   */
   private Wishes wishesOf(Layout layout, @Nullable Columns earlier) {
     Wishes wishes = new Wishes();
     Choice[][] byQuestion = new Choice[layout.questions()][];
@@ -311,7 +320,9 @@ public final class Columns {
       choicesBySubject[number] = choices;
       notePicks(choices, layout.listing(number));
       boolean isOfGauge = !columns.get(columnOf(number)).isEvaluatedByAgents();
-      memberBytes += (long) subject.sources().size() * (isOfGauge ? BYTES_PER_MEMBER_OF_A_GAUGE : Integer.BYTES);
+      memberBytes +=
+          (long) subject.sources().size()
+              * (isOfGauge ? BYTES_PER_MEMBER_OF_A_GAUGE : Integer.BYTES);
       if (!isOfGauge || !isUsual) {
         int group = layout.groupNumber(number);
         groups[group] = groups[group] == null ? setOf(subject.sources()) : groups[group];
@@ -329,7 +340,10 @@ public final class Columns {
 
   private void notePicks(Choice[] choices, Listing listing) {
     for (int index = 0; index < choices.length && isPicked(listing); index++) {
-      picks.computeIfAbsent(choices[index].column, first -> Collections.newSetFromMap(new IdentityHashMap<>())).add(listing);
+      picks
+          .computeIfAbsent(
+              choices[index].column, first -> Collections.newSetFromMap(new IdentityHashMap<>()))
+          .add(listing);
     }
   }
 

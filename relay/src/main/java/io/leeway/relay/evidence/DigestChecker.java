@@ -1,7 +1,5 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.link.evidence.Tallies;
-
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -12,6 +10,7 @@ import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Updates;
 import io.leeway.model.formula.CellWriter;
 import io.leeway.model.keyed.Listing;
@@ -64,7 +63,8 @@ public final class DigestChecker {
     this.layout = layout;
     this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources());
     this.columns =
-        new Columns(layout, assignment.sources().size(), budget, earlier == null ? null : earlier.columns);
+        new Columns(
+            layout, assignment.sources().size(), budget, earlier == null ? null : earlier.columns);
     this.lastValues = earlier == null ? new LastValues(assignment, budget) : earlier.lastValues;
     List<Key> servers = assignment.sources().stream().map(source -> Key.of(source.id())).toList();
     this.kept =
@@ -150,8 +150,7 @@ public final class DigestChecker {
     proposal.addUpdates(space.updates);
     boolean isBeat = assignment.timetable().isBeat(reports.instantUs());
     BitSet covered = truth.numbers();
-    Digest.Changes changes =
-        layout.apply(factors, space.updates, isBeat, covered, space.claims);
+    Digest.Changes changes = layout.apply(factors, space.updates, isBeat, covered, space.claims);
     for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
       Tallies claims = space.claims.subject(number) == null ? layout.filters(number) : space.claims;
       covered.set(number, claims.contains(number, truth.all(), space.index));

@@ -1,11 +1,8 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.link.evidence.Layout;
-import io.leeway.model.keyed.Question;
-
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.UnknownSources;
 import io.leeway.model.formula.CellWriter;
 import io.leeway.model.formula.HistogramCells;
@@ -13,6 +10,7 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
@@ -93,8 +91,8 @@ final class Folder {
   }
 
   /**
-   * Writes a subject's tally. It gives up,
-   * and returns false, if the table of keys comes to take more than so many bytes.
+   * Writes a subject's tally. It gives up, and returns false, if the table of keys comes to take
+   * more than so many bytes.
    */
   boolean fold(int number, Listing served, long mostKeyBytes) {
     Question question = layout.question(number);
@@ -115,7 +113,8 @@ final class Folder {
     } else {
       writeCells(number, sum, requireNonNull(question.histogramQuantile()), members.size());
     }
-    space.truth.put(number, requireNonNull(layout.subject(number)), takeUnknown(), extraSeries, peak, true);
+    space.truth.put(
+        number, requireNonNull(layout.subject(number)), takeUnknown(), extraSeries, peak, true);
     return true;
   }
 
@@ -137,7 +136,8 @@ final class Folder {
   }
 
   /** Nearly every member of a sum has a plain reading, to which none of the special cases apply. */
-  private boolean addAll(Positions members, Columns.Choice[] choices, LastValues.OfQuestion last, long mostKeyBytes) {
+  private boolean addAll(
+      Positions members, Columns.Choice[] choices, LastValues.OfQuestion last, long mostKeyBytes) {
     boolean mayBePlain = combination == Combination.SUM && choices.length == 1;
     int column = choices[0].column();
     for (int member = 0; member < members.size(); member++) {
@@ -219,7 +219,10 @@ final class Folder {
   private @Nullable Unknown addSeries(
       int source, Columns.Choice choice, LastValues.OfQuestion last) {
     int reading = readings.find(source, choice.column());
-    boolean isPicked = Columns.isPicked(listing) && !combination.keepsServersApart() && combination != Combination.DISTRIBUTION;
+    boolean isPicked =
+        Columns.isPicked(listing)
+            && !combination.keepsServersApart()
+            && combination != Combination.DISTRIBUTION;
     boolean isSharded = isPicked && !choice.standsForGauge() && ZoneReadings.overflows(reading);
     if (isPicked) {
       columns.noteOverflow(source, columns.get(choice.column()).encoded().id(), isSharded);
@@ -369,7 +372,8 @@ final class Folder {
     if (KeyedSummary.weightOf(cells, 0) <= KeyedSummary.MAX_WEIGHT) {
       space.truth.values().copy(cells, 0, number);
     } else {
-      HistogramCells.fit(KeyedSummary.of(cells, 0), q, listing.wanted()).copyTo(space.truth.values(), number);
+      HistogramCells.fit(KeyedSummary.of(cells, 0), q, listing.wanted())
+          .copyTo(space.truth.values(), number);
     }
   }
 

@@ -1,7 +1,5 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.protocol.keyed.ReadingsDecoder;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
@@ -10,6 +8,7 @@ import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.Reading;
+import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.number.Range;
 import java.util.BitSet;
 import java.util.List;

@@ -1,7 +1,5 @@
 package io.leeway.relay.evidence;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Recall;

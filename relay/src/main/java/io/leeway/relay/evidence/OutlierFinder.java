@@ -1,7 +1,5 @@
 package io.leeway.relay.evidence;
 
-import java.util.stream.IntStream;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
@@ -19,6 +17,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Finds the sources whose value of a server expression is one that their assumed ranges rule out.
@@ -70,7 +69,10 @@ final class OutlierFinder {
     }
     watched.values().removeIf(List::isEmpty);
     checks.keySet().removeIf(one -> !watched.containsKey(one.column()));
-    watchedColumns = IntStream.range(0, columns.size()).filter(index -> watched.containsKey(columns.get(index))).toArray();
+    watchedColumns =
+        IntStream.range(0, columns.size())
+            .filter(index -> watched.containsKey(columns.get(index)))
+            .toArray();
   }
 
   /** Returns the indexes of the columns whose values are to be inspected. */

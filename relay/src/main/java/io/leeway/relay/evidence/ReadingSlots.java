@@ -4,8 +4,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Numbers each pair of a column and a source that is asked for it. A column's numbers follow one another, so its readings lie together
- * in memory.
+ * Numbers each pair of a column and a source that is asked for it. A column's numbers follow one
+ * another, so its readings lie together in memory.
  */
 final class ReadingSlots {
   /** The number of every pair that is not asked for. */

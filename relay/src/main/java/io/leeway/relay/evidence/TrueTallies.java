@@ -1,8 +1,5 @@
 package io.leeway.relay.evidence;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.leeway.protocol.number.Range;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -17,12 +14,12 @@ import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +41,6 @@ public final class TrueTallies {
   /** By number, which of a tally's keys are to be listed. */
   private final @Nullable Listing[] listings;
 
-
   /** By token, how much each of its subjects may list, or null if there is room for all. */
   private final @Nullable Int2IntMap mostWeights;
 
@@ -65,7 +61,8 @@ public final class TrueTallies {
     space.truth.clear(inputs.keys());
     space.readings.begin(inputs);
     Folder folder = new Folder(space, inputs, layout, session);
-    // The subjects of one column are folded together, while its readings are in the processor's cache.
+    // The subjects of one column are folded together, while its readings are in the processor's
+    // cache.
     IntArrayList byColumn = space.numbers;
     byColumn.clear();
     for (int number : inputs.columns().subjectsByColumn()) {
@@ -79,7 +76,8 @@ public final class TrueTallies {
     this.mostWeights = foldAll(folder, byColumn) <= MAX_WEIGHT ? null : shareWeights();
     for (int index = 0; index < byColumn.size(); index++) {
       int number = byColumn.getInt(index);
-      if (combinationOf(number) == Combination.DISTRIBUTION && weightOf(number) > mostWeight(number)) {
+      if (combinationOf(number) == Combination.DISTRIBUTION
+          && weightOf(number) > mostWeight(number)) {
         combinerOf(number).fitBins(mostWeight(number));
         space.combiner.writeAll(space.truth.values(), number);
       }
@@ -102,11 +100,16 @@ public final class TrueTallies {
   public void writeListed(int number, Rows into) {
     Rows values = all().values();
     Listing listing = requireNonNull(listings[number]);
-    boolean listsAll = values.size(number) <= listing.leaders() && values.rest(number) == Rows.ABSENT && listing.window().contains(Range.ALL) && KeyedSummary.weightOf(values, number) <= mostWeight(number);
+    boolean listsAll =
+        values.size(number) <= listing.leaders()
+            && values.rest(number) == Rows.ABSENT
+            && listing.window().contains(Range.ALL)
+            && KeyedSummary.weightOf(values, number) <= mostWeight(number);
     if (listsAll) {
       into.copy(values, number, number);
     } else {
-      combinerOf(number).write(listing, layout.wanted(number, listing), mostWeight(number), into, number);
+      combinerOf(number)
+          .write(listing, layout.wanted(number, listing), mostWeight(number), into, number);
     }
   }
 
@@ -137,7 +140,8 @@ public final class TrueTallies {
   }
 
   /**
-   * Once the keys fill their budget, each further subject may add an equal share of half as much. It returns the weight of all the tallies' keys.
+   * Once the keys fill their budget, each further subject may add an equal share of half as much.
+   * It returns the weight of all the tallies' keys.
    */
   private long foldAll(Folder folder, IntArrayList inOrder) {
     int mostCells = budget.cells();
@@ -164,15 +168,22 @@ public final class TrueTallies {
   /** Returns how much each token's subjects may list, or null if there is room for all. */
   private @Nullable Int2IntMap shareWeights() {
     int[] weights = numbers.stream().map(this::weightOf).toArray();
-    return FairShare.of(weights, MAX_WEIGHT) == FairShare.UNLIMITED ? null : FairShare.byToken(weights, numbers.stream().map(layout::token).toArray(), MAX_WEIGHT);
+    return FairShare.of(weights, MAX_WEIGHT) == FairShare.UNLIMITED
+        ? null
+        : FairShare.byToken(weights, numbers.stream().map(layout::token).toArray(), MAX_WEIGHT);
   }
 
-  /** Returns about how many bytes the keys of a subject's listing would take, if they were spelt out. */
+  /**
+   * Returns about how many bytes the keys of a subject's listing would take, if they were spelt
+   * out.
+   */
   private int weightOf(int number) {
     Rows values = space.truth.values();
     Listing listing = requireNonNull(listings[number]);
     long listed = Math.min(values.size(number), (long) listing.leaders() + listing.wanted().size());
-    return listed == 0 ? 0 : (int) (KeyedSummary.weightOf(values, number) * listed / values.size(number));
+    return listed == 0
+        ? 0
+        : (int) (KeyedSummary.weightOf(values, number) * listed / values.size(number));
   }
 
   /**
@@ -223,7 +234,6 @@ public final class TrueTallies {
         KeyedSummary.MAX_WEIGHT,
         mostWeights == null ? FairShare.UNLIMITED : mostWeights.get(layout.token(number)));
   }
-
 
   private Subject subject(int number) {
     return requireNonNull(layout.subject(number));

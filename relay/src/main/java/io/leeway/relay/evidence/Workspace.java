@@ -1,14 +1,13 @@
 package io.leeway.relay.evidence;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.leeway.protocol.keyed.PlainSums;
-
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.PlainSums;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * The arrays in which one digest is worked out. All the relays on a thread share them, so that they

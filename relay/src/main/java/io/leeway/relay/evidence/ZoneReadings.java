@@ -1,34 +1,37 @@
 package io.leeway.relay.evidence;
 
-import java.util.Arrays;
-import io.leeway.link.Assignment;
-import java.util.BitSet;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.model.roster.KeyValidator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.leeway.model.roster.Positions;
-import io.leeway.protocol.keyed.ReadingsDecoder;
-import io.leeway.protocol.keyed.Rows;
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
+import io.leeway.link.Assignment;
+import io.leeway.model.roster.KeyValidator;
+import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.ReadingsDecoder;
+import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
+import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The readings of server expressions that one digest needs. The subjects first {@linkplain #demand demand} them, and each report is then
- * {@linkplain #decodeAll decoded} once. A reading that has values is known by its {@linkplain ReadingSlots slot}, and a negative number stands for
- * the reason why a source has none.
+ * The readings of server expressions that one digest needs. The subjects first {@linkplain #demand
+ * demand} them, and each report is then {@linkplain #decodeAll decoded} once. A reading that has
+ * values is known by its {@linkplain ReadingSlots slot}, and a negative number stands for the
+ * reason why a source has none.
  *
  * <p>Decoded values take ten times the memory of a report. Once the zone's budget is spent they are
  * not kept, and are decoded again for each subject.
  */
 final class ZoneReadings {
-  /** The reading of a source that has shown by a {@linkplain Screens screen} that it has no series. */
+  /**
+   * The reading of a source that has shown by a {@linkplain Screens screen} that it has no series.
+   */
   private static final int NO_SERIES = ReadingSlots.NONE;
 
   private static final Unknown[] REASONS = Unknown.values();
@@ -108,8 +111,8 @@ final class ZoneReadings {
   }
 
   /**
-   * Decodes all that has been demanded, and cuts the largest demands on each source. After half of the zone's
-   * budget is spent, the sources have equal shares of the other half.
+   * Decodes all that has been demanded, and cuts the largest demands on each source. After half of
+   * the zone's budget is spent, the sources have equal shares of the other half.
    */
   void decodeAll(BitSet present) {
     int half = inputs().budget.values() / 2;
@@ -117,7 +120,10 @@ final class ZoneReadings {
     for (int source = present.nextSetBit(0); source >= 0; source = present.nextSetBit(source + 1)) {
       if (isDemandedOf[source]) {
         decode(source);
-        spent += shareOut(Math.min(MAX_VALUES_PER_SOURCE, spent < half ? half : half / present.cardinality()));
+        spent +=
+            shareOut(
+                Math.min(
+                    MAX_VALUES_PER_SOURCE, spent < half ? half : half / present.cardinality()));
       }
     }
   }
@@ -129,7 +135,10 @@ final class ZoneReadings {
     return state == LACKING ? inPlaceOf(source, column) : state < 0 ? state : slot;
   }
 
-  /** Returns a source's reading if it is a plain row of {@link #kept} that need not be {@linkplain #spend spent}, and else -1. */
+  /**
+   * Returns a source's reading if it is a plain row of {@link #kept} that need not be {@linkplain
+   * #spend spent}, and else -1.
+   */
   int findPlain(int source, int column) {
     int slot = slots.of(source, column);
     return fields[FIELDS * slot + STATE] == PLAIN ? slot : -1;
@@ -194,12 +203,17 @@ final class ZoneReadings {
     for (int column : inputs().outliers.watchedColumns()) {
       int reading = slots.of(source, column);
       if (fields[FIELDS * reading + STATE] > LACKING) {
-        inputs().outliers.inspect(source, columns.get(column), rowsOf(source, reading), rowOf(reading));
+        inputs()
+            .outliers
+            .inspect(source, columns.get(column), rowsOf(source, reading), rowOf(reading));
       }
     }
   }
 
-  /** Shares out so many values among the last report's readings, and returns how many they take. The first use of each is free. */
+  /**
+   * Shares out so many values among the last report's readings, and returns how many they take. The
+   * first use of each is free.
+   */
   private int shareOut(int most) {
     int share = FairShare.of(demands.elements(), 0, demands.size(), most);
     int spent = 0;

@@ -1,15 +1,18 @@
 package io.leeway.link.evidence;
 
-import java.util.function.IntUnaryOperator;
+import static io.leeway.protocol.wire.WireReader.require;
+
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import static io.leeway.protocol.wire.WireReader.require;
+import java.util.function.IntUnaryOperator;
 
 /**
- * A session's dictionary, by which its digests name their keys. A digest begins with how many names it takes to be known, and spells the keys that it adds. Each end
- * adds them as it applies the digest, so the two are always equal. A digest that knows only {@link Key#NONE} starts the dictionary afresh.
+ * A session's dictionary, by which its digests name their keys. A digest begins with how many names
+ * it takes to be known, and spells the keys that it adds. Each end adds them as it applies the
+ * digest, so the two are always equal. A digest that knows only {@link Key#NONE} starts the
+ * dictionary afresh.
  */
 public final class KeyNames {
   /** Both ends forget the names once a digest has left them taking more memory than this. */
@@ -46,7 +49,10 @@ public final class KeyNames {
     known = new KeyTable();
   }
 
-  /** Reads the start of a digest, and returns what gives each of its names a number in a table, or -1 if it is unknown. */
+  /**
+   * Reads the start of a digest, and returns what gives each of its names a number in a table, or
+   * -1 if it is unknown.
+   */
   IntUnaryOperator read(WireReader in, KeyTable keys) {
     int assumed = in.index();
     if (assumed == 1 && known.size() > 1) {

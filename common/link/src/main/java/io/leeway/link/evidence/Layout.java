@@ -10,23 +10,13 @@ import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.wire.Bytes;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +77,10 @@ public final class Layout {
       setGroup(given);
     }
 
-    /** Equal questions and groups share one object, which stays in the processor's cache through a beat. */
+    /**
+     * Equal questions and groups share one object, which stays in the processor's cache through a
+     * beat.
+     */
     void setGroup(Subject given) {
       groupNumber = groups.acquire(given.sources());
       members = groups.get(groupNumber);
@@ -102,7 +95,9 @@ public final class Layout {
     }
   }
 
-  /** All the layouts on a thread work in the same arrays, which so stay in the processor's cache. */
+  /**
+   * All the layouts on a thread work in the same arrays, which so stay in the processor's cache.
+   */
   private static final class Scratch {
     final RowIndex index = new RowIndex();
     final Slacks slacks = new Slacks();
@@ -187,8 +182,6 @@ public final class Layout {
     return oldestFirst.toIntArray();
   }
 
-
-
   /** Returns a negative number if it has no such subject. */
   public int numberOf(Subject subject) {
     return numbers.getOrDefault(subject, -1);
@@ -208,7 +201,9 @@ public final class Layout {
     return entry(number).members;
   }
 
-  /** Returns a number below {@link #questions} that just the subjects with the same question have. */
+  /**
+   * Returns a number below {@link #questions} that just the subjects with the same question have.
+   */
   public int questionNumber(int number) {
     return entry(number).questionNumber;
   }
@@ -252,18 +247,27 @@ public final class Layout {
     return entry(number).rule;
   }
 
-  /** Returns the slacks of a subject's rule. They last until another subject is worked on, or the table grows. */
+  /**
+   * Returns the slacks of a subject's rule. They last until another subject is worked on, or the
+   * table grows.
+   */
   public Slacks slacks(int number) {
     Entry entry = entry(number);
     if (entry.named == null) {
-      entry.named = entry.rule.named().isEmpty() ? Slacks.Named.NONE : new Slacks.Named(entry.rule.named(), keys);
+      entry.named =
+          entry.rule.named().isEmpty()
+              ? Slacks.Named.NONE
+              : new Slacks.Named(entry.rule.named(), keys);
     }
     Slacks slacks = SCRATCH.get().slacks;
     slacks.turnTo(entry.named, keys);
     return slacks;
   }
 
-  /** Returns the numbers of the keys that a listing of a subject wants. The caller must not change them. */
+  /**
+   * Returns the numbers of the keys that a listing of a subject wants. The caller must not change
+   * them.
+   */
   @SuppressWarnings("ReferenceEquality") // An equal listing only has its keys looked up again.
   public int[] wanted(int number, Listing listing) {
     Entry entry = entry(number);
@@ -289,12 +293,21 @@ public final class Layout {
     return centres;
   }
 
-  /** Returns tallies that have what a digest claims of this subject, if it covers it and has no update of it. */
+  /**
+   * Returns tallies that have what a digest claims of this subject, if it covers it and has no
+   * update of it.
+   */
   public Tallies filters(int number) {
     if (stale.get(number)) {
       stale.clear(number);
       Entry entry = entry(number);
-      entry.rule.writeFilters(centres, number, entry.question.combination(), entry.members.size(), slacks(number), filters.values());
+      entry.rule.writeFilters(
+          centres,
+          number,
+          entry.question.combination(),
+          entry.members.size(),
+          slacks(number),
+          filters.values());
       boolean isSharp = entry.isExact && !entry.lacksBuckets && !isAnyRounded(centres, number);
       filters.put(number, entry.subject, entry.unknown, entry.extraSeries, Double.NaN, isSharp);
     }
@@ -352,9 +365,7 @@ public final class Layout {
     plan.added()
         .forEach(
             added ->
-                add(
-                    added.number(),
-                    new Entry(added.subject(), plan.sinceUs(), added.token())));
+                add(added.number(), new Entry(added.subject(), plan.sinceUs(), added.token())));
     for (Plan.NewRule changed : plan.rules()) {
       Entry entry = entry(changed.number());
       entry.setRule(changed.replacing(entry.rule));
@@ -387,7 +398,8 @@ public final class Layout {
    * it covers.
    */
   public void apply(Digest.Changes changes, BitSet covered, Listener listener, Tallies claims) {
-    int told = apply(changes.factors(), changes.updates(), changes.recentres(), covered, listener, claims);
+    int told =
+        apply(changes.factors(), changes.updates(), changes.recentres(), covered, listener, claims);
     require(told == changes.groups(), "a digest miscounts its groups");
     for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
       if (claims.subject(number) == null) {
@@ -399,10 +411,16 @@ public final class Layout {
   }
 
   /**
-   * Does the same for a digest that is being made, from the very bytes that will be sent, and returns its changes. The claims have only the subjects that it updates, since
-   * it claims the {@link #filters} of the others.
+   * Does the same for a digest that is being made, from the very bytes that will be sent, and
+   * returns its changes. The claims have only the subjects that it updates, since it claims the
+   * {@link #filters} of the others.
    */
-  public Digest.Changes apply(List<Digest.ScaleFactor> factors, Updates proposed, boolean recentres, BitSet covered, Tallies claims) {
+  public Digest.Changes apply(
+      List<Digest.ScaleFactor> factors,
+      Updates proposed,
+      boolean recentres,
+      BitSet covered,
+      Tallies claims) {
     Bytes encoded = proposed.encode(names);
     int told = apply(factors, encoded, recentres, covered, Listener.NONE, claims);
     return new Digest.Changes(plans, factors, encoded, recentres, told);
@@ -490,8 +508,7 @@ public final class Layout {
         switch (kind) {
           case CHANGES -> filters.isSharp(number);
           case WHOLE ->
-              !entry.lacksBuckets
-                  && (entry.isExact || !isAnyRounded(updates.values(), number));
+              !entry.lacksBuckets && (entry.isExact || !isAnyRounded(updates.values(), number));
           case PROBED -> true;
         };
     claims.put(
@@ -578,8 +595,6 @@ public final class Layout {
     }
     return false;
   }
-
-
 
   private void add(int number, Entry entry) {
     require(number < MAX_SUBJECTS && subject(number) == null, "a subject's number is taken");

@@ -6,10 +6,8 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How closely a relay is to follow a subject's cells. Any rule gives true answers.
@@ -35,7 +33,6 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing, Stretch
     return named.isEmpty() ? others : named.getOrDefault(key, others);
   }
 
-
   public Rule with(Stretch other) {
     return new Rule(named, others, listing, other);
   }
@@ -52,9 +49,12 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing, Stretch
   }
 
   /** Writes the filters of a subject's cells. Both ends of a link work them out here. */
-  void writeFilters(Rows centres, int number, Combination combination, int members, Slacks slacks, Rows filters) {
+  void writeFilters(
+      Rows centres, int number, Combination combination, int members, Slacks slacks, Rows filters) {
     for (int cell = centres.start(number), end = centres.end(number); cell < end; cell++) {
-      slacks.of(centres.key(cell), others).addFilter(centres, cell, combination, members, stretch, filters);
+      slacks
+          .of(centres.key(cell), others)
+          .addFilter(centres, cell, combination, members, stretch, filters);
     }
     Slack.Band band = others.band();
     if (band == null) {

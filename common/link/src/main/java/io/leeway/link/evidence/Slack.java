@@ -18,8 +18,12 @@ import org.jspecify.annotations.Nullable;
 public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
   public static final Slack NONE = new Slack(HalfWidth.NONE, null);
 
-  /** All rules share the slacks that have only a weight, which so stay in the processor's cache. Threads may race to make one. */
-  private static final @Nullable Slack[] BY_WEIGHT = new Slack[Stretch.shortened(Float.MAX_VALUE) + 1];
+  /**
+   * All rules share the slacks that have only a weight, which so stay in the processor's cache.
+   * Threads may race to make one.
+   */
+  private static final @Nullable Slack[] BY_WEIGHT =
+      new Slack[Stretch.shortened(Float.MAX_VALUE) + 1];
 
   /** A centre that is no wider than this share of its value is wide only through rounding. */
   private static final double ROUNDING = 0x1p-12;
@@ -90,7 +94,9 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
   /** Returns how far a filter reaches. A sum's cell may rise by its band's ceiling besides. */
   public double reach(double centre, Stretch stretch, Combination combination) {
     double reach = halfWidth.at(centre) + (weight == 0 ? 0 : weight * stretch.at(centre));
-    return band != null && combination.adds() && band.filter.hi() > 0 ? reach + band.filter.hi() : reach;
+    return band != null && combination.adds() && band.filter.hi() > 0
+        ? reach + band.filter.hi()
+        : reach;
   }
 
   boolean isExact(Stretch stretch) {
@@ -123,7 +129,8 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
    * or the answer would stay wide after the doubt had passed. Only an exact filter says how many of
    * the servers have the key.
    */
-  void addFilter(Rows centres, int cell, Combination combination, int members, Stretch stretch, Rows filters) {
+  void addFilter(
+      Rows centres, int cell, Combination combination, int members, Stretch stretch, Rows filters) {
     int key = centres.key(cell);
     int holders = centres.possibly(cell);
     double centreLo = centres.lo(cell);

@@ -1,11 +1,14 @@
 package io.leeway.link.evidence;
 
-import java.util.Arrays;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
+import java.util.Arrays;
 import java.util.Map;
 
-/** Finds the slacks of one rule after another by the numbers of their keys, so that no labels are compared. */
+/**
+ * Finds the slacks of one rule after another by the numbers of their keys, so that no labels are
+ * compared.
+ */
 public final class Slacks {
   /** The keys that a rule names, by their numbers in a table, and their slacks. */
   static final class Named {

@@ -3,7 +3,6 @@ package io.leeway.link.evidence;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
@@ -13,7 +12,6 @@ import io.leeway.protocol.wire.WireWriter;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -60,7 +58,6 @@ public final class Updates {
   private final IntArrayList bits = new IntArrayList();
   private final IntArrayList leans = new IntArrayList();
   private final BitSet keepingCentres = new BitSet();
-
 
   private final WireWriter body = new WireWriter();
   private final WireWriter whole = new WireWriter();
@@ -146,7 +143,8 @@ public final class Updates {
   }
 
   /**
-   * Encodes as many as one digest has room for, and leaves out the largest. Values are rounded outwards.
+   * Encodes as many as one digest has room for, and leaves out the largest. Values are rounded
+   * outwards.
    */
   public Bytes encode(KeyNames names) {
     BitSet leftOut = beyondRoom();
@@ -174,15 +172,16 @@ public final class Updates {
     encoded.decode(MAX_ELEMENTS, in -> read(in, names.read(in, keys), subjects));
   }
 
-
-
   private BitSet beyondRoom() {
     BitSet leftOut = new BitSet();
     long most = 0;
     for (int index = 0; index < size(); index++) {
       most += 1 + KeyedSummary.weightOf(values, number(index)) + countUnknown(index);
     }
-    long elements = most <= MAX_ELEMENTS ? most : IntStream.range(0, size()).mapToLong(this::countElements).sum();
+    long elements =
+        most <= MAX_ELEMENTS
+            ? most
+            : IntStream.range(0, size()).mapToLong(this::countElements).sum();
     if (elements > MAX_ELEMENTS) {
       long[] counts = IntStream.range(0, size()).mapToLong(this::countElements).toArray();
       int[] rising = IntStream.range(0, size()).toArray();

@@ -1,16 +1,16 @@
 package io.leeway.link.evidence;
 
-import io.leeway.protocol.wire.Bytes;
-import java.util.stream.IntStream;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyTable;
-import java.util.List;
-import io.leeway.protocol.keyed.RowCodec;
-import io.leeway.protocol.keyed.Rows;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.RowCodec;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.wire.Bytes;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class KeyNamesTest {
   private final KeyNames atRelay = new KeyNames();

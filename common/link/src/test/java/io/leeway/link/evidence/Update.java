@@ -1,14 +1,13 @@
 package io.leeway.link.evidence;
 
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.wire.WireReader;
-import io.leeway.protocol.wire.WireWriter;
-
 import io.leeway.link.evidence.Updates.Kind;
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -47,7 +46,10 @@ public record Update(
     this(number, kind, values, unknown, 0, peak, bits);
   }
 
-  /** Encodes one digest's updates, which must be in order of number. The digest starts a new dictionary. */
+  /**
+   * Encodes one digest's updates, which must be in order of number. The digest starts a new
+   * dictionary.
+   */
   public static Bytes encode(List<Update> updates) {
     Updates flat = new Updates(new KeyTable());
     updates.forEach(update -> update.addTo(flat));
@@ -57,9 +59,15 @@ public record Update(
   /** Decodes one digest by itself. A key that an earlier digest spelt is replaced by its number. */
   public static List<Update> decode(Bytes encoded) {
     Updates flat = new Updates(new KeyTable());
-    List<Key> earlier = IntStream.range(1, WireReader.ofTrusted(encoded.toArray()).index() % MAX_NAMES).mapToObj(name -> Key.of("#" + name)).toList();
+    List<Key> earlier =
+        IntStream.range(1, WireReader.ofTrusted(encoded.toArray()).index() % MAX_NAMES)
+            .mapToObj(name -> Key.of("#" + name))
+            .toList();
     KeyNames names = new KeyNames();
-    names.read(WireReader.ofTrusted(new WireWriter().unsigned(1).list(earlier, Key::writeFrontCoded).toBytes()), new KeyTable());
+    names.read(
+        WireReader.ofTrusted(
+            new WireWriter().unsigned(1).list(earlier, Key::writeFrontCoded).toBytes()),
+        new KeyTable());
     flat.decode(encoded, names, new KeyTable(), Layout.MAX_SUBJECTS);
     return IntStream.range(0, flat.size()).mapToObj(index -> of(flat, index)).toList();
   }

@@ -1,13 +1,12 @@
 package io.leeway.model.keyed;
 
-import org.jspecify.annotations.Nullable;
-
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the values of different servers, key by key. Relays, coordinators and the merge all use
@@ -99,7 +98,6 @@ public final class Combiner {
     return totals.size();
   }
 
-
   /** Returns about how many bytes a listing's row would take, with its keys spelt out. */
   public int weight(Listing listing) {
     long listed = Math.min(size(), (long) listing.leaders() + listing.wanted().size());
@@ -131,7 +129,8 @@ public final class Combiner {
   }
 
   /** Does the same, given the numbers of the keys that the listing wants, if they are known. */
-  public void write(Listing listing, int @Nullable [] wantedKeys, int mostWeight, Rows into, int row) {
+  public void write(
+      Listing listing, int @Nullable [] wantedKeys, int mostWeight, Rows into, int row) {
     fitBins(mostWeight);
     int room = Math.min(mostWeight, KeyedSummary.MAX_WEIGHT);
     boolean leavesOut =

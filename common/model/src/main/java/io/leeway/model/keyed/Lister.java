@@ -1,7 +1,5 @@
 package io.leeway.model.keyed;
 
-import org.jspecify.annotations.Nullable;
-
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
@@ -11,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.BitSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the totals that a {@link Listing} asks for, and bounds the others together. */
 final class Lister {
@@ -59,7 +58,12 @@ final class Lister {
     KeyTable keys = totals.keys();
     boolean mayOpen = !totals.combination().keepsServersApart();
     if (wantedKeys == null) {
-    listing.wanted().forEach(key -> wanted.set(mayOpen ? totals.slotOf(keys.numberOf(key)) : totals.find(keys.find(key))));
+      listing
+          .wanted()
+          .forEach(
+              key ->
+                  wanted.set(
+                      mayOpen ? totals.slotOf(keys.numberOf(key)) : totals.find(keys.find(key))));
     } else {
       for (int key : wantedKeys) {
         wanted.set(mayOpen ? totals.slotOf(key) : totals.find(key));

@@ -1,12 +1,12 @@
 package io.leeway.protocol.keyed;
 
-import java.util.Arrays;
 import io.leeway.protocol.number.Range;
+import java.util.Arrays;
 
 /**
- * Adds up the servers' values that are {@linkplain RowCodec#readNamed plain}. Nearly all are, and whether a key is new or a sum is exact cannot be predicted, so the loop has
- * no branch on either. It keeps the exact error of each addition, and widens the sum by them at the
- * end.
+ * Adds up the servers' values that are {@linkplain RowCodec#readNamed plain}. Nearly all are, and
+ * whether a key is new or a sum is exact cannot be predicted, so the loop has no branch on either.
+ * It keeps the exact error of each addition, and widens the sum by them at the end.
  */
 public final class PlainSums {
   /* These are the fields of a key. All are zero until it has a value. */

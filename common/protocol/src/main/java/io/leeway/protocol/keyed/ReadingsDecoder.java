@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,7 +226,6 @@ public final class ReadingsDecoder {
     private final Rows into;
     private final Sink sink;
 
-
     Reader(SpeltKeys names, Rows into, Sink sink) {
       this.names = names;
       this.table = into.keys();
@@ -252,7 +250,10 @@ public final class ReadingsDecoder {
       into.discard();
     }
 
-    /** Gives the cells from one on their keys' numbers, and returns what is wrong with those, if anything. */
+    /**
+     * Gives the cells from one on their keys' numbers, and returns what is wrong with those, if
+     * anything.
+     */
     private @Nullable Unknown numberKeys(int first) {
       Object given = sink.testOfKeys();
       Object test = given == null ? NO_TEST : given;

@@ -85,7 +85,9 @@ public final class RowCodec {
   }
 
   /**
-   * Adds cells that have the writer's names for keys, which the caller must replace. It returns whether the values are all <i>plain</i>: each is certainly of one server, and far from overflowing.
+   * Adds cells that have the writer's names for keys, which the caller must replace. It returns
+   * whether the values are all <i>plain</i>: each is certainly of one server, and far from
+   * overflowing.
    *
    * @param names how many names there are
    */

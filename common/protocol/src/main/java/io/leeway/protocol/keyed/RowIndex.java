@@ -2,7 +2,10 @@ package io.leeway.protocol.keyed;
 
 /** Finds the cells of one row by their keys. It serves row after row without being cleared. */
 public final class RowIndex {
-  /** By key, {@link #base} plus how far its cell is from the row's end. Earlier rows' entries are no more than the base. */
+  /**
+   * By key, {@link #base} plus how far its cell is from the row's end. Earlier rows' entries are no
+   * more than the base.
+   */
   private int[] places = {};
 
   /** By how far they are from the row's end, the cells that have been matched. */

@@ -195,15 +195,24 @@ public final class Rows {
     }
     KeyedValue.check(lo, hi, surely, possibly);
     // Adding zero turns -0.0 into 0.0.
-    setValid(cell, lo > Double.MAX_VALUE ? Double.MAX_VALUE : lo + 0.0, hi < -Double.MAX_VALUE ? -Double.MAX_VALUE : hi + 0.0, surely, possibly);
+    setValid(
+        cell,
+        lo > Double.MAX_VALUE ? Double.MAX_VALUE : lo + 0.0,
+        hi < -Double.MAX_VALUE ? -Double.MAX_VALUE : hi + 0.0,
+        surely,
+        possibly);
   }
 
   /** Gives a cell the value of another, and leaves its key. */
   public void set(int cell, Rows from, int fromCell) {
-    setValid(cell, from.lo(fromCell), from.hi(fromCell), from.surely(fromCell), from.possibly(fromCell));
+    setValid(
+        cell, from.lo(fromCell), from.hi(fromCell), from.surely(fromCell), from.possibly(fromCell));
   }
 
-  /** Drops one of the cells that have been added since the last row. The last of them takes its place. */
+  /**
+   * Drops one of the cells that have been added since the last row. The last of them takes its
+   * place.
+   */
   public void drop(int cell) {
     move(this, --nextCell, cell, 1);
   }
@@ -311,8 +320,8 @@ public final class Rows {
       setKey(cell, from.key(fromCell));
       set(cell, from, fromCell);
     } else if (length > 1) {
-    System.arraycopy(from.ends, 2 * fromCell, ends, 2 * cell, 2 * length);
-    System.arraycopy(from.counts, 3 * fromCell, counts, 3 * cell, 3 * length);
+      System.arraycopy(from.ends, 2 * fromCell, ends, 2 * cell, 2 * length);
+      System.arraycopy(from.counts, 3 * fromCell, counts, 3 * cell, 3 * length);
     }
   }
 

@@ -82,7 +82,8 @@ final class SpeltKeys {
   }
 
   /**
-   * Gives the cells from one on their keys' numbers in place of their names, for as long as the keys have passed a test, and no other since. It returns the first cell that it has left.
+   * Gives the cells from one on their keys' numbers in place of their names, for as long as the
+   * keys have passed a test, and no other since. It returns the first cell that it has left.
    */
   int numberPassed(Rows rows, int first, Object test) {
     int cell = first;

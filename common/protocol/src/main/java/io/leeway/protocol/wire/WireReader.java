@@ -1,11 +1,11 @@
 package io.leeway.protocol.wire;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,8 +26,10 @@ public final class WireReader {
 
   private static final byte[] NO_TEXT = {};
 
-  private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle FLOATS = MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle FLOATS =
+      MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.BIG_ENDIAN);
 
   /* A buffer's own checks would take as long as the decoding, so its array is read directly. */
   private final byte[] bytes;
@@ -35,14 +37,14 @@ public final class WireReader {
   private final int limit;
   private int next;
 
-
   private int elementsLeft;
   private final List<Object> sharedItems = new ArrayList<>();
   private byte[] lastFrontCoded = NO_TEXT;
   private int lastLength;
 
   private WireReader(ByteBuffer given, int maxElements) {
-    ByteBuffer buffer = given.hasArray() ? given : ByteBuffer.allocate(given.remaining()).put(given).flip();
+    ByteBuffer buffer =
+        given.hasArray() ? given : ByteBuffer.allocate(given.remaining()).put(given).flip();
     this.bytes = buffer.array();
     this.origin = buffer.arrayOffset();
     this.limit = origin + buffer.limit();

@@ -1,7 +1,5 @@
 package io.leeway.simulation.evidence;
 
-import io.leeway.link.evidence.KeyNames;
-
 import static io.leeway.simulation.evidence.RandomZone.KEYED;
 import static io.leeway.simulation.evidence.RandomZone.ROSTER;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,7 @@ import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.KeyNames;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.Subject;

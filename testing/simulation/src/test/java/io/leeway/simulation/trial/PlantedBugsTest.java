@@ -583,7 +583,7 @@ reports[source] = said = new SourceReport(
               entry(
                   Bug.A_VALUE_HEARD_ABOVE_ITS_LIMIT_IS_ASSUMED_BELOW_IT_ONCE_MISSING,
                   new RareCases.DeathAboveALimit()),
-entry(Bug.A_KEYS_NAME_OUTLASTS_ITS_SESSIONS_DICTIONARY, new RenewedKeys()),
+              entry(Bug.A_KEYS_NAME_OUTLASTS_ITS_SESSIONS_DICTIONARY, new RenewedKeys()),
               entry(Bug.A_SUM_WITH_A_HUGE_VALUE_IS_CLOSED, new RareCases.OverflowingSum()),
               entry(
                   Bug.RETIREMENTS_ARE_LIMITED_ONLY_AT_A_TIME,
