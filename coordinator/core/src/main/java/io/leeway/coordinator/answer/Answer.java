@@ -130,6 +130,11 @@ public record Answer(
     return result.status();
   }
 
+  /** Returns whether it meets its bound, with no more members missing than its query tolerates. */
+  public boolean mayBeActedOn() {
+    return result.actOn() != null;
+  }
+
   public @Nullable Range range() {
     return result.range();
   }

@@ -79,10 +79,10 @@ public final class LatestAnswers {
     return answer != null && isCurrent(answer, query, nowUs) ? answer : null;
   }
 
-  /** Whether the query's latest answer, however old, is widened or unavailable. */
+  /** Whether the query's latest answer, however old, may not be acted on. */
   public boolean fellShort(String query) {
     Answer last = latest.get(query);
-    return last != null && last.status() != Status.BOUNDED;
+    return last != null && !last.mayBeActedOn();
   }
 
   /**

@@ -55,14 +55,12 @@ final class AnswerBuilder {
       Shortfall shortfall =
           isIn && batch.isConfirmed() && !isFinal ? Shortfall.of(group, batch, meter) : null;
       // No probe narrows sharp evidence, but another instant may do if the clocks were in doubt.
-      boolean mayImprove =
-          shortfall != null
-              && (!isSharp
-                  || (shortfall.kind() == Shortfall.Kind.TOO_WIDE
-                      && answer.reason() != null
-                      && answer.reason().isOfWidth()));
+      boolean mayImprove = shortfall != null && (!isSharp || isLostToWidth(answer, shortfall));
       if (shortfall != null && mayImprove) {
         note(shortfall, group);
+        if (isLostToWidth(answer, shortfall)) {
+          tooWide.addAll(group.terms());
+        }
         lenders.forEach(lender -> note(new Shortfall(shortfall.kind(), 0, false), lender));
       }
       narrowable |= mayImprove;
@@ -76,7 +74,7 @@ final class AnswerBuilder {
     return termResults;
   }
 
-  /** Whether a value that the term goes into had all its members, and still missed its bound. */
+  /** Whether a value that the term goes into had enough of its members, and still missed its bound. */
   boolean isTooWide(LiveTerm term) {
     return tooWide.contains(term);
   }
@@ -89,6 +87,17 @@ final class AnswerBuilder {
   /** Null unless probes of the term could better some value. */
   @Nullable ProbeTarget targetOf(LiveTerm term) {
     return targets.get(term);
+  }
+
+  /** Returns whether an answer that has enough of its members is too wide to be acted on. */
+  private static boolean isLostToWidth(Answer answer, Shortfall shortfall) {
+    if (answer.reason() != null && answer.reason().isOfWidth()) {
+      return shortfall.kind() == Shortfall.Kind.TOO_WIDE;
+    }
+    return shortfall.kind() != Shortfall.Kind.UNDECIDED
+        && answer.missing() > 0
+        && answer.result().coverage().tolerated()
+        && !answer.mayBeActedOn();
   }
 
   private List<LiveGroup> lendersTo(LiveGroup group) {

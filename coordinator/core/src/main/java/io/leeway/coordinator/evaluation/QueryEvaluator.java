@@ -358,7 +358,7 @@ public final class QueryEvaluator {
     } else if (isWorthDrafting(query)) {
       AnswerBuilder.Draft draft = draft(standing, groups.get(), builder);
       boolean bounded = draft.answer().status() == Status.BOUNDED;
-      if (!bounded && draft.narrowable() && awaitsARetry(query, pacing)) {
+      if (!draft.answer().mayBeActedOn() && draft.narrowable() && awaitsARetry(query, pacing)) {
         // The beat may close meanwhile, since the retry has a round of its own.
         narrowAgainAtUs = Math.min(narrowAgainAtUs, pacing.deadlineAtUs());
       } else if (mayWait && !bounded && awaitsAProbe(query, builder, pacing.nowUs())) {
@@ -439,10 +439,10 @@ public final class QueryEvaluator {
         && members.isAnyUnsummarised(query, roster);
   }
 
-  /** A retry gives a bounded answer or none, since the beat's own answer says what is wrong. */
+  /** A retry gives an answer to act on or none, since the beat's own answer says what is wrong. */
   private boolean mayGive(LiveQuery query, AnswerBuilder.Draft draft) {
     if (context.retries().isRetryOf(query, instantUs)) {
-      return draft.answer().status() == Status.BOUNDED;
+      return draft.answer().mayBeActedOn();
     }
     return draft.settled() || deadline.isEvidenceDue();
   }

@@ -93,7 +93,7 @@ final class TermTuner {
     }
     if (queries.isBeat()) {
       List<LiveQuery> tooWide =
-          result.missing() == 0 && builder.isTooWide(term)
+          builder.isTooWide(term)
               ? context.retries().worthTrying(queue.tooWideAmong(term.groups()))
               : List.of();
       maybeRetry(term, result, tooWide);

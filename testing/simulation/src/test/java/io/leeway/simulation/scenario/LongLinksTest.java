@@ -232,6 +232,21 @@ class LongLinksTest {
         .containsAll(scene.world.coordinators());
   }
 
+  @Test
+  void suchAJumpCostsNoAnswerWhileAToleratedMemberIsMissing() {
+    ScenarioCluster scene = farApart(150);
+    scene.put("tolerant", "sum(load{site='a'}) within 10 tolerate 1 missing");
+    scene.scrap("a2");
+    scene.run(6 * BEAT_US);
+    scene.runPastBeat(10 * MS);
+
+    scene.set("a1", 500);
+
+    assertThat(ScenarioCluster.answersTo("tolerant", scene.run(BEAT_US - 20 * MS)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.missing() == 1 && answer.mayBeActedOn());
+  }
+
   /** With relays and peers all this far, the retry's partial comes just after the deadline. */
   @Test
   void overTheLongestLinksSuchAJumpIsBoundedBeforeTheNextBeat() {
