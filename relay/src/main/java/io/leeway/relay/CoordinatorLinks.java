@@ -81,6 +81,14 @@ final class CoordinatorLinks {
     return false;
   }
 
+  long firstTimeoutAtUs() {
+    long firstUs = Long.MAX_VALUE;
+    for (CoordinatorLink link : links) {
+      firstUs = Math.min(firstUs, link.timeoutAtUs());
+    }
+    return firstUs;
+  }
+
   boolean isToOwner(CoordinatorLink link) {
     return link.address().equals(route.owner());
   }

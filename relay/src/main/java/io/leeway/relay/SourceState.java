@@ -146,7 +146,9 @@ final class SourceState {
   /** Returns whether the address has changed. */
   boolean locate(InetSocketAddress newAddress) {
     boolean moved = !newAddress.equals(address);
-    address = newAddress;
+    if (moved) {
+      address = newAddress;
+    }
     return moved;
   }
 

@@ -34,7 +34,7 @@ final class TwinDetector {
 
   /** Takes note of any message of an incarnation. */
   void onHeard(long incarnation, long nowUs, Timetable timetable) {
-    if (replacedIncarnations.containsKey(incarnation)) {
+    if (!replacedIncarnations.isEmpty() && replacedIncarnations.containsKey(incarnation)) {
       markTwinned(nowUs, timetable);
     }
   }
@@ -54,7 +54,9 @@ final class TwinDetector {
    */
   boolean onReport(long incarnation, InetSocketAddress from, long nowUs, Timetable timetable) {
     Speaker speaker = new Speaker(incarnation, from);
-    if (reporter != null && !reporter.equals(speaker)) {
+    if (speaker.equals(reporter)) {
+      return false;
+    } else if (reporter != null) {
       Long replacedAtUs = replacedReporters.remove(speaker);
       // An agent may go back to an earlier address, but not so soon.
       if (replacedAtUs != null && isRecent(replacedAtUs, nowUs, timetable)) {
@@ -63,7 +65,7 @@ final class TwinDetector {
       remember(replacedReporters, reporter, nowUs, timetable);
     }
     boolean moved =
-        reporter != null && reporter.incarnation() == incarnation && !reporter.equals(speaker);
+        reporter != null && reporter.incarnation() == incarnation;
     reporter = speaker;
     return moved;
   }

@@ -67,6 +67,9 @@ final class Uplink {
   /** A relay is polled after every few datagrams, and those change nothing here. */
   private long reviewAtUs = Long.MIN_VALUE;
 
+  /** When the next dial or heartbeat is due. */
+  private long choresAtUs = Long.MIN_VALUE;
+
   private boolean knewTheTime;
   private boolean hasClock;
   private Hearing hearing = Hearing.UNKNOWN;
@@ -129,6 +132,9 @@ final class Uplink {
       onRoute(link, route, nowUs);
     }
     link.onHeard(nowUs);
+    if (reviewAtUs != Long.MIN_VALUE) {
+      reviewAtUs = Math.min(choresAtUs, links.firstTimeoutAtUs());
+    }
     if (links.isToOwner(link)) {
       ownerFailedAtUs.clear();
     }
@@ -162,7 +168,8 @@ final class Uplink {
   long poll(@Nullable TimeFix now, long nowUs) {
     if (nowUs >= reviewAtUs || knewTheTime != (now != null)) {
       knewTheTime = now != null;
-      reviewAtUs = review(now, nowUs);
+      choresAtUs = review(now, nowUs);
+      reviewAtUs = Math.min(choresAtUs, links.firstTimeoutAtUs());
     }
     return reviewAtUs;
   }
@@ -225,7 +232,6 @@ final class Uplink {
                   now == null,
                   nowUs));
       link.sendKeysIfNew(keys.get());
-      nextUs = Math.min(nextUs, link.timeoutAtUs());
     }
     return nextUs;
   }

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * whatever one such turn brings.
  */
 public final class MachineRunner implements Executor {
-  private static final long LONGEST_SLEEP_US = 1_000_000;
+  private static final long LONGEST_SLEEP_US = 10_000_000;
+
+  /** A timer that is early by no more than this is left, since due times jitter. */
+  private static final long TIMER_SLACK_US = 500;
 
   /** Limits a turn. Netty alone would run tasks for up to a second before reading sockets again. */
   private static final long EVENTS_PER_TURN_US = 50_000;
@@ -120,20 +123,21 @@ public final class MachineRunner implements Executor {
   private void poll() {
     long dueUs = machine == null ? Long.MAX_VALUE : machine.poll();
     pollQueued = false;
-    // A timer that is too early costs one idle poll, which is less than moving it at every event.
-    if (dueUs < timerDueUs) {
-      setTimer(dueUs);
-    }
+    setTimer(dueUs);
     spentOnInboxUs = 0;
     workOnInbox();
   }
 
+  /** The timer is put off too, since that costs far less than waking for nothing. */
   private void setTimer(long dueUs) {
-    if (timer != null) {
+    long nowUs = Clock.SYSTEM.monotonicUs();
+    long wakeAtUs = Math.max(nowUs, Math.min(dueUs, nowUs + LONGEST_SLEEP_US));
+    if (timerDueUs <= wakeAtUs && wakeAtUs - TIMER_SLACK_US <= timerDueUs) {
+      return;
+    } else if (timer != null) {
       timer.cancel(false);
     }
-    long nowUs = Clock.SYSTEM.monotonicUs();
-    timerDueUs = Math.max(nowUs, Math.min(dueUs, nowUs + LONGEST_SLEEP_US));
+    timerDueUs = wakeAtUs;
     timer = loop.schedule(this::onTimer, timerDueUs - nowUs, MICROSECONDS);
   }
 

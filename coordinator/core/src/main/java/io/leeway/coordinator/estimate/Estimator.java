@@ -69,7 +69,7 @@ public final class Estimator implements AnswerListener {
 
   public void onMoves(ZonePlan zone, Moves moves, long nowUs) {
     zones
-        .computeIfAbsent(zone, first -> new ZoneMoves(zone, this::onMoved, nowUs))
+        .computeIfAbsent(zone, first -> new ZoneMoves(zone, this::estimateOf, moved::add, nowUs))
         .apply(moves, nowUs);
   }
 
@@ -191,14 +191,6 @@ public final class Estimator implements AnswerListener {
   private @Nullable TermEstimate estimateOf(LiveTerm term) {
     TermEstimate estimate = terms.get(term);
     return estimate != null && estimate.isEstimated() ? estimate : null;
-  }
-
-  private @Nullable TermEstimate onMoved(LiveTerm term) {
-    TermEstimate estimate = estimateOf(term);
-    if (estimate != null) {
-      moved.add(estimate);
-    }
-    return estimate;
   }
 
   private void tellClients(long nowUs) {

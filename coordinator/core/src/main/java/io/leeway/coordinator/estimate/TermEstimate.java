@@ -1,5 +1,8 @@
 package io.leeway.coordinator.estimate;
 
+import it.unimi.dsi.fastutil.objects.Object2DoubleLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2DoubleMaps;
+import it.unimi.dsi.fastutil.objects.Object2DoubleMap;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.frame.PeerMoves.Part;
@@ -23,7 +26,10 @@ final class TermEstimate {
   private final Map<String, Held> byCoordinator = new HashMap<>();
 
   /** Of a max, or of a min with signs turned, each own zone's extreme. */
-  private final Map<ZoneMoves, Double> byZone = new HashMap<>();
+  private final Object2DoubleMap<ZoneMoves> byZone = new Object2DoubleLinkedOpenHashMap<>(2);
+
+  /** The zone whose extreme is the own part. */
+  private @Nullable ZoneMoves leader;
 
   private @Nullable Target target;
   private Part own;
@@ -33,6 +39,7 @@ final class TermEstimate {
     this.term = term;
     this.own = new Part(term.key(), 0, isSum() ? 0 : Double.NEGATIVE_INFINITY);
     this.shared = own;
+    byZone.defaultReturnValue(Double.NEGATIVE_INFINITY);
   }
 
   LiveTerm term() {
@@ -56,15 +63,20 @@ final class TermEstimate {
     return isEstimated() && !wasEstimated;
   }
 
-  /** A zone that is still counting from an earlier beat than the others is ignored. */
-  void addToOwnSum(long beatUs, double change) {
-    if (beatUs >= own.beatUs()) {
-      own = new Part(term.key(), beatUs, change + (beatUs == own.beatUs() ? own.value() : 0));
+  /** Returns false, and adds nothing, if the zone counts from an earlier beat than the others. */
+  boolean addToOwnSum(long beatUs, double change) {
+    if (beatUs < own.beatUs()) {
+      return false;
     }
+    own = new Part(term.key(), beatUs, change + (beatUs == own.beatUs() ? own.value() : 0));
+    return true;
   }
 
-  void setExtreme(ZoneMoves zone, double extreme) {
-    byZone.put(zone, extreme);
+  /** Takes a zone's extreme, and returns whether that may change the own part. */
+  boolean setExtreme(ZoneMoves zone, double extreme) {
+    double before = byZone.put(zone, extreme);
+    return (extreme != before && Math.max(extreme, before) >= own.value())
+        || (leader != null && !leader.has(term));
   }
 
   /** Forgets the zones whose sessions have ended, and returns whether it had any. */
@@ -74,10 +86,15 @@ final class TermEstimate {
 
   /** Works out its own part again, after its zones' extremes have changed. */
   void findOwnExtreme() {
-    byZone.keySet().removeIf(zone -> !zone.has(term));
     double extreme = Double.NEGATIVE_INFINITY;
-    for (double ofZone : byZone.values()) {
-      extreme = Math.max(extreme, ofZone);
+    leader = null;
+    for (Object2DoubleMap.Entry<ZoneMoves> zone : Object2DoubleMaps.fastIterable(byZone)) {
+      if (zone.getDoubleValue() > extreme && !zone.getKey().has(term)) {
+        zone.setValue(Double.NEGATIVE_INFINITY);
+      } else if (zone.getDoubleValue() > extreme) {
+        extreme = zone.getDoubleValue();
+        leader = zone.getKey();
+      }
     }
     own = new Part(term.key(), 0, extreme);
   }

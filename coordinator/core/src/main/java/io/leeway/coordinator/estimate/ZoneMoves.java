@@ -1,5 +1,6 @@
 package io.leeway.coordinator.estimate;
 
+import java.util.function.Predicate;
 import io.leeway.coordinator.allocation.PlannedSubject;
 import io.leeway.coordinator.allocation.ZonePlan;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -31,8 +32,11 @@ final class ZoneMoves {
 
   private final ZonePlan plan;
 
-  /** Returns the estimate of a term that a move has changed, or null if the term has none. */
-  private final Function<LiveTerm, @Nullable TermEstimate> moved;
+  /** Returns a term's estimate, or null if it has none. */
+  private final Function<LiveTerm, @Nullable TermEstimate> estimates;
+
+  /** Is told of each estimate whose own part may have changed. */
+  private final Consumer<TermEstimate> moved;
 
   /** By metric and source; NaN where none has been passed on. */
   private final double[][] values;
@@ -43,7 +47,8 @@ final class ZoneMoves {
   /** The maxes and mins of which a member has moved since they were worked out. */
   private final Set<PlannedSubject> stale = new LinkedHashSet<>();
 
-  ZoneMoves(ZonePlan plan, Function<LiveTerm, @Nullable TermEstimate> moved, long nowUs) {
+  ZoneMoves(ZonePlan plan, Function<LiveTerm, @Nullable TermEstimate> estimates, Consumer<TermEstimate> moved, long nowUs) {
+    this.estimates = estimates;
     this.plan = plan;
     this.moved = moved;
     this.steps = new TokenBucket(STEPS_PER_SECOND, STEPS_PER_SECOND, nowUs);
@@ -132,11 +137,11 @@ final class ZoneMoves {
     }
   }
 
-  private void forEachEstimate(PlannedSubject subject, Consumer<TermEstimate> change) {
+  private void forEachEstimate(PlannedSubject subject, Predicate<TermEstimate> change) {
     for (LiveTerm term : subject.terms()) {
-      TermEstimate estimate = moved.apply(term);
-      if (estimate != null) {
-        change.accept(estimate);
+      TermEstimate estimate = estimates.apply(term);
+      if (estimate != null && change.test(estimate)) {
+        moved.accept(estimate);
       }
     }
   }

@@ -79,6 +79,11 @@ final class RelayConnection {
     return status().unreachable().equals(address) && unreachableSinceUs <= sinceUs;
   }
 
+  /** Returns whether it has been told of no owner, or says that it cannot reach a coordinator. */
+  boolean lacksACoordinator() {
+    return route == null || route.owner().isEmpty() || !status().unreachable().isEmpty();
+  }
+
   LivenessTimes timeouts() {
     Long roundTripUs = roundTripUs();
     return roundTripUs == null ? LivenessTimes.UNMEASURED : new LivenessTimes(roundTripUs);

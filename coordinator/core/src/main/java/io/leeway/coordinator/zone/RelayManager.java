@@ -1,5 +1,7 @@
 package io.leeway.coordinator.zone;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -103,6 +105,11 @@ public final class RelayManager {
   private long lastBeatUs = Long.MIN_VALUE;
   private Roster assignedRoster = Roster.EMPTY;
   private boolean unsettled;
+
+  /** The zones that are to be placed again, unless all are. */
+  private final Set<String> unsettledZones = new LinkedHashSet<>();
+
+  private boolean hasToldOfDoubt;
   private long sessions;
 
   public RelayManager(
@@ -191,7 +198,9 @@ public final class RelayManager {
         link.close();
       }
     } else if (frame instanceof RelayHeartbeat heartbeat) {
-      unsettled |= !connection.hasSentStatus() || !connection.status().equals(heartbeat.status());
+      if (!connection.hasSentStatus() || !connection.status().equals(heartbeat.status())) {
+        unsettledZones.add(connection.hello().zone());
+      }
       connection.onHeartbeat(heartbeat, nowUs);
       connection.sendHeartbeat(now, health.trustsClock());
     } else if (frame instanceof RelayKeys keys) {
@@ -287,16 +296,20 @@ public final class RelayManager {
       heartbeatAtUs = nowUs + OWNER_HEARTBEAT_US;
       sendHeartbeats(now);
     }
-    if (nowUs >= reviewAtUs) {
+    boolean isReviewDue = nowUs >= reviewAtUs;
+    if (isReviewDue) {
       reviewAtUs = nowUs + LivenessTimes.ZONE_REVIEW_US;
-      connections.all().stream().filter(relay -> isDead(relay, nowUs)).forEach(this::hangUp);
-      unsettled = true;
+      review(nowUs);
     }
-    if ((unsettled || roster != assignedRoster) && isInCatalog()) {
+    if ((isReviewDue || unsettled || !unsettledZones.isEmpty() || roster != assignedRoster)
+        && isInCatalog()) {
       releaseZonesOfOthers();
-      connections.zones().forEach(zone -> place(zone, now));
+      List<String> addresses = mover.addresses();
+      (unsettled ? connections.zones() : List.copyOf(unsettledZones))
+          .forEach(zone -> place(zone, addresses, now));
       assign(roster, nowUs);
       unsettled = false;
+      unsettledZones.clear();
     }
     return Math.min(
         Math.min(heartbeatAtUs, reviewAtUs), now.monotonicAfter(timetable.beatAfter(beatUs)));
@@ -446,6 +459,19 @@ public final class RelayManager {
     }
   }
 
+  /** Finds what only the passing of time can change. A zone without complaints has nothing. */
+  private void review(long nowUs) {
+    unsettled |= hasToldOfDoubt || health.mayBeEvicted(nowUs);
+    hasToldOfDoubt = false;
+    for (RelayConnection relay : connections.all()) {
+      if (isDead(relay, nowUs)) {
+        hangUp(relay);
+      } else if (relay.lacksACoordinator()) {
+        unsettledZones.add(relay.hello().zone());
+      }
+    }
+  }
+
   /** A relay speaks to its owner at every beat, and to any other coordinator more seldom. */
   private boolean isDead(RelayConnection relay, long nowUs) {
     long leaseUs = replica.catalog().settings().timetable().leaseUs();
@@ -471,10 +497,11 @@ public final class RelayManager {
     }
   }
 
-  private void place(String name, TimeFix now) {
-    Route route = mover.route(name, now);
+  private void place(String name, List<String> addresses, TimeFix now) {
+    Route route = mover.route(name, addresses, now);
     Zone zone = replica.catalog().rosters().zoneNamed(name);
     Route told = health.mayBeEvicted(now.monotonicUs()) ? route.withAllAsCandidates() : route;
+    hasToldOfDoubt |= told.isInDoubt();
     connections.of(name).forEach(relay -> relay.sendRouteIfNew(told));
     if (zone != null && replica.catalog().placement().owns(self, zone.number())) {
       connections.of(name).forEach(relay -> attach(relay, zone, now.monotonicUs()));

@@ -67,11 +67,14 @@ final class ZoneMover {
     this.wasHeard = wasHeard;
   }
 
-  /** What to tell a zone's relays. */
-  Route route(String name, TimeFix now) {
+  List<String> addresses() {
+    return placement().coordinators().stream().map(CoordinatorEntry::address).toList();
+  }
+
+  /** Returns what to tell a zone's relays, given all the coordinators' {@link #addresses}. */
+  Route route(String name, List<String> all, TimeFix now) {
     Catalog catalog = replica.catalog();
     Zone zone = catalog.rosters().zoneNamed(name);
-    List<String> all = placement().coordinators().stream().map(CoordinatorEntry::address).toList();
     if (zone == null) {
       return new Route(catalog.revision(), addressOf(self), "", "", List.of(), all);
     }
