@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import io.leeway.catalog.state.Excused;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Term;
@@ -61,6 +62,7 @@ public final class MissingMembers {
   private final @Nullable Reason gravest;
   private final Supplier<List<Part>> parts;
   private final @Nullable MissingMembers counted;
+  private final int countedElsewhere;
 
   private volatile @Nullable List<String> names;
 
@@ -78,14 +80,16 @@ public final class MissingMembers {
   }
 
   private MissingMembers(int count, @Nullable Reason gravest, Supplier<List<Part>> parts) {
-    this(count, gravest, parts, null);
+    this(count, gravest, parts, null, 0);
   }
 
   private MissingMembers(
       int count,
       @Nullable Reason gravest,
       Supplier<List<Part>> parts,
-      @Nullable MissingMembers counted) {
+      @Nullable MissingMembers counted,
+      int countedElsewhere) {
+    this.countedElsewhere = countedElsewhere;
     this.counted = counted;
     this.count = count;
     this.gravest = gravest;
@@ -133,7 +137,7 @@ public final class MissingMembers {
   public List<String> names() {
     List<String> known = count == 0 ? List.of() : names;
     if (known == null) {
-      Set<String> first = new LinkedHashSet<>();
+      Set<String> first = new ObjectLinkedOpenHashSet<>(Math.min(count, MAX_NAMES));
       for (Iterator<Part> rest = parts().iterator(); rest.hasNext() && first.size() < MAX_NAMES; ) {
         Part part = rest.next();
         String[] ids = new String[part.sources().size()];
@@ -230,16 +234,22 @@ public final class MissingMembers {
     if (!includeAnyOf(zone, positions)) {
       return this;
     }
-    List<Part> rest =
-        parts().stream()
-            .map(part -> part.zone() == zone ? part.besides(positions) : part)
-            .filter(part -> part.sources().size() > 0)
-            .toList();
-    Map<Zone, BitSet> distinct = new IdentityHashMap<>();
-    rest.forEach(
-        part -> part.sources().addTo(distinct.computeIfAbsent(part.zone(), first -> new BitSet())));
-    int left = distinct.values().stream().mapToInt(BitSet::cardinality).sum();
-    return new MissingMembers(count, gravest, parts, new MissingMembers(left, rest));
+    List<Part> rest = new ArrayList<>();
+    Set<String> leftOut = new HashSet<>();
+    for (Part part : parts()) {
+      if (part.zone() == zone) {
+        part.sources().where(positions::get).stream().forEach(at -> leftOut.add(zone.member(at).id()));
+      }
+      rest.add(part.zone() == zone ? part.besides(positions) : part);
+    }
+    rest.removeIf(part -> part.sources().size() == 0);
+    for (Part part : rest) {
+      for (int member = 0; member < part.sources().size(); member++) {
+        leftOut.remove(part.id(member));
+      }
+    }
+    MissingMembers left = new MissingMembers(countDistinct(rest), rest);
+    return new MissingMembers(count, gravest, parts, left, leftOut.size());
   }
 
   /**
@@ -250,7 +260,7 @@ public final class MissingMembers {
   }
 
   int countedElsewhere() {
-    return counted == null ? 0 : sources().size() - counted.sources().size();
+    return countedElsewhere;
   }
 
   /** The gravest reason. There must be some missing. */
@@ -269,15 +279,18 @@ public final class MissingMembers {
       // One lacks all that any does, as when a query is new, so nobody need be looked at.
       return new MissingMembers(Math.min(members, most), both.gravest, both.parts);
     }
-    Map<Zone, BitSet> distinct = new IdentityHashMap<>();
-    int listed = 0;
-    for (Part part : both.parts()) {
-      part.sources().addTo(distinct.computeIfAbsent(part.zone(), zone -> new BitSet()));
-      listed += part.sources().size();
-    }
-    int listedTwice = listed - distinct.values().stream().mapToInt(BitSet::cardinality).sum();
+    List<Part> listed = both.parts();
+    int listedTwice = listed.stream().mapToInt(part -> part.sources().size()).sum() - countDistinct(listed);
     return new MissingMembers(
         Math.min(members, both.count - listedTwice), both.gravest, both.parts);
+  }
+
+  private static int countDistinct(List<Part> parts) {
+    Map<Zone, BitSet> distinct = new IdentityHashMap<>(parts.size());
+    for (Part part : parts) {
+      part.sources().addTo(distinct.computeIfAbsent(part.zone(), zone -> new BitSet()));
+    }
+    return distinct.values().stream().mapToInt(BitSet::cardinality).sum();
   }
 
   private Map<String, Set<String>> lacking() {

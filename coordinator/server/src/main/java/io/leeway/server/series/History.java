@@ -197,7 +197,7 @@ public final class History implements AnswerListener {
     }
     Page page = page(number);
     Track track = known != null && known.isIndexed() ? known : index.add(labels.get());
-    index.refresh(track);
+    track.isRefreshed = track == known;
     page.tracks[slot(number)] = track;
     page.distancesBack[slot(number)] = track == known ? (int) (number - track.newest) : 0;
     track.newest = number;

@@ -24,6 +24,10 @@ final class TrackIndex {
   static final class Track {
     long newest;
     long newestUs;
+
+    /** Whether it has had a point since it took its place among its query's tracks. */
+    boolean isRefreshed;
+
     boolean deleted;
 
     /** For the track of a whole query, the tracks of its last answer. */
@@ -66,7 +70,7 @@ final class TrackIndex {
     }
   }
 
-  /** One query's tracks, with the stalest first. */
+  /** One query's tracks, in the order in which they are considered for removal. */
   private static final class Share {
     final String query;
     final Map<TrackKey, Track> tracks = new LinkedHashMap<>();
@@ -100,14 +104,6 @@ final class TrackIndex {
     return share == null ? null : share.tracks.get(new TrackKey(labels));
   }
 
-  /** Makes a track of the index its query's freshest. */
-  void refresh(Track track) {
-    Map<TrackKey, Track> tracks = requireNonNull(track.share).tracks;
-    TrackKey key = requireNonNull(track.key);
-    tracks.remove(key);
-    tracks.put(key, track);
-  }
-
   void remove(Track track) {
     TrackKey key = track.key;
     if (key != null) {
@@ -124,7 +120,7 @@ final class TrackIndex {
   Track add(Map<String, String> labels) {
     TrackKey key = new TrackKey(labels);
     while (bytesLeft < bytesOf(key) && !bySize.isEmpty()) {
-      remove(bySize.last().tracks.values().iterator().next());
+      remove(stalestOf(bySize.last()));
     }
     Track track = new Track();
     track.key = key;
@@ -133,6 +129,19 @@ final class TrackIndex {
     share.tracks.put(key, track);
     resize(share, bytesOf(key));
     return track;
+  }
+
+  /** Tracks are reordered only here, since to do so at every point would keep the collector busy. */
+  private static Track stalestOf(Share share) {
+    Track first = share.tracks.values().iterator().next();
+    while (first.isRefreshed) {
+      first.isRefreshed = false;
+      TrackKey key = requireNonNull(first.key);
+      share.tracks.remove(key);
+      share.tracks.put(key, first);
+      first = share.tracks.values().iterator().next();
+    }
+    return first;
   }
 
   private void resize(Share share, long byBytes) {
