@@ -249,7 +249,9 @@ public final class QueryEvaluator {
   }
 
   private void reconsider(BitSet numbers) {
-    queue.addAll(ofThisInstant(numbers));
+    if (!numbers.isEmpty()) {
+      queue.addAll(ofThisInstant(numbers));
+    }
   }
 
   private BitSet ofThisInstant(BitSet numbers) {

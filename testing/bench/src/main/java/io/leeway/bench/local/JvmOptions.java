@@ -25,6 +25,14 @@ record JvmOptions(int cores) {
           "-XX:FreqInlineSize=150",
           "-XX:LoopUnrollLimit=0");
 
+  private static final List<String> OF_A_RELAY =
+      List.of(
+          "-XX:+UseParallelGC",
+          "-XX:MetaspaceSize=64m",
+          "-XX:Tier3InvocationThreshold=30",
+          "-XX:Tier3MinInvocationThreshold=16",
+          "-XX:Tier0InvokeNotifyFreqLog=4");
+
   private static final boolean HAS_HUGE_PAGES =
       Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"));
 
@@ -71,8 +79,9 @@ record JvmOptions(int cores) {
     if (duty == ProcessRole.COORDINATORS) {
       options.add("-XX:+UseG1GC");
       options.addAll(hugePages());
+    } else if (duty == ProcessRole.RELAYS || duty == ProcessRole.LONE_RELAYS) {
+      options.addAll(OF_A_RELAY);
     }
-
     return options;
   }
 
