@@ -79,8 +79,8 @@ public record Moves(
         beatUs,
         movesHeard,
         othersHeard,
-        sources.stream().limit(MOST_READ).toList(),
-        zone.stream().limit(Roster.MAX_METRICS).toList());
+        sources.subList(0, Math.min(sources.size(), MOST_READ)),
+        zone.subList(0, Math.min(zone.size(), Roster.MAX_METRICS)));
   }
 
   @Override

@@ -48,6 +48,9 @@ final class SpikeGate {
 
   /** Takes spikes from the relay of one of this coordinator's zones. */
   void onSpikes(ZonePlan zone, List<Moves.OfSource> spikes, Consumer<List<Spike>> noticed) {
+    if (spikes.isEmpty()) {
+      return;
+    }
     long arrivalUs = clock.read().time().latestUs();
     onSpikes(spikes.stream().map(move -> spikeOf(move, zone, arrivalUs)).toList(), noticed);
   }

@@ -17,6 +17,9 @@ final class CatalogWaits {
 
   /** Ends each wait that is met or overdue, and returns the next deadline. */
   long poll(Catalog catalog, long nowUs) {
+    if (waits.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
     List<Wait> checked = waits;
     waits = new ArrayList<>();
     for (Wait wait : checked) {

@@ -65,7 +65,7 @@ class ZoneMovesTest implements ZonePlans.Context {
     ZonePlans plans = new ZonePlans(registry, this);
     plans.onSession();
     plans.poll(0);
-    return new ZoneMoves(requireNonNull(plans.planOf(session)), this::touch, 0);
+    return new ZoneMoves(requireNonNull(plans.planOf(session)), this::touch, moved -> {}, 0);
   }
 
   private @Nullable TermEstimate touch(LiveTerm term) {

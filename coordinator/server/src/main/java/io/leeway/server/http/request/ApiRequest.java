@@ -93,8 +93,12 @@ public final class ApiRequest {
     HttpConnection connection = http().connection();
     int bytes = part.length();
     loop.onStreamed(caller.owner(), bytes);
-    connections.hold(connection, bytes);
-    return response().write(part).onComplete(sent -> connections.release(connection, bytes));
+    Future<Void> written = response().write(part);
+    if (!written.isComplete()) {
+      connections.hold(connection, bytes);
+      written.onComplete(sent -> connections.release(connection, bytes));
+    }
+    return written;
   }
 
   /** The {@code :id} of the path, which names a thing of the given kind. */

@@ -100,7 +100,7 @@ final class WatchStream {
 
   /** Writes what was offered, as fast as the socket takes it. */
   void flush() {
-    while (!writing && !closed && socket.hasTurn()) {
+    while (!writing && !closed && hasNews() && socket.hasTurn()) {
       Buffer piece = nextPiece();
       if (piece.length() == 0) {
         return;
@@ -124,6 +124,13 @@ final class WatchStream {
   private void resume() {
     writing = false;
     flush();
+  }
+
+  private boolean hasNews() {
+    return heartbeat != null
+        || !notices.isEmpty()
+        || !newestByQuery.isEmpty()
+        || !newestEstimates.isEmpty();
   }
 
   private Buffer nextPiece() {
