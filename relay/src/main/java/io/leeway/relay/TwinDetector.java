@@ -64,8 +64,7 @@ final class TwinDetector {
       }
       remember(replacedReporters, reporter, nowUs, timetable);
     }
-    boolean moved =
-        reporter != null && reporter.incarnation() == incarnation;
+    boolean moved = reporter != null && reporter.incarnation() == incarnation;
     reporter = speaker;
     return moved;
   }

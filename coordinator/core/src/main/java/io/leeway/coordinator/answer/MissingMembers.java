@@ -1,6 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import io.leeway.catalog.state.Excused;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Term;
@@ -8,6 +7,7 @@ import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -238,7 +237,8 @@ public final class MissingMembers {
     Set<String> leftOut = new HashSet<>();
     for (Part part : parts()) {
       if (part.zone() == zone) {
-        part.sources().where(positions::get).stream().forEach(at -> leftOut.add(zone.member(at).id()));
+        part.sources().where(positions::get).stream()
+            .forEach(at -> leftOut.add(zone.member(at).id()));
       }
       rest.add(part.zone() == zone ? part.besides(positions) : part);
     }
@@ -280,7 +280,8 @@ public final class MissingMembers {
       return new MissingMembers(Math.min(members, most), both.gravest, both.parts);
     }
     List<Part> listed = both.parts();
-    int listedTwice = listed.stream().mapToInt(part -> part.sources().size()).sum() - countDistinct(listed);
+    int listedTwice =
+        listed.stream().mapToInt(part -> part.sources().size()).sum() - countDistinct(listed);
     return new MissingMembers(
         Math.min(members, both.count - listedTwice), both.gravest, both.parts);
   }

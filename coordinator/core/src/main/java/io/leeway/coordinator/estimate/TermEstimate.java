@@ -1,8 +1,5 @@
 package io.leeway.coordinator.estimate;
 
-import it.unimi.dsi.fastutil.objects.Object2DoubleLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2DoubleMaps;
-import it.unimi.dsi.fastutil.objects.Object2DoubleMap;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.frame.PeerMoves.Part;
@@ -10,6 +7,9 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Target;
 import io.leeway.model.keyed.Combination;
 import io.leeway.protocol.number.Range;
+import it.unimi.dsi.fastutil.objects.Object2DoubleLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2DoubleMap;
+import it.unimi.dsi.fastutil.objects.Object2DoubleMaps;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.estimate;
 
-import java.util.function.Predicate;
 import io.leeway.coordinator.allocation.PlannedSubject;
 import io.leeway.coordinator.allocation.ZonePlan;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -17,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,11 @@ final class ZoneMoves {
   /** The maxes and mins of which a member has moved since they were worked out. */
   private final Set<PlannedSubject> stale = new LinkedHashSet<>();
 
-  ZoneMoves(ZonePlan plan, Function<LiveTerm, @Nullable TermEstimate> estimates, Consumer<TermEstimate> moved, long nowUs) {
+  ZoneMoves(
+      ZonePlan plan,
+      Function<LiveTerm, @Nullable TermEstimate> estimates,
+      Consumer<TermEstimate> moved,
+      long nowUs) {
     this.estimates = estimates;
     this.plan = plan;
     this.moved = moved;

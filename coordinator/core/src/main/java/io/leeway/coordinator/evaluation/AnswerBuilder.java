@@ -74,7 +74,9 @@ final class AnswerBuilder {
     return termResults;
   }
 
-  /** Whether a value that the term goes into had enough of its members, and still missed its bound. */
+  /**
+   * Whether a value that the term goes into had enough of its members, and still missed its bound.
+   */
   boolean isTooWide(LiveTerm term) {
     return tooWide.contains(term);
   }

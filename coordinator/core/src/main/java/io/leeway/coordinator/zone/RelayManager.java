@@ -1,7 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -45,9 +43,11 @@ import io.leeway.protocol.wire.MalformedMessageException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;

@@ -131,7 +131,9 @@ final class TrackIndex {
     return track;
   }
 
-  /** Tracks are reordered only here, since to do so at every point would keep the collector busy. */
+  /**
+   * Tracks are reordered only here, since to do so at every point would keep the collector busy.
+   */
   private static Track stalestOf(Share share) {
     Track first = share.tracks.values().iterator().next();
     while (first.isRefreshed) {
