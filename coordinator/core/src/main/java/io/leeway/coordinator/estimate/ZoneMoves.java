@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,11 @@ final class ZoneMoves {
 
   private final ZonePlan plan;
 
-  /** Returns the estimate of a term that a move has changed, or null if the term has none. */
-  private final Function<LiveTerm, @Nullable TermEstimate> moved;
+  /** Returns a term's estimate, or null if it has none. */
+  private final Function<LiveTerm, @Nullable TermEstimate> estimates;
+
+  /** Is told of each estimate whose own part may have changed. */
+  private final Consumer<TermEstimate> moved;
 
   /** By metric and source; NaN where none has been passed on. */
   private final double[][] values;
@@ -43,7 +47,12 @@ final class ZoneMoves {
   /** The maxes and mins of which a member has moved since they were worked out. */
   private final Set<PlannedSubject> stale = new LinkedHashSet<>();
 
-  ZoneMoves(ZonePlan plan, Function<LiveTerm, @Nullable TermEstimate> moved, long nowUs) {
+  ZoneMoves(
+      ZonePlan plan,
+      Function<LiveTerm, @Nullable TermEstimate> estimates,
+      Consumer<TermEstimate> moved,
+      long nowUs) {
+    this.estimates = estimates;
     this.plan = plan;
     this.moved = moved;
     this.steps = new TokenBucket(STEPS_PER_SECOND, STEPS_PER_SECOND, nowUs);
@@ -132,11 +141,11 @@ final class ZoneMoves {
     }
   }
 
-  private void forEachEstimate(PlannedSubject subject, Consumer<TermEstimate> change) {
+  private void forEachEstimate(PlannedSubject subject, Predicate<TermEstimate> change) {
     for (LiveTerm term : subject.terms()) {
-      TermEstimate estimate = moved.apply(term);
-      if (estimate != null) {
-        change.accept(estimate);
+      TermEstimate estimate = estimates.apply(term);
+      if (estimate != null && change.test(estimate)) {
+        moved.accept(estimate);
       }
     }
   }
