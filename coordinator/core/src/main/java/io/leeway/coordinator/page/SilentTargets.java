@@ -1,6 +1,5 @@
 package io.leeway.coordinator.page;
 
-import io.leeway.protocol.time.AnswerTimes;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
@@ -17,6 +16,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,7 +76,8 @@ final class SilentTargets {
         byServer.put(id, last.values().stream().map(up -> labelsOf(term, id, up.key())).toList());
       } else if (waitedUs > AnswerTimes.RECALL_US && withRows.contains(id)) {
         byServer.put(id, List.of());
-      } else if (waitedUs > AnswerTimes.RECALL_US && isSurelyMeant(zone.member(zone.positionOf(id)), term)) {
+      } else if (waitedUs > AnswerTimes.RECALL_US
+          && isSurelyMeant(zone.member(zone.positionOf(id)), term)) {
         byServer.put(id, List.of(labelsOf(term, id, Key.NONE)));
       }
     }
