@@ -1,6 +1,6 @@
 # Ticks are binary
 
-Superseded by [cells](cells.md), whose values are doubles. This entry describes the code at the tag `three-pipelines`.
+Superseded by [cells](cells.md), whose values are doubles. This entry describes the code at `4751128b`.
 
 **The problem.** The audit found that `count(load >= 500) within 0`, on a metric with a resolution of 0.1, stayed widened
 for as long as a server was at exactly 500. A tick was the resolution over 256, and no multiple of the double nearest to

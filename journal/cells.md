@@ -1,6 +1,6 @@
 # Cells: one pipeline for gauges and series
 
-The design that this replaced is at the tag `three-pipelines` (`4751128b`), and can still be run and compared.
+The design that this replaced is at `4751128b`, here called `three-pipelines`, and can still be run and compared.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Reporting a group as one value
 
-Superseded by [cells](cells.md), in which a relay always reports a group as one. This entry describes the code at the tag `three-pipelines`.
+Superseded by [cells](cells.md), in which a relay always reports a group as one. This entry describes the code at `4751128b`.
 
 ## The problem
 

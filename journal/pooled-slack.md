@@ -1,6 +1,6 @@
 # Pooled slack, and what it took to make it pay
 
-Superseded by [cells](cells.md), which keeps no centre for each source. This entry describes the code at the tag `three-pipelines`.
+Superseded by [cells](cells.md), which keeps no centre for each source. This entry describes the code at `4751128b`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Where the processor time goes
 
-The code that this tuned was replaced by [cells](cells.md). This entry describes the code at the tag `three-pipelines`.
+The code that this tuned was replaced by [cells](cells.md). This entry describes the code at `4751128b`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Quantiles: counting the ends of intervals, and an exclusion band
 
-Superseded by [cells](cells.md), which count members in bins. This entry describes the code at the tag `three-pipelines`.
+Superseded by [cells](cells.md), which count members in bins. This entry describes the code at `4751128b`.
 
 ## What coordinators exchange
 

@@ -1,6 +1,6 @@
 # The rivals, and how they were made fair
 
-Since [cells](cells.md), a cluster has no rival allocators. This entry describes the code at the tag `three-pipelines`.
+Since [cells](cells.md), a cluster has no rival allocators. This entry describes the code at `4751128b`.
 
 ## The problem
 

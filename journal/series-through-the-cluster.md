@@ -1,6 +1,6 @@
 # Series on their way through the cluster
 
-Superseded by [cells](cells.md), which filters series as it does gauges. This entry describes the code at the tag `three-pipelines`.
+Superseded by [cells](cells.md), which filters series as it does gauges. This entry describes the code at `4751128b`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Charging a pool for the slack that it uses
 
-Partly replaced by [cells](cells.md), which keeps the charge and measures noise at the coordinator. This entry describes the code at the tag `three-pipelines`.
+Partly replaced by [cells](cells.md), which keeps the charge and measures noise at the coordinator. This entry describes the code at `4751128b`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A value outside its range counts as it is
 
-Since [cells](cells.md), there are no ticks, and only an infinite value opens an interval. This entry describes the code at the tag `three-pipelines`.
+Since [cells](cells.md), there are no ticks, and only an infinite value opens an interval. This entry describes the code at `4751128b`.
 
 ## The problem
 
