@@ -104,26 +104,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
 
   /** Returns with both coordinators active, a query standing, and the rush of starting over. */
   CoordinatorFixture() {
-    CoordinatorConfig config =
-        new CoordinatorConfig(
-            "a",
-            "a:1",
-            "a:2",
-            () -> clockErrorUs,
-            ReportTimes.SPREAD_US,
-            Allocator.PRICED,
-            Answering.SHARE,
-            512L << 20,
-            List::of);
-    coordinator =
-        new Coordinator(
-            config,
-            this,
-            new SplittableRandom(1),
-            address -> toPeer,
-            this,
-            new Recorder(),
-            (work, failure) -> failures.add(work));
+    this(512L << 20);
     coordinator.onFrame(toRelay, new RelayHello("z", "r", 0, 0));
     run(2_000 * MS);
     submit(new DeclareMetric(new Metric("load", "", 0, 1_000, 1)));
@@ -135,6 +116,34 @@ final class CoordinatorFixture implements Clock, CatalogLog {
     coordinator.onFrame(fromPeer, new PeerHello(PEER));
     submit(new Activate(PEER));
     run(8_000 * MS);
+  }
+
+  private CoordinatorFixture(long heapBytes) {
+    CoordinatorConfig config =
+        new CoordinatorConfig(
+            "a",
+            "a:1",
+            "a:2",
+            () -> clockErrorUs,
+            ReportTimes.SPREAD_US,
+            Allocator.PRICED,
+            Answering.SHARE,
+            heapBytes,
+            List::of);
+    coordinator =
+        new Coordinator(
+            config,
+            this,
+            new SplittableRandom(1),
+            address -> toPeer,
+            this,
+            new Recorder(),
+            (work, failure) -> failures.add(work));
+  }
+
+  /** Returns one whose coordinator has not been polled, and has read nothing of its log. */
+  static CoordinatorFixture unstarted(long heapBytes) {
+    return new CoordinatorFixture(heapBytes);
   }
 
   void submit(Command command) {
