@@ -27,8 +27,10 @@ import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Clock;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Brings the coordinator's parts up to date with each change of the catalog. */
 record CatalogChangeRouter(
@@ -60,6 +62,8 @@ record CatalogChangeRouter(
     } else if (!(command instanceof Refuse
         || command instanceof PageChange
         || command instanceof RecordRead
+        || command instanceof Retire
+        || command instanceof FleetChange.RecordRuns
         || command instanceof FleetChange.MarkOutliers
         || command instanceof TimeChange.SettleRoster)) {
       budget.setCapacity(capacity.get());
@@ -80,19 +84,23 @@ record CatalogChangeRouter(
     }
   }
 
-  /** The whole catalog has been replaced, as by a snapshot. */
-  void onReplaced() {
+  /** Follows a replacement of the whole catalog, and returns the steps that add its new queries. */
+  Iterator<Runnable> onReplaced() {
     relayManager.onRecordsReplaced();
     budget.setCapacity(capacity.get());
     registry.admit(replica.catalog().rosters().latest());
-    List.copyOf(registry.queryIds()).forEach(this::syncQuery);
-    // In the order in which they were put, since a server at its limit keeps the older expressions.
-    replica.catalog().queries().values().stream()
-        .sorted(Comparator.comparingLong(StandingQuery::revision))
-        .forEach(query -> syncQuery(query.id()));
-    replica.catalog().questions().keySet().forEach(this::syncQuery);
+    syncChangedQueries();
     pages.onReplaced();
     syncPlacement();
+    // In the order in which they were put, since a server at its limit keeps the older expressions.
+    Stream<String> queries =
+        replica.catalog().queries().values().stream()
+            .sorted(Comparator.comparingLong(StandingQuery::revision))
+            .map(StandingQuery::id);
+    return Stream.concat(queries, replica.catalog().questions().keySet().stream())
+        .filter(id -> registry.query(id) == null)
+        .<Runnable>map(id -> () -> syncQuery(id))
+        .iterator();
   }
 
   /** A zone's last list would stay in force for ever once all its relays are gone for good. */

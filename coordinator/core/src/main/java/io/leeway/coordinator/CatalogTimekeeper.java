@@ -9,6 +9,7 @@ import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TokenBucket;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Settles each change of the roster, and brings back to the present whatever a wrong clock has
  * dated far ahead. Every coordinator whose clock may speak for the cluster does so, and all but the
- * first proposal change nothing.
+ * first proposal change nothing. They wait their turns, so there is seldom a second.
  */
 final class CatalogTimekeeper {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogTimekeeper.class);
@@ -27,13 +28,23 @@ final class CatalogTimekeeper {
   /** So many names fit one entry of the log. Any further windows keep their stated ends. */
   private static final int MAX_WINDOWS_MOVED = 4_000;
 
+  /** A coordinator waits this long for each active one that has a lower id, up to a limit. */
+  private static final long TURN_US = 40_000;
+
+  private static final int MOST_TURNS = 4;
+  private static final int PROPOSALS_PER_SECOND = 10;
+
+  private final TokenBucket proposals;
   private final String self;
   private final CatalogReplica replica;
   private final Health health;
+  private long awaitedRevision;
   private boolean proposing;
   private boolean wasFrozen;
+  private long turnAtUs = Long.MAX_VALUE;
 
-  CatalogTimekeeper(String self, CatalogReplica replica, Health health) {
+  CatalogTimekeeper(String self, CatalogReplica replica, Health health, long nowUs) {
+    this.proposals = new TokenBucket(PROPOSALS_PER_SECOND, PROPOSALS_PER_SECOND, nowUs);
     this.self = self;
     this.replica = replica;
     this.health = health;
@@ -47,18 +58,37 @@ final class CatalogTimekeeper {
     return health.isClockConfirmed() || (health.trustsClock() && isOnlyActiveCoordinator());
   }
 
-  void poll(TimeFix now) {
+  /** Returns when to be called again. */
+  long poll(TimeFix now) {
     Catalog catalog = replica.catalog();
     long nowUs = now.time().latestUs();
     noteFrozen(health.isHealthy() && isFrozen(catalog, nowUs) && !mayTurnBack(catalog));
-    if (proposing || !speaksForCluster()) {
-      return;
+    TimeChange change = proposing || !speaksForCluster() ? null : findNeeded(catalog, nowUs);
+    if (change == null) {
+      turnAtUs = Long.MAX_VALUE;
+      return Long.MAX_VALUE;
     }
-    TimeChange change = findNeeded(catalog, nowUs);
-    if (change != null) {
-      proposing = true;
-      replica.submit("", change, outcome -> proposing = false);
+    boolean isOvertaken =
+        change instanceof TimeChange.SettleRoster
+            && catalog.rosters().isSettledUpTo(awaitedRevision);
+    if (turnAtUs == Long.MAX_VALUE || isOvertaken) {
+      awaitedRevision = catalog.revision();
+      turnAtUs = now.monotonicUs() + TURN_US * Math.min(MOST_TURNS, countAhead(catalog));
     }
+    if (now.monotonicUs() < turnAtUs) {
+      return turnAtUs;
+    } else if (!proposals.tryTake(now.monotonicUs())) {
+      return now.monotonicUs() + TURN_US;
+    }
+    proposing = true;
+    replica.submit("", change, outcome -> proposing = false);
+    return Long.MAX_VALUE;
+  }
+
+  private long countAhead(Catalog catalog) {
+    return catalog.placement().coordinators().stream()
+        .filter(other -> other.active() && other.id().compareTo(self) < 0)
+        .count();
   }
 
   private boolean isOnlyActiveCoordinator() {

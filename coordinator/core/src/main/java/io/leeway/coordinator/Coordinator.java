@@ -83,6 +83,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final FailureListener failures;
   private final WallClock wallClock;
   private final CatalogReplica replica;
+  private final CatalogLoader loader;
   private final Peers peers;
   private final Health health;
   private final Decisions decisions;
@@ -130,6 +131,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.failures = failures;
     this.wallClock = new WallClock(clock, config.clockError());
     this.replica = new CatalogReplica(log, clock, random, wiring);
+    this.loader = new CatalogLoader(replica, clock);
     this.recordedOutliers = new RecordedOutliers(config.id(), replica, clock.monotonicUs());
     this.outliers = new OutlierRegistry(recordedOutliers);
     this.peers = new Peers(config.id(), dialer);
@@ -170,7 +172,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.rounds = new Rounds(wiring, registry, latestAnswers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
     this.maintenanceTimer = new MaintenanceTimer(replica);
-    this.timekeeper = new CatalogTimekeeper(config.id(), replica, health);
+    this.timekeeper = new CatalogTimekeeper(config.id(), replica, health, clock.monotonicUs());
     this.confirmations = new CatalogConfirmations(replica, wallClock);
     this.spikeGate =
         new SpikeGate(
@@ -233,7 +235,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   }
 
   public CatalogLog.Listener logListener() {
-    return replica;
+    return loader;
   }
 
   @Override
@@ -260,6 +262,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
   @Override
   public long poll() {
+    if (loader.isLoading()) {
+      loader.takeTurn();
+      busyHeartbeats.onStep();
+      return clock.monotonicUs();
+    }
     TimeFix now = wallClock.read();
     busyHeartbeats.onPoll(now.monotonicUs());
     peers.setHistory(replica.history());
@@ -284,7 +291,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs = Math.min(nextUs, planner.poll(now, replica.catalog().settings(), roster));
     nextUs = Math.min(nextUs, estimator.poll(now));
     nextUs = Math.min(nextUs, leaseChangeTimer.poll(now));
-    timekeeper.poll(now);
+    nextUs = Math.min(nextUs, timekeeper.poll(now));
     if (timekeeper.speaksForCluster()) {
       nextUs = Math.min(nextUs, maintenanceTimer.poll(now));
     }
@@ -368,7 +375,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public void onReplaced() {
       coordinatorApi.onCatalogChanged();
-      catalogChanges.onReplaced();
+      loader.load(catalogChanges.onReplaced());
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Catalog;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Writes the log of a fleet that is labelled and queried much as the bench's is. */
@@ -32,7 +32,18 @@ final class LargeCatalog implements CatalogLog, CatalogReplica.Observer {
   private static final List<String> GAUGES = List.of("connections", "egress_mbps", "error_rate");
 
   /** The labels that a query tests. */
-  private static final List<String> SELECTORS = List.of("region", "hardware region", "pool", "pool region", "pool region", "pool hardware", "site", "site", "rack", "rack");
+  private static final List<String> SELECTORS =
+      List.of(
+          "region",
+          "hardware region",
+          "pool",
+          "pool region",
+          "pool region",
+          "pool hardware",
+          "site",
+          "site",
+          "rack",
+          "rack");
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final CatalogReplica replica = new CatalogReplica(this, Clock.SYSTEM, random, this);

@@ -6,6 +6,7 @@ import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.RoundTrip;
+import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -34,6 +35,15 @@ public final class CatalogReplica implements CatalogLog.Listener {
    */
   private static final int MAX_BATCH_WRITES = 500;
 
+  /**
+   * Patient writes go to the log only so often, unless they have so many bytes. Each entry costs
+   * every coordinator a read, and a large fleet changes hundreds of times a second.
+   */
+  private static final int PATIENT_ENTRIES_PER_SECOND = 4;
+
+  private static final int PATIENT_ENTRIES_IN_A_BURST = 20;
+  private static final int PATIENT_BYTES = 8 * 1024;
+
   private static final Outcome NO_QUORUM =
       Outcome.failed(
           Kind.UNCERTAIN,
@@ -53,7 +63,8 @@ public final class CatalogReplica implements CatalogLog.Listener {
     default void onProgress() {}
   }
 
-  private record Write(Request request, int bytes, long deadlineUs, Consumer<Outcome> done) {}
+  private record Write(
+      Request request, int bytes, boolean isPatient, long deadlineUs, Consumer<Outcome> done) {}
 
   private record Read(long token, long deadlineUs, Consumer<Boolean> done) {}
 
@@ -73,6 +84,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final RosterScanner scanner;
   private final RoundTrip writeTime = new RoundTrip();
   private final Conversion conversion;
+  private final TokenBucket patientEntries;
   private Catalog catalog;
   private volatile long writeSequence;
   private long ticket;
@@ -98,6 +110,9 @@ public final class CatalogReplica implements CatalogLog.Listener {
     this.scanner = new RosterScanner(observer::onProgress);
     this.conversion = new Conversion(scanner);
     this.catalog = new Catalog(scanner);
+    this.patientEntries =
+        new TokenBucket(
+            PATIENT_ENTRIES_IN_A_BURST, PATIENT_ENTRIES_PER_SECOND, clock.monotonicUs());
   }
 
   /**
@@ -129,15 +144,25 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   /** Calls back once, with an outcome that is durable unless it is uncertain. */
   public void submit(WriteKey key, Command command, Consumer<Outcome> done) {
-    submit(key, command, done, waiting);
+    submit(key, command, done, waiting, false);
+  }
+
+  /** For a frequent write, which may wait a moment to share an entry with others. */
+  public void submitPatiently(Command command, Consumer<Outcome> done) {
+    submit(WriteKey.unchecked(""), command, done, waiting, true);
   }
 
   /** For a write that answers wait for. It goes ahead of all that have not been sent yet. */
   public void submitUrgently(Command command, Consumer<Outcome> done) {
-    submit(WriteKey.unchecked(""), command, done, urgent);
+    submit(WriteKey.unchecked(""), command, done, urgent, false);
   }
 
-  private void submit(WriteKey key, Command command, Consumer<Outcome> done, Deque<Write> queue) {
+  private void submit(
+      WriteKey key,
+      Command command,
+      Consumer<Outcome> done,
+      Deque<Write> queue,
+      boolean isPatient) {
     Request request = new Request(key, command);
     WireWriter encoded = new WireWriter();
     request.write(encoded);
@@ -147,7 +172,8 @@ public final class CatalogReplica implements CatalogLog.Listener {
     } else if (queue.size() >= MAX_WAITING) {
       done.accept(OVERLOADED);
     } else {
-      enqueueIfReadable(new Write(request, bytes, clock.monotonicUs() + giveUpUs(), done), queue);
+      enqueueIfReadable(
+          new Write(request, bytes, isPatient, clock.monotonicUs() + giveUpUs(), done), queue);
     }
   }
 
@@ -239,6 +265,9 @@ public final class CatalogReplica implements CatalogLog.Listener {
       }
     }
     if (inFlight.isEmpty()) {
+      if (mayAllWait() && !patientEntries.tryTake(nowUs)) {
+        return nowUs + 1_000_000 / PATIENT_ENTRIES_PER_SECOND;
+      }
       fillBatch();
     }
     if (inFlight.isEmpty()) {
@@ -249,6 +278,13 @@ public final class CatalogReplica implements CatalogLog.Listener {
     appendAgainAtUs = nowUs + CatalogTimes.appendRetryUs(writeTime.leastUs(), entry.length);
     log.append(entry);
     return appendAgainAtUs;
+  }
+
+  private boolean mayAllWait() {
+    return urgent.isEmpty()
+        && !waiting.isEmpty()
+        && waiting.stream().allMatch(Write::isPatient)
+        && waiting.stream().mapToLong(Write::bytes).sum() < PATIENT_BYTES;
   }
 
   private void fillBatch() {

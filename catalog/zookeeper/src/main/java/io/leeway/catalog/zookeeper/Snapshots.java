@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.zookeeper.CreateMode;
@@ -43,6 +44,13 @@ final class Snapshots {
 
   record Snapshot(long index, byte[] state) {}
 
+  private static final class QuickGzip extends GZIPOutputStream {
+    QuickGzip(OutputStream out) throws IOException {
+      super(out, CHUNK_BYTES);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
+  }
+
   private final Ensemble ensemble;
 
   Snapshots(Ensemble ensemble) {
@@ -60,7 +68,8 @@ final class Snapshots {
     for (int chunk = 0; chunk < manifest.chunks(); chunk++) {
       packed.write(await(ensemble.call(Request.read(manifest.chunkPath(chunk)))).data());
     }
-    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(packed.toByteArray()))) {
+    try (InputStream in =
+        new GZIPInputStream(new ByteArrayInputStream(packed.toByteArray()), CHUNK_BYTES)) {
       return new Snapshot(manifest.index(), in.readAllBytes());
     }
   }
@@ -103,7 +112,7 @@ final class Snapshots {
   /** Gzip also brings a checksum, which covers the cutting and joining of chunks. */
   private static byte[] pack(byte[] state) throws IOException {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
-    try (OutputStream out = new GZIPOutputStream(packed)) {
+    try (OutputStream out = new QuickGzip(packed)) {
       out.write(state);
     }
     return packed.toByteArray();

@@ -161,8 +161,7 @@ public final class RosterUpdater {
 
   private void submit(Proposal proposal) {
     submittedRuns += proposal.runs().size();
-    replica.submit(
-        "",
+    replica.submitPatiently(
         proposal.command(),
         outcome -> {
           submittedRuns -= proposal.runs().size();

@@ -1,0 +1,81 @@
+package io.leeway.coordinator;
+
+import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.state.HistoryId;
+import io.leeway.protocol.time.Clock;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+
+/**
+ * Takes in a snapshot's queries a few at a time, so that a large one does not hold the thread.
+ * Whatever the log says meanwhile waits, so nothing is confirmed until every query is known.
+ */
+final class CatalogLoader implements CatalogLog.Listener {
+  private static final int STEPS_PER_TURN = 200;
+  private static final long TURN_US = 10_000;
+
+  private final CatalogLog.Listener replica;
+  private final Clock clock;
+  private final Deque<Runnable> fromLog = new ArrayDeque<>();
+  private Iterator<Runnable> steps = Collections.emptyIterator();
+
+  CatalogLoader(CatalogLog.Listener replica, Clock clock) {
+    this.replica = replica;
+    this.clock = clock;
+  }
+
+  /** Has these steps taken before anything more of the log. */
+  void load(Iterator<Runnable> ofSnapshot) {
+    steps = ofSnapshot;
+  }
+
+  boolean isLoading() {
+    return steps.hasNext() || !fromLog.isEmpty();
+  }
+
+  void takeTurn() {
+    long endUs = clock.monotonicUs() + TURN_US;
+    for (int left = STEPS_PER_TURN; left > 0 && isLoading(); left--) {
+      (steps.hasNext() ? steps.next() : fromLog.remove()).run();
+      if (clock.monotonicUs() >= endUs) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void onHistory(HistoryId history) {
+    inOrder(() -> replica.onHistory(history));
+  }
+
+  @Override
+  public void onSnapshot(long index, byte[] snapshot) {
+    prepare(index, snapshot).run();
+  }
+
+  @Override
+  public Runnable prepare(long index, byte[] snapshot) {
+    Runnable rest = replica.prepare(index, snapshot);
+    return () -> inOrder(rest);
+  }
+
+  @Override
+  public void onEntry(long index, byte[] entry) {
+    inOrder(() -> replica.onEntry(index, entry));
+  }
+
+  @Override
+  public void onCurrent(long token) {
+    inOrder(() -> replica.onCurrent(token));
+  }
+
+  private void inOrder(Runnable event) {
+    if (isLoading()) {
+      fromLog.add(event);
+    } else {
+      event.run();
+    }
+  }
+}
