@@ -10,6 +10,7 @@ import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Updates;
 import io.leeway.model.formula.CellWriter;
 import io.leeway.model.keyed.Listing;
@@ -62,7 +63,8 @@ public final class DigestChecker {
     this.layout = layout;
     this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources());
     this.columns =
-        new Columns(layout, assignment.sources().size(), earlier == null ? null : earlier.columns);
+        new Columns(
+            layout, assignment.sources().size(), budget, earlier == null ? null : earlier.columns);
     this.lastValues = earlier == null ? new LastValues(assignment, budget) : earlier.lastValues;
     List<Key> servers = assignment.sources().stream().map(source -> Key.of(source.id())).toList();
     this.kept =
@@ -99,7 +101,7 @@ public final class DigestChecker {
     layout.apply(plan);
     if (changesColumns(plan)) {
       lastValues.follow(layout);
-      columns = new Columns(layout, assignment.sources().size(), columns);
+      columns = new Columns(layout, assignment.sources().size(), budget, columns);
       outliers.watch(columns.all());
     }
   }
@@ -107,7 +109,9 @@ public final class DigestChecker {
   /** Works out the tallies of the subjects that have a listing, which is null for the others. */
   public TrueTallies tally(InstantReports reports, @Nullable Listing[] listings) {
     ZoneBudget left = budget.besides(columns.memberBytes());
-    layout.renewKeys(left.keyBytes() / 2);
+    if (layout.renewKeys(left.keyBytes() / 2)) {
+      layout.forgetNames();
+    }
     ZoneReadings.Inputs inputs =
         new ZoneReadings.Inputs(reports, columns, outliers, layout.keys(), left);
     TrueTallies truth = new TrueTallies(inputs, layout, kept, listings);
@@ -146,10 +150,10 @@ public final class DigestChecker {
     proposal.addUpdates(space.updates);
     boolean isBeat = assignment.timetable().isBeat(reports.instantUs());
     BitSet covered = truth.numbers();
-    Digest.Changes changes =
-        layout.apply(factors, space.updates.encode(), isBeat, covered, space.claims);
+    Digest.Changes changes = layout.apply(factors, space.updates, isBeat, covered, space.claims);
     for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
-      covered.set(number, space.claims.contains(number, truth.all(), space.index));
+      Tallies claims = space.claims.subject(number) == null ? layout.filters(number) : space.claims;
+      covered.set(number, claims.contains(number, truth.all(), space.index));
     }
     boolean first = !reports.isDigested();
     reports.markDigested();

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.BitSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the totals that a {@link Listing} asks for, and bounds the others together. */
 final class Lister {
@@ -31,10 +32,10 @@ final class Lister {
   }
 
   /** Writes a row whose keys have no more than this weight. */
-  void write(Listing listing, int room, Rows into, int row) {
+  void write(Listing listing, int @Nullable [] wantedKeys, int room, Rows into, int row) {
     boolean namesServers =
         totals.combination().keepsServersApart() && listing.leaders() >= Listing.LONG;
-    findWanted(listing);
+    findWanted(listing, wantedKeys);
     slots.clear();
     steady.clear();
     if (namesServers) {
@@ -52,16 +53,22 @@ final class Lister {
    * Where servers are kept apart, a new key would be listed as absent although the rest may have
    * it.
    */
-  private void findWanted(Listing listing) {
+  private void findWanted(Listing listing, int @Nullable [] wantedKeys) {
     wanted.clear();
     KeyTable keys = totals.keys();
     boolean mayOpen = !totals.combination().keepsServersApart();
-    listing
-        .wanted()
-        .forEach(
-            key ->
-                wanted.set(
-                    mayOpen ? totals.slotOf(keys.numberOf(key)) : totals.find(keys.find(key))));
+    if (wantedKeys == null) {
+      listing
+          .wanted()
+          .forEach(
+              key ->
+                  wanted.set(
+                      mayOpen ? totals.slotOf(keys.numberOf(key)) : totals.find(keys.find(key))));
+    } else {
+      for (int key : wantedKeys) {
+        wanted.set(mayOpen ? totals.slotOf(key) : totals.find(key));
+      }
+    }
     wanted.clear(Totals.REST);
   }
 
