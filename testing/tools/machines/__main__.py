@@ -67,7 +67,8 @@ def parse_options() -> argparse.Namespace:
 
 def make_keys(machine: Machine) -> None:
     plan = machine.plan
-    hosts = {seat.host for seat in plan.seats("catalog") + plan.seats("coordinator")}
+    certified = ("catalog", "coordinator", "own-catalog", "own-coordinator")
+    hosts = {seat.host for role in certified for seat in plan.seats(role)}
     machine.bench("generate", machine.workload, *plan.recipe, "--shard", NEXT_TO_NO_VALUES)
     machine.bench(
         *("keys", machine.keys, "--workload", machine.workload),
