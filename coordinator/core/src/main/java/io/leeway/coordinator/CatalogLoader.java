@@ -2,6 +2,7 @@ package io.leeway.coordinator;
 
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.HistoryId;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -14,7 +15,6 @@ import java.util.Iterator;
  */
 final class CatalogLoader implements CatalogLog.Listener {
   private static final int STEPS_PER_TURN = 200;
-  private static final long TURN_US = 10_000;
 
   private final CatalogLog.Listener replica;
   private final Clock clock;
@@ -36,7 +36,7 @@ final class CatalogLoader implements CatalogLog.Listener {
   }
 
   void takeTurn() {
-    long endUs = clock.monotonicUs() + TURN_US;
+    long endUs = clock.monotonicUs() + CatalogTimes.LOADING_TURN_US;
     for (int left = STEPS_PER_TURN; left > 0 && isLoading(); left--) {
       (steps.hasNext() ? steps.next() : fromLog.remove()).run();
       if (clock.monotonicUs() >= endUs) {

@@ -8,6 +8,7 @@ import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.HashSet;
@@ -27,9 +28,6 @@ final class CatalogTimekeeper {
 
   /** So many names fit one entry of the log. Any further windows keep their stated ends. */
   private static final int MAX_WINDOWS_MOVED = 4_000;
-
-  /** A coordinator waits this long for each active one that has a lower id, up to a limit. */
-  private static final long TURN_US = 40_000;
 
   private static final int MOST_TURNS = 4;
   private static final int PROPOSALS_PER_SECOND = 10;
@@ -73,12 +71,14 @@ final class CatalogTimekeeper {
             && catalog.rosters().isSettledUpTo(awaitedRevision);
     if (turnAtUs == Long.MAX_VALUE || isOvertaken) {
       awaitedRevision = catalog.revision();
-      turnAtUs = now.monotonicUs() + TURN_US * Math.min(MOST_TURNS, countAhead(catalog));
+      turnAtUs =
+          now.monotonicUs()
+              + CatalogTimes.SETTLING_TURN_US * Math.min(MOST_TURNS, countAhead(catalog));
     }
     if (now.monotonicUs() < turnAtUs) {
       return turnAtUs;
     } else if (!proposals.tryTake(now.monotonicUs())) {
-      return now.monotonicUs() + TURN_US;
+      return now.monotonicUs() + CatalogTimes.SETTLING_TURN_US;
     }
     proposing = true;
     replica.submit("", change, outcome -> proposing = false);

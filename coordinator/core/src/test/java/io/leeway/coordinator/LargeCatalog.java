@@ -13,11 +13,13 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.Clock;
-import java.util.ArrayList;
+import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -47,6 +49,7 @@ final class LargeCatalog implements CatalogLog, CatalogReplica.Observer {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final CatalogReplica replica = new CatalogReplica(this, Clock.SYSTEM, random, this);
+  private final LongSummaryStatistics entriesUs = new LongSummaryStatistics();
   private final int sources;
   private final long startUs;
   private byte[] lastEntry = {};
@@ -59,6 +62,21 @@ final class LargeCatalog implements CatalogLog, CatalogReplica.Observer {
 
   Catalog catalog() {
     return replica.catalog();
+  }
+
+  RosterScanner scanner() {
+    return replica.scanner();
+  }
+
+  /** Returns the time that applying each entry took, with any snapshot that it began. */
+  LongSummaryStatistics entriesUs() {
+    return entriesUs;
+  }
+
+  static long timeUs(Runnable work) {
+    long beforeNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    work.run();
+    return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beforeNs) / 1_000;
   }
 
   void restore(byte[] snapshot) {
@@ -83,19 +101,17 @@ final class LargeCatalog implements CatalogLog, CatalogReplica.Observer {
     write(new TimeChange.SettleRoster(catalog().revision(), startUs), startUs);
   }
 
-  /** Returns the entries by which so many servers are replaced, one by one. */
-  List<byte[]> replace(int count, long nowUs) {
-    List<byte[]> entries = new ArrayList<>();
+  /** Replaces so many servers, one by one. */
+  void replace(int count, long nowUs) {
     for (int left = count; left > 0; left--) {
       Zone zone = anyZone();
       Member old = anyMember(zone);
       long run = catalog().fleet().runs().of(old.id()).number();
       for (RunClaim claim : List.of(new RunClaim(old, run, 0, 1, true), newRun(zone.number()))) {
-        entries.add(write(new FleetChange.RecordRuns(zone.name(), List.of(claim)), nowUs));
+        write(new FleetChange.RecordRuns(zone.name(), List.of(claim)), nowUs);
       }
     }
-    entries.add(write(new TimeChange.SettleRoster(catalog().revision(), nowUs), nowUs));
-    return entries;
+    write(new TimeChange.SettleRoster(catalog().revision(), nowUs), nowUs);
   }
 
   private String anySelector() {
@@ -130,12 +146,11 @@ final class LargeCatalog implements CatalogLog, CatalogReplica.Observer {
     return new RunClaim(member, servers, 0, 1, false);
   }
 
-  private byte[] write(Command command, long stampUs) {
+  private void write(Command command, long stampUs) {
     String key = command instanceof Command.PutQuery put ? "the key of " + put.id() : "";
     replica.submit(key, command, outcome -> assertThat(outcome.problem()).isEmpty());
     replica.poll(stampUs);
-    replica.onEntry(catalog().revision() + 1, lastEntry);
-    return lastEntry;
+    entriesUs.accept(timeUs(() -> replica.onEntry(catalog().revision() + 1, lastEntry)));
   }
 
   @Override

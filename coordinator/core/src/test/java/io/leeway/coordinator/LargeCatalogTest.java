@@ -1,15 +1,14 @@
 package io.leeway.coordinator;
 
+import static io.leeway.coordinator.LargeCatalog.timeUs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.CatalogLog;
-import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
-import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -17,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -82,22 +80,17 @@ class LargeCatalogTest {
   void everyTermFollowsAFleetOfWhichAHundredthIsReplacedEachMinute() {
     LargeCatalog writer = new LargeCatalog(SOURCES, START_US);
     writer.restore(snapshot);
-    CatalogReplica replica =
-        new CatalogReplica(writer, Clock.SYSTEM, new SplittableRandom(2), writer);
-    replica.onSnapshot(1, snapshot);
     QueryBudget budget =
-        new QueryBudget(new Capacity(HEAP_BYTES, 15), replica.scanner(), Progress.IGNORED);
-    TermRegistry registry = new TermRegistry(budget, replica.scanner());
-    registry.admit(replica.catalog().rosters().latest());
-    replica.catalog().queries().values().forEach(one -> registry.findMembers(registry.put(one)));
+        new QueryBudget(new Capacity(HEAP_BYTES, 15), writer.scanner(), Progress.IGNORED);
+    TermRegistry registry = new TermRegistry(budget, writer.scanner());
+    registry.admit(writer.catalog().rosters().latest());
+    writer.catalog().queries().values().forEach(one -> registry.findMembers(registry.put(one)));
 
-    LongSummaryStatistics entries = new LongSummaryStatistics();
+    LongSummaryStatistics entries = writer.entriesUs();
     for (int beat = 1; beat <= 40; beat++) {
       long beforeUs = entries.getSum();
-      for (byte[] entry : writer.replace(SOURCES * 3 / 10_000, START_US + beat * BEAT_US)) {
-        entries.accept(timeUs(() -> replica.onEntry(entries.getCount() + 2, entry)));
-      }
-      Roster roster = replica.catalog().rosters().latest();
+      writer.replace(SOURCES * 3 / 10_000, START_US + beat * BEAT_US);
+      Roster roster = writer.catalog().rosters().latest();
       long followingUs = timeUs(() -> registry.admit(roster));
       System.out.printf(
           "beat %d: %d us in the catalog, %d us in the queries%n",
@@ -105,7 +98,7 @@ class LargeCatalogTest {
     }
     System.out.println("entries in us, with the snapshots that they began: " + entries);
 
-    Roster roster = replica.catalog().rosters().latest();
+    Roster roster = writer.catalog().rosters().latest();
     assertThat(registry.terms().stream().limit(100))
         .allSatisfy(
             live ->
@@ -115,7 +108,7 @@ class LargeCatalogTest {
                             .flatMap(zone -> zone.members().stream())
                             .filter(member -> member.isMemberOf(live.term()))
                             .count())
-                    .isEqualTo(replica.scanner().findMembers(live.term(), roster).members()));
+                    .isEqualTo(writer.scanner().findMembers(live.term(), roster).members()));
   }
 
   private static long timeUs(Runnable work) {

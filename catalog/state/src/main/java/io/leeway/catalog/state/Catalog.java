@@ -448,10 +448,9 @@ public final class Catalog {
     rosters.write(draft);
     placement.write(draft.now());
     draft.listLater(queries.withQuestions(), StandingQuery::write);
-    draft
-        .now()
-        .list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())))
-        .optional(leaseChange, LeaseChange::write);
+    draft.listLater(
+        outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())));
+    draft.now().optional(leaseChange, LeaseChange::write);
     fleet.write(draft);
     WireWriter out = draft.now();
     knownRelays.write(out);

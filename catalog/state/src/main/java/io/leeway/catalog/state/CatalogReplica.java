@@ -2,6 +2,7 @@ package io.leeway.catalog.state;
 
 import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
@@ -350,12 +351,20 @@ public final class CatalogReplica implements CatalogLog.Listener {
       return () -> conversion.takeOldSnapshot(snapshot);
     }
     Catalog read = Catalog.fromSnapshot(snapshot, scanner);
-    return () -> replaceBy(read);
+    Runnable turnScanner =
+        scanner.prepareFor(
+            read.rosters().latest(),
+            read.queries().values().stream()
+                .flatMap(standing -> standing.query().expression().terms().stream())
+                .map(Term::selector));
+    return () -> {
+      turnScanner.run();
+      replaceBy(read);
+    };
   }
 
   private void replaceBy(Catalog read) {
     conversion.onCurrentSnapshot();
-    scanner.startAgain();
     catalog = read;
     writeSequence = catalog.writeSequence();
     compaction.onSnapshot();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class RosterHistory {
   private RosterSchedule schedule;
   private final Map<String, Integer> zoneByName = new HashMap<>();
-  private final Map<String, Integer> zoneBySource = new HashMap<>();
+  private final Map<String, Integer> zoneBySource;
 
   /** The revision that a change would be, and the beat from which it would count. */
   record Effect(long revision, long stampUs, long beatUs) {
@@ -43,6 +43,7 @@ public final class RosterHistory {
 
   private RosterHistory(RosterSchedule schedule) {
     this.schedule = schedule;
+    this.zoneBySource = new HashMap<>(2 * latest().sources());
   }
 
   /**
@@ -202,7 +203,8 @@ public final class RosterHistory {
     RosterHistory history = new RosterHistory(RosterSchedule.read(in));
     for (Zone zone : history.latest().zones()) {
       history.zoneByName.put(zone.name(), zone.number());
-      zone.members().forEach(member -> history.zoneBySource.put(member.id(), zone.number()));
+      Integer number = zone.number();
+      zone.members().forEach(member -> history.zoneBySource.put(member.id(), number));
     }
     return history;
   }

@@ -105,6 +105,9 @@ final class Census {
 
   /** Returns a copy that takes no more room than it needs. */
   Census trimmed() {
+    if (zones == numbers.length) {
+      return this;
+    }
     Census trimmed = new Census(selector, metric, zones);
     trimmed.copy(this, 0, zones);
     trimmed.members = members;

@@ -12,7 +12,6 @@ import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -29,11 +28,7 @@ public record Member(
 
   public Member {
     Names.checkText("source id", id);
-    Names.checkLabels(labels);
-    SortedMap<String, String> shared = new TreeMap<>();
-    // A large fleet repeats a few thousand strings a million times.
-    labels.forEach((name, value) -> shared.put(name.intern(), value.intern()));
-    labels = Collections.unmodifiableSortedMap(shared);
+    labels = MemberLabels.copyOf(labels);
   }
 
   public Member(String id, SortedMap<String, String> labels, Limits limits, MemberMetrics metrics) {
@@ -72,6 +67,12 @@ public record Member(
 
   public static boolean isIdLabel(String name) {
     return name.equals(Schema.ID) || name.equals(Schema.INSTANCE);
+  }
+
+  /** Returns whether both have the same metrics, and labels of the same names. */
+  boolean hasSameNamesAs(Member other) {
+    return metrics.equals(other.metrics)
+        && MemberLabels.copyOf(labels).hasSameNamesAs(MemberLabels.copyOf(other.labels));
   }
 
   public boolean passes(Matcher test) {
@@ -138,7 +139,6 @@ public record Member(
   }
 
   public static Member read(WireReader in) {
-    return new Member(
-        in.text(), in.labels(), Limits.read(in), MemberMetrics.read(in), in.unsigned());
+    return new MemberReader().read(in);
   }
 }

@@ -84,7 +84,12 @@ public final class Positions implements Comparable<Positions> {
 
   /** Those that are in both. */
   Positions alsoIn(Positions other) {
-    return size() <= other.size() ? where(other::contains) : other.where(this::contains);
+    if (size() > other.size()) {
+      return other.alsoIn(this);
+    } else if (size() == 1) {
+      return other.contains(positions[0]) ? this : NONE;
+    }
+    return where(other::contains);
   }
 
   /** Returns those that are not among some others. */

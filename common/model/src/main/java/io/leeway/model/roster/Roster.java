@@ -207,6 +207,12 @@ public final class Roster {
     Zone[] changed = Arrays.copyOf(byNumber, count);
     others.forEach(zone -> changed[zone.number()] = zone);
     Roster next = new Roster(newVersion, metrics, changed);
+    if (others.stream().allMatch(zone -> versionOf(zone).sharesNamesWith(zone))) {
+      next.labelNames = labelNames;
+      next.commonNames = commonNames;
+    }
+    next.sources =
+        sources() + others.stream().mapToInt(zone -> zone.size() - versionOf(zone).size()).sum();
     zonesExcludingByMetric.forEach(
         (metric, known) -> {
           BitSet numbers = (BitSet) known.clone();

@@ -5,19 +5,18 @@ import static java.util.Objects.requireNonNullElse;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import io.leeway.model.roster.ZoneIndex.Holders;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Searches rosters, which is work that grows with the fleet. A {@link Roster} and a {@link
@@ -161,26 +160,54 @@ public final class RosterScanner {
         };
   }
 
-  /** Drops the indexes, for rosters that share no zone with those that they were built for. */
-  public void startAgain() {
-    indexByLabel.clear();
-    newestDifferences.clear();
-    searched = Roster.EMPTY;
-    lastFound = MemberSet.NONE;
+  /**
+   * Works out what searching a roster for some selectors will need, on any thread. No other thread
+   * may have the roster yet.
+   *
+   * @return the step that makes this scanner turn to it, from rosters with which it shares no zone
+   */
+  public Runnable prepareFor(Roster roster, Stream<Selector> selectors) {
+    roster.zones().parallelStream()
+        .forEach(
+            zone -> {
+              zone.labelNames();
+              zone.commonNames();
+              zone.heapBytes();
+              roster.metrics().forEach(metric -> zone.countingFor(metric.name()));
+              zone.countingFor(MemberMetrics.SERIES);
+            });
+    Map<String, ZoneIndex> indexes = new HashMap<>();
+    selectors
+        .flatMap(selector -> selector.matchers().stream())
+        .filter(
+            matcher -> matcher.onlyValue() != null && roster.labelNames().contains(matcher.label()))
+        .forEach(matcher -> indexes.computeIfAbsent(matcher.label(), ZoneIndex::new));
+    List.copyOf(indexes.values()).parallelStream()
+        .forEach(index -> index.moveTo(roster, new RosterScanner(Progress.IGNORED)));
+    return () -> {
+      indexByLabel.clear();
+      indexByLabel.putAll(indexes);
+      newestDifferences.clear();
+      searched = roster;
+      lastFound = MemberSet.NONE;
+    };
   }
 
   /** In this roster or a newer one, so that the indexes never move back. */
   private MemberSet search(Selector selector, Roster roster) {
     searched = roster.version() >= searched.version() ? roster : searched;
-    List<Int2ObjectMap<Positions>> indexed = new ArrayList<>();
+    List<Holders> indexed = new ArrayList<>();
     int[] zones = findCandidateZones(selector, indexed);
-    boolean isAllIndexed = !indexed.isEmpty() && indexed.size() == selector.matchers().size();
+    if (!indexed.isEmpty() && indexed.size() == selector.matchers().size()) {
+      progress.onStep();
+      return new MemberSet(countInAll(selector, zones, indexed), searched);
+    }
     Census census = new Census(selector, null, zones.length);
     // The members of a regular expression are kept, or it would run again during a beat.
     boolean keepsMembers = hasPattern(selector);
     for (int number : zones) {
       Zone zone = searched.zones().get(number);
-      Positions members = isAllIndexed ? inAll(indexed, number) : zone.select(selector);
+      Positions members = zone.select(selector);
       if (members != null) {
         census.append(number, members.size(), keepsMembers ? zone.intern(members) : null);
       }
@@ -250,25 +277,28 @@ public final class RosterScanner {
    *
    * @param indexed is given, by zone, those who pass each test that an index settles by itself
    */
-  private int[] findCandidateZones(Selector selector, List<Int2ObjectMap<Positions>> indexed) {
-    IntSet fewest = null;
+  private int[] findCandidateZones(Selector selector, List<Holders> indexed) {
+    IntList fewest = null;
     for (Matcher matcher : selector.matchers()) {
       String value = matcher.onlyValue();
       if (value != null && !searched.zones().isEmpty() && !isLeftToSeries(matcher, searched)) {
         ZoneIndex index = indexOf(matcher.label());
-        IntSet having = index.membersWith(value).keySet();
-        if (index.membersWith("").isEmpty() || matcher.equals(matcher.asWritten())) {
-          indexed.add(index.membersWith(value));
+        IntList having = index.holdersOf(value).zones();
+        IntList lacking = index.holdersOf("").zones();
+        if (lacking.isEmpty() || matcher.equals(matcher.asWritten())) {
+          indexed.add(index.holdersOf(value));
         } else {
-          having = new IntOpenHashSet(having);
-          having.addAll(index.membersWith("").keySet());
+          having =
+              IntList.of(
+                  IntStream.concat(having.intStream(), lacking.intStream())
+                      .sorted()
+                      .distinct()
+                      .toArray());
         }
         fewest = fewest == null || having.size() < fewest.size() ? having : fewest;
       }
     }
-    int[] zones = fewest == null ? searched.zonesUnlike(Roster.EMPTY) : fewest.toIntArray();
-    Arrays.sort(zones);
-    return zones;
+    return fewest == null ? searched.zonesUnlike(Roster.EMPTY) : fewest.toIntArray();
   }
 
   /** An index is kept only for a label that some source has, since clients can make up names. */
@@ -281,16 +311,32 @@ public final class RosterScanner {
     return index;
   }
 
-  private static @Nullable Positions inAll(List<Int2ObjectMap<Positions>> indexed, int zone) {
-    Positions common = null;
-    for (Int2ObjectMap<Positions> byZone : indexed) {
-      Positions some = byZone.getOrDefault(zone, Positions.NONE);
-      common = common == null ? some : common.alsoIn(some);
-      if (common.size() == 0) {
-        return null;
+  /**
+   * Counts those who hold each of some values. A value that a whole zone holds is not looked at.
+   */
+  private Census countInAll(Selector selector, int[] zones, List<Holders> indexed) {
+    Census census = new Census(selector, null, zones.length);
+    int[] cursors = new int[indexed.size()];
+    for (int number : zones) {
+      int all = searched.zones().get(number).size();
+      int size = all;
+      Positions common = null;
+      for (int value = 0; value < cursors.length && size > 0; value++) {
+        Holders holders = indexed.get(value);
+        int at = cursors[value] = holders.skipTo(number, cursors[value]);
+        if (at == holders.zones().size() || holders.zones().getInt(at) != number) {
+          size = 0;
+        } else if (holders.sizeAt(at) < all && common == null) {
+          common = holders.membersAt(at);
+          size = holders.sizeAt(at);
+        } else if (common != null && holders.sizeAt(at) < all) {
+          common = common.alsoIn(holders.membersAt(at));
+          size = common.size();
+        }
       }
+      census.append(number, size, null);
     }
-    return common;
+    return census.trimmed();
   }
 
   private static boolean isLeftToSeries(Matcher matcher, Roster roster) {

@@ -33,6 +33,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +109,7 @@ public final class Zone {
 
   private @Nullable Set<String> labelNames;
   private @Nullable CommonNames commonNames;
+  private @Nullable ZoneBytes bytes;
 
   /**
    * Gives the members the first slots, in order of id.
@@ -227,6 +229,7 @@ public final class Zone {
   private synchronized void handOverTo(Zone next) {
     next.groups = groups;
     List<SlotChange> changes = SlotChange.between(this, next);
+    next.bytes = bytes == null ? null : bytes.after(changes);
     countingByMetric.forEach(
         (metric, known) -> {
           BitSet counting = BitSet.valueOf(known.toLongArray());
@@ -242,17 +245,32 @@ public final class Zone {
             change ->
                 staying.stream()
                     .limit(PEERS_TRIED)
-                    .anyMatch(peer -> hasSameNames(member(peer), change.member())))) {
+                    .anyMatch(peer -> member(peer).hasSameNamesAs(change.member())))) {
       next.labelNames = labelNames;
       next.commonNames = commonNames;
     }
   }
 
-  private static boolean hasSameNames(Member one, Member other) {
-    return one.metrics().equals(other.metrics())
-        && one.labels().keySet().equals(other.labels().keySet())
-        && !one.labels().containsValue("")
-        && !other.labels().containsValue("");
+  /** Returns whether another version is known to have the same names of labels and metrics. */
+  synchronized boolean sharesNamesWith(Zone other) {
+    return labelNames != null && labelNames == other.labelNames;
+  }
+
+  /** Returns the members, without those that have the same names as the one before. */
+  private Stream<Member> unlikeTheLast() {
+    return IntStream.range(0, size())
+        .filter(
+            rank ->
+                rank == 0 || !member(slotsById[rank]).hasSameNamesAs(member(slotsById[rank - 1])))
+        .mapToObj(rank -> member(slotsById[rank]));
+  }
+
+  /** Returns the most heap that its members take. */
+  public long heapBytes() {
+    if (bytes == null) {
+      bytes = ZoneBytes.measure(members());
+    }
+    return bytes.most();
   }
 
   /** Its index in every roster that has it. */
@@ -442,7 +460,7 @@ public final class Zone {
   public synchronized Set<String> labelNames() {
     if (labelNames == null) {
       labelNames = new HashSet<>(Set.of(Schema.ID, Schema.INSTANCE));
-      for (Member member : members()) {
+      for (Member member : unlikeTheLast().toList()) {
         labelNames.addAll(member.labels().keySet());
       }
     }
@@ -451,7 +469,7 @@ public final class Zone {
 
   public synchronized CommonNames commonNames() {
     if (commonNames == null) {
-      commonNames = CommonNames.ofAll(members().stream().map(CommonNames::of));
+      commonNames = CommonNames.ofAll(unlikeTheLast().map(CommonNames::of));
     }
     return commonNames;
   }
@@ -542,7 +560,8 @@ public final class Zone {
     return passing;
   }
 
-  private Map<String, Positions> index(String label) {
+  /** Works out {@link #byValueOf}, and does not keep it. */
+  Map<String, Positions> index(String label) {
     Map<String, BitSet> sets = new HashMap<>();
     for (int position : slotsById) {
       sets.computeIfAbsent(member(position).label(label), value -> new BitSet()).set(position);

@@ -1,24 +1,78 @@
 package io.leeway.model.roster;
 
-import static java.util.Objects.requireNonNull;
-
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /**
  * The members that have each value of one label, by zone. Most selectors ask for a value that most
  * of thousands of zones lack, and to ask each zone would take milliseconds for every selector.
  *
- * <p>It indexes one roster at a time, and moves to another by visiting only the zones that differ.
+ * <p>It indexes one roster at a time, and moves to another by the members that differ.
  */
 final class ZoneIndex {
+  /** The members that have one value, in order of zone. */
+  static final class Holders {
+    private static final Holders NONE = new Holders();
+
+    private final IntArrayList zones = new IntArrayList(1);
+    private final IntList sizes = new IntArrayList(1);
+    private final List<Positions> members = new ArrayList<>(1);
+
+    IntList zones() {
+      return zones;
+    }
+
+    /** Returns the first index, from one on, that is not of an earlier zone than this. */
+    int skipTo(int zone, int from) {
+      int index = from;
+      while (index < zones.size() && zones.getInt(index) < zone) {
+        index++;
+      }
+      return index;
+    }
+
+    int sizeAt(int index) {
+      return sizes.getInt(index);
+    }
+
+    Positions membersAt(int index) {
+      return members.get(index);
+    }
+
+    private int indexOf(int zone) {
+      return Arrays.binarySearch(zones.elements(), 0, zones.size(), zone);
+    }
+
+    private Positions membersIn(int zone) {
+      int index = indexOf(zone);
+      return index < 0 ? Positions.NONE : members.get(index);
+    }
+
+    private void put(int zone, Positions positions) {
+      int index = indexOf(zone);
+      if (index < 0) {
+        zones.add(-index - 1, zone);
+        sizes.add(-index - 1, positions.size());
+        members.add(-index - 1, positions);
+      } else if (positions.size() > 0) {
+        sizes.set(index, positions.size());
+        members.set(index, positions);
+      } else {
+        zones.removeInt(index);
+        sizes.removeInt(index);
+        members.remove(index);
+      }
+    }
+  }
+
   private final String label;
-  private final Map<String, Int2ObjectMap<Positions>> zonesByValue = new HashMap<>();
+  private final Map<String, Holders> byValue = new HashMap<>();
   private Roster indexed = Roster.EMPTY;
 
   ZoneIndex(String label) {
@@ -28,37 +82,39 @@ final class ZoneIndex {
   void moveTo(Roster roster, RosterScanner scanner) {
     if (roster != indexed) {
       for (int number : scanner.scan(IntList.of(roster.zonesUnlike(indexed)))) {
-        valuesIn(indexed.zone(number)).keySet().forEach(old -> remove(old, number));
-        valuesIn(roster.zone(number)).forEach((value, members) -> add(value, number, members));
+        Zone either = Zone.empty(number, "");
+        follow(indexed.versionOf(either), roster.versionOf(either));
       }
       indexed = roster;
     }
   }
 
-  /** Returns them by the number of their zone. The map is valid until the index is next moved. */
-  Int2ObjectMap<Positions> membersWith(String value) {
-    return zonesByValue.getOrDefault(value, Int2ObjectMaps.emptyMap());
+  /** The result is valid until the index is next moved. */
+  Holders holdersOf(String value) {
+    return byValue.getOrDefault(value, Holders.NONE);
   }
 
   boolean hasOnlyEmptyValue() {
-    return zonesByValue.keySet().stream().allMatch(String::isEmpty);
+    return byValue.isEmpty() || (byValue.size() == 1 && byValue.containsKey(""));
   }
 
-  private Map<String, Positions> valuesIn(@Nullable Zone zone) {
-    return zone == null ? Map.of() : zone.byValueOf(label);
+  private void follow(Zone before, Zone after) {
+    int zone = after.number();
+    if (before.size() == 0) {
+      after.index(label).forEach((value, members) -> put(value, zone, members));
+      return;
+    }
+    SlotChange.between(before, after).stream()
+        .collect(Collectors.groupingBy(change -> change.member().label(label)))
+        .forEach(
+            (value, changes) -> put(value, zone, holdersOf(value).membersIn(zone).after(changes)));
   }
 
-  private void add(String value, int zone, Positions members) {
-    zonesByValue
-        .computeIfAbsent(value, absent -> new Int2ObjectOpenHashMap<>(1))
-        .put(zone, members);
-  }
-
-  private void remove(String value, int zone) {
-    Int2ObjectMap<Positions> zones = requireNonNull(zonesByValue.get(value));
-    zones.remove(zone);
-    if (zones.isEmpty()) {
-      zonesByValue.remove(value);
+  private void put(String value, int zone, Positions members) {
+    Holders holders = byValue.computeIfAbsent(value, first -> new Holders());
+    holders.put(zone, members);
+    if (holders.zones.isEmpty()) {
+      byValue.remove(value);
     }
   }
 }

@@ -9,6 +9,8 @@ public final class Names {
   public static final int MAX_LENGTH = 100;
   public static final int MAX_LABELS = 24;
 
+  private static final int MOST_BYTES_PER_CHAR = 3;
+
   private Names() {}
 
   /** A metric's or a label's name, spelt as in Prometheus. */
@@ -34,7 +36,8 @@ public final class Names {
 
   public static void checkText(String what, String text, int maxBytes) {
     if (text.isEmpty()
-        || text.getBytes(StandardCharsets.UTF_8).length > maxBytes
+        || (text.length() > maxBytes / MOST_BYTES_PER_CHAR
+            && text.getBytes(StandardCharsets.UTF_8).length > maxBytes)
         || !isPrintable(text)) {
       throw new IllegalArgumentException(
           "a %s must be 1 to %d bytes of printable text".formatted(what, maxBytes));

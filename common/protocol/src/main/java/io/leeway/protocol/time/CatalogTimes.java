@@ -34,6 +34,12 @@ public final class CatalogTimes {
    */
   public static final long ROSTER_NOTICE_US = COMMIT_US + Timetable.LONGEST_ONE_WAY_US;
 
+  /** Before it settles a roster, a coordinator waits this long for each that has a lower id. */
+  public static final long SETTLING_TURN_US = 40_000;
+
+  /** A coordinator takes in a snapshot's queries for this long at a time. */
+  public static final long LOADING_TURN_US = 10_000;
+
   /** Between a coordinator's proposals to end a change of the lease. */
   public static final long LEASE_CHANGE_RETRY_US = 500_000;
 

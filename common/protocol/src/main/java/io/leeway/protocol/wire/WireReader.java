@@ -197,6 +197,15 @@ public final class WireReader {
     next = origin + position;
   }
 
+  /** Skips the next bytes if they are those between two earlier offsets, and returns whether so. */
+  public boolean skipRepetition(int from, int until) {
+    int after = next + until - from;
+    boolean repeats =
+        after <= limit && Arrays.equals(bytes, origin + from, origin + until, bytes, next, after);
+    next = repeats ? after : next;
+    return repeats;
+  }
+
   public boolean hasRemaining() {
     return next < limit;
   }

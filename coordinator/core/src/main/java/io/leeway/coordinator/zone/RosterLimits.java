@@ -6,15 +6,10 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Limits the heap that relays can take at every coordinator by enrolling sources, in one zone and
@@ -31,12 +26,6 @@ final class RosterLimits {
   /** The roster is crowded once it takes one part in so many of the smallest coordinator's heap. */
   private static final int PARTS_OF_THE_HEAP = 6;
 
-  private static final int MEMBER_BYTES = 250;
-  private static final int MAP_ENTRY_BYTES = 40;
-  private static final int REFERENCE_BYTES = 4;
-  private static final int STRING_BYTES = 52;
-
-  private final Map<Zone, Long> bytesByZone = new WeakHashMap<>();
   private final Map<Roster, Long> bytesByRoster = new WeakHashMap<>();
   private final Supplier<Catalog> catalog;
 
@@ -70,7 +59,7 @@ final class RosterLimits {
   }
 
   private boolean takesMoreThan(Zone zone, long bytes) {
-    return zone.size() * MAX_MEMBER_BYTES > bytes && bytesOf(zone) > bytes;
+    return zone.size() * MAX_MEMBER_BYTES > bytes && zone.heapBytes() > bytes;
   }
 
   /** The largest zone is left out, so that no one zone can make the roster crowded. */
@@ -79,31 +68,8 @@ final class RosterLimits {
         roster,
         first -> {
           LongSummaryStatistics zones =
-              roster.zones().stream().mapToLong(this::bytesOf).summaryStatistics();
+              roster.zones().stream().mapToLong(Zone::heapBytes).summaryStatistics();
           return zones.getSum() - zones.getMax();
         });
-  }
-
-  private long bytesOf(Zone zone) {
-    return bytesByZone.computeIfAbsent(zone, first -> measure(zone.members()));
-  }
-
-  /** Members intern their strings, so each counts once. */
-  private static long measure(Collection<Member> members) {
-    Set<String> strings = Collections.newSetFromMap(new IdentityHashMap<>());
-    long bytes = 0;
-    for (Member member : members) {
-      Map<String, Double> limits = member.limits().byMetric();
-      bytes += MEMBER_BYTES + member.id().length();
-      bytes += (long) MAP_ENTRY_BYTES * (member.labels().size() + limits.size());
-      bytes += (long) REFERENCE_BYTES * member.metrics().declared().size();
-      Stream.of(
-              member.labels().keySet(),
-              member.labels().values(),
-              limits.keySet(),
-              member.metrics().declared())
-          .forEach(strings::addAll);
-    }
-    return bytes + strings.stream().mapToLong(text -> STRING_BYTES + text.length()).sum();
   }
 }
