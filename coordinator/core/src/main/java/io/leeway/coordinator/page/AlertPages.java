@@ -14,6 +14,9 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Finding;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.query.ResultForm;
+import io.leeway.model.query.Schema;
+import io.leeway.model.roster.Zone;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +34,7 @@ final class AlertPages {
   private record Unwritten(SortedMap<String, String> group, Sighting firing) {}
 
   private final Absentees absentees;
+  private final SilentTargets silentTargets;
 
   /** The firings that no row has yet stood for. Each is written again until one does. */
   private final Map<Labels, Unwritten> unwritten = new TreeMap<>();
@@ -43,6 +47,7 @@ final class AlertPages {
 
   AlertPages(Recalls recalls) {
     this.absentees = new Absentees(recalls);
+    this.silentTargets = new SilentTargets(recalls);
   }
 
   /** Must see every version of a row, or a firing that another wrote would be paged again. */
@@ -70,7 +75,12 @@ final class AlertPages {
       closingSinceUs.keySet().retainAll(rows.stream().map(Page::version).collect(toSet()));
     }
     ofAnyGroup = unwritten.isEmpty() ? null : ofAnyGroup;
+    SilentTargets.Found silent =
+        requireNonNull(query.query().alert()).countsSilence()
+            ? silentTargets.find(query.query(), answer, catalog.pages().of(query.id()))
+            : SilentTargets.Found.NOTHING;
     if (catalog.pages().of(query.id()).isEmpty()
+        && silent.equals(SilentTargets.Found.NOTHING)
         && unwritten.isEmpty()
         && groups.stream()
             .allMatch(
@@ -83,40 +93,53 @@ final class AlertPages {
     } else if (!query.query().tolerance().isNone()) {
       absentees.follow(answer, catalog);
     }
-    return new Pass(query, answer, catalog.pages(), sightings).over(groups);
+    return new Pass(query, answer, catalog, sightings).over(groups, silent);
   }
 
   /** One review. A group that has no row of its own is judged under the query's overflow too. */
   private final class Pass {
     private final StandingQuery query;
     private final Answer answer;
+    private final Catalog catalog;
     private final Pages pages;
     private final Sightings sightings;
     private final Page overflow;
     private final Map<Labels, Page> writes = new TreeMap<>();
-    private boolean isOverflowClear = true;
+    private boolean isOverflowClear;
 
-    Pass(StandingQuery query, Answer answer, Pages pages, Sightings sightings) {
+    Pass(StandingQuery query, Answer answer, Catalog catalog, Sightings sightings) {
       this.query = query;
       this.answer = answer;
-      this.pages = pages;
+      this.catalog = catalog;
+      this.pages = catalog.pages();
       this.sightings = sightings;
       this.overflow = pages.rowOf(query.id(), Page.OVERFLOW);
     }
 
-    Review over(List<Answer.Group> groups) {
+    Review over(List<Answer.Group> groups, SilentTargets.Found silent) {
+      boolean areAllSeen = silent.equals(SilentTargets.Found.NOTHING);
+      isOverflowClear = areAllSeen;
       Map<Labels, AlertDecision> decisions = new TreeMap<>();
       groups.forEach(group -> decisions.put(Labels.of(group.labels()), decide(group)));
       Answer told =
           answer.withAlerts(
               group -> decisions.getOrDefault(Labels.of(group.labels()), AlertDecision.UNKNOWN),
-              unlisted -> tell(sightings.of(unlisted), underOverflow(sightings.of(unlisted))));
+              unlisted ->
+                  areAllSeen
+                      ? tell(sightings.of(unlisted), underOverflow(sightings.of(unlisted)))
+                      : AlertDecision.UNKNOWN);
       long instantUs = answer.timestampUs();
       for (Page row : pages.of(query.id()).values()) {
         if (row.equals(overflow) && !sightings.hidesGroups()) {
           advance(row, isOverflowClear ? Sighting.clear(instantUs) : Sighting.unknown(instantUs));
         } else if (!decisions.containsKey(row.labels())) {
           advance(row, sightings.ofAbsent(row));
+        }
+      }
+      for (Labels target : silent.withoutRows()) {
+        Page row = pages.rowOf(query.id(), target.toMap());
+        if (!lacksRoom(row)) {
+          writes.put(target, row.waiting(instantUs, instantUs, Page.Waited.NOTHING));
         }
       }
       writeFirings();
@@ -161,8 +184,8 @@ final class AlertPages {
 
     private void advance(Page row, Sighting seen) {
       long knownUs = closingSinceUs.getOrDefault(row.version(), Long.MAX_VALUE);
-      Page next = PageRules.next(row, seen, knownUs, requireNonNull(query.query().alert()).forUs());
-      if (next.equals(row)) {
+      Page next = PageRules.next(row, seen, knownUs, requireNonNull(query.query().alert()));
+      if (next.equals(row) && (!seen.fires() || labelled(row).equals(row))) {
         return;
       }
       if (seen.fires()) {
@@ -191,7 +214,7 @@ final class AlertPages {
       }
       for (Unwritten one : List.copyOf(unwritten.values())) {
         Page row = pages.rowOf(query.id(), one.group());
-        Page next = afterFiring(row, one.firing());
+        Page next = labelled(afterFiring(row, one.firing()));
         if (next.equals(row)) {
           unwritten.remove(row.labels());
         } else {
@@ -213,6 +236,23 @@ final class AlertPages {
               : Math.max(firing.instantUs(), Math.min(row.atUs(), answer.expiresUs()));
       return PageRules.next(
           row, Sighting.firing(instantUs, silent, firing.members()), Long.MAX_VALUE, 0);
+    }
+
+    /** Gives a rule's open page the labels that its server has now, if it is on the roster. */
+    private Page labelled(Page row) {
+      if (!query.metadata().isOfRuleFile() || row.phase() != Page.Phase.OPEN) {
+        return row;
+      }
+      String server = row.labels().get(Schema.INSTANCE);
+      Zone zone = catalog.rosters().zoneOf(server);
+      if (zone == null) {
+        return row;
+      }
+      SortedMap<String, String> kept = new TreeMap<>(zone.member(zone.positionOf(server)).labels());
+      kept.keySet().removeAll(row.group().keySet());
+      kept.keySet()
+          .removeIf(label -> !ResultForm.keepsServerLabel(query.query().expression(), label));
+      return row.labelled(kept);
     }
 
     private boolean lacksRoom(Page row) {

@@ -15,6 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,9 +42,9 @@ final class Notifier implements AutoCloseable {
   private Instant triedAt = Instant.MIN;
   private volatile @Nullable String problem;
 
-  Notifier(URI url, AlertingOptions options) {
+  Notifier(URI url, AlertingOptions options, Supplier<String> consoleUrl) {
     this.alertmanager = new AlertmanagerClient(url);
-    this.mirror = new Mirror(alertmanager.toString(), options);
+    this.mirror = new Mirror(alertmanager.toString(), options, consoleUrl);
   }
 
   String receiver() {
