@@ -40,7 +40,7 @@ public enum Combination {
   }
 
   /** The least that the combination of two values can be, given the least of each. */
-  double lower(double one, double other) {
+  public double lower(double one, double other) {
     if (adds()) {
       return Range.sumAtMost(one, other);
     }
@@ -48,7 +48,7 @@ public enum Combination {
   }
 
   /** The greatest that it can be, given the greatest of each. */
-  double upper(double one, double other) {
+  public double upper(double one, double other) {
     return adds() ? -Range.sumAtMost(-one, -other) : lower(one, other);
   }
 }

@@ -89,6 +89,11 @@ public final class Combiner {
     }
   }
 
+  /** Adds the combined value of some other servers, which have no key. */
+  public void add(double lo, double hi, int surely, int possibly) {
+    totals.add(KeyTable.NONE, lo, hi, surely, possibly);
+  }
+
   public void add(KeyedSummary summary) {
     scratch.clear(totals.keys());
     summary.copyTo(scratch, 0);

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.aggregation;
 
+import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.LocalEvidence;
@@ -38,7 +39,7 @@ public final class LocalAggregator {
   private final int[] digestsByZone;
   private final PartialSchedule schedule;
 
-  /** The zones whose evidence is new or has been discarded, so that all their terms are stale. */
+  /** The zones that may count other members, which makes their unfolded terms stale. */
   private final BitSet changedZones = new BitSet();
 
   private final BitSet sharpenedZones = new BitSet();
@@ -49,15 +50,6 @@ public final class LocalAggregator {
   private final Set<LiveTerm> staleTerms = new LinkedHashSet<>();
 
   public LocalAggregator(
-      long instantUs,
-      Roster roster,
-      OutlierRegistry outliers,
-      FailureListener failures,
-      Progress progress) {
-    this(new LocalEvidence(instantUs, roster), outliers, failures, progress);
-  }
-
-  private LocalAggregator(
       LocalEvidence evidence,
       OutlierRegistry outliers,
       FailureListener failures,
@@ -127,12 +119,7 @@ public final class LocalAggregator {
       onDiscarded(zone, nowUs);
       throw e;
     }
-    if (known != evidence(zone)) {
-      changedZones.set(zone);
-    } else {
-      sharpenedZones.set(zone, sharpenedZones.get(zone) || !changesMembers);
-      evidence.forEachAmended(zone, term -> onAmended((LiveTerm) term, changesMembers));
-    }
+    (known != evidence(zone) || changesMembers ? changedZones : sharpenedZones).set(zone);
     schedule.onDigest(zone, nowUs);
   }
 
@@ -149,7 +136,7 @@ public final class LocalAggregator {
    */
   public void onProbed(LiveTerm term, Listing listing, long nowUs) {
     Listing earlier = probedTerms.put(term, listing);
-    if (earlier == null ? touches(term, sharpenedZones) : !earlier.equals(listing)) {
+    if (earlier == null ? isSharpened(term) : !earlier.equals(listing)) {
       staleTerms.add(term);
       schedule.onChange(nowUs);
     }
@@ -162,11 +149,20 @@ public final class LocalAggregator {
   /** What has changed since the last call; null if nothing has. */
   public @Nullable Partial amend(Collection<LiveTerm> terms, long nowUs) {
     List<Request> stale = new ArrayList<>();
-    for (LiveTerm term : changedZones.isEmpty() ? staleTerms : terms) {
-      if (!term.groups().isEmpty() && term.existsIn(roster) && isStale(term)) {
-        stale.add(request(term));
+    evidence.takeRecounted(
+        term -> {
+          if (staleTerms.isEmpty() || !staleTerms.contains(term)) {
+            request((LiveTerm) term, stale);
+          }
+        });
+    for (ResolvedTerm term : evidence.unfoldedAmong(terms)) {
+      if (touches(term, changedZones)) {
+        staleTerms.add((LiveTerm) term);
       }
+      progress.onStep();
     }
+    probedTerms.keySet().stream().filter(this::isSharpened).forEach(staleTerms::add);
+    staleTerms.stream().filter(term -> !term.groups().isEmpty()).forEach(term -> request(term, stale));
     Partial partial = evidence.amend(stale, outliers, failures, progress);
     changedZones.clear();
     staleTerms.clear();
@@ -196,13 +192,17 @@ public final class LocalAggregator {
     return evidence.summaryOf(term);
   }
 
-  private Request request(LiveTerm term) {
-    Listing probed = probedTerms.isEmpty() ? null : probedTerms.get(term);
-    return new Request(
-        term,
-        probed == null ? term.listing() : probed,
-        term.isCoarse(),
-        (float) term.statistics().ownDemand());
+  private void request(LiveTerm term, List<Request> requests) {
+    if (!term.existsIn(roster)) {
+      return;
+    }
+    float demand = (float) term.statistics().ownDemand();
+    if (term.hasOneCell()) {
+      requests.add(new Request(term, Listing.ALL, false, demand));
+    } else {
+      Listing probed = probedTerms.get(term);
+      requests.add(new Request(term, probed == null ? term.listing() : probed, term.isCoarse(), demand));
+    }
   }
 
   private void onDiscarded(int zone, long nowUs) {
@@ -210,18 +210,11 @@ public final class LocalAggregator {
     schedule.onDigest(zone, nowUs);
   }
 
-  private void onAmended(LiveTerm term, boolean changesMembers) {
-    if (changesMembers || probedTerms.containsKey(term)) {
-      staleTerms.add(term);
-    }
+  private boolean isSharpened(LiveTerm term) {
+    return evidence.isFolded(term) ? evidence.isSharpened(term) : touches(term, sharpenedZones);
   }
 
-  private boolean isStale(LiveTerm term) {
-    progress.onStep();
-    return touches(term, changedZones) || staleTerms.contains(term);
-  }
-
-  private boolean touches(LiveTerm term, BitSet zones) {
+  private boolean touches(ResolvedTerm term, BitSet zones) {
     return !zones.isEmpty() && term.resolveMembers(roster).touches(zones);
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.evidence.RelaySession;
@@ -58,6 +59,7 @@ public final class ZonePlans implements SubjectNumbers {
   private long zonesGained;
   private long additions;
   private long addedVersion;
+  private long addedSerial;
   private Set<Expression> lookingBack = Set.of();
   private long lookingBackVersion;
   private long addAtUs = Long.MIN_VALUE;
@@ -182,51 +184,67 @@ public final class ZonePlans implements SubjectNumbers {
 
   /** Follows the zones that have changed, and adds the terms that any session lacks. */
   private void catchUp() {
-    Map<Integer, ZonePlan> earlier = new HashMap<>(byZone);
-    BitSet newZones = adoptSessions();
+    Map<Integer, RelaySession> sessions = context.relaySessions();
     Roster roster = context.rosterInFocus();
-    for (ZonePlan zone : byZone.values()) {
-      if (zone.zone() != zone.session().zone()) {
-        reassign(zone, roster);
-      }
-    }
-    if (!newZones.isEmpty() || registry.version() != addedVersion) {
-      earlier.keySet().removeIf(number -> !newZones.get(number));
-      addTerms(roster, newZones, earlier);
-    }
+    hasNewSessions = false;
+    byZone.keySet().retainAll(sessions.keySet());
+    zones.clear();
+    sessions.forEach(
+        (number, session) -> {
+          zones.set(number);
+          ZonePlan zone = planOf(session);
+          if (zone == null) {
+            adopt(session, roster);
+          } else if (zone.zone() != session.zone()) {
+            reassign(zone, roster);
+          }
+        });
+    addNewTerms(roster);
     // A warmup ends only now, when the subjects that take over its expression have been added.
     byZone.values().forEach(zone -> zone.planWarmups(this::queriesLookingBack));
   }
 
-  /** Takes, for each new zone that has one, the plan of its last session. */
-  private void addTerms(Roster roster, BitSet newZones, Map<Integer, ZonePlan> earlier) {
-    for (LiveTerm term : registry.terms()) {
-      BitSet toAdd = term.serial() > addedVersion ? zones : newZones;
-      if (!toAdd.isEmpty() && term.existsIn(roster)) {
-        for (Slice slice : term.resolveMembers(roster).slicesIn(toAdd)) {
+  /** Gives a new session the terms that the others have, with the rules of its zone's last one. */
+  private void adopt(RelaySession session, Roster roster) {
+    ZonePlan zone = new ZonePlan(session);
+    Zone next = session.zone();
+    ZonePlan last = byZone.put(next.number(), zone);
+    membersChangedBetween(Zone.empty(next.number(), next.name()), next, roster)
+        .forEach((term, sources) -> zone.add(term, sources, last == null ? null : last.subjectOf(term)));
+    zonesGained += last == null ? 1 : 0;
+    additions++;
+  }
+
+  private void addNewTerms(Roster roster) {
+    for (LiveTerm term : registry.index().addedSince(addedSerial)) {
+      if (term.existsIn(roster)) {
+        for (Slice slice : term.resolveMembers(roster).slicesIn(zones)) {
           ZonePlan zone = requireNonNull(byZone.get(slice.zone().number()));
-          ZonePlan last = earlier.get(slice.zone().number());
-          zone.add(
-              term,
-              membersOf(term, zone.zone(), roster),
-              last == null ? null : last.subjectOf(term));
+          zone.add(term, membersOf(term, zone.zone(), roster), null);
         }
         context.progress().onStep();
       }
     }
+    addedSerial = registry.index().lastSerial();
     addedVersion = registry.version();
-    additions++;
   }
 
   /** Looks only at the terms that select a server which has come, gone or changed. */
-  private void reassign(ZonePlan zone, Roster roster) {
-    Zone next = zone.session().zone();
+  private Map<LiveTerm, Positions> membersChangedBetween(Zone before, Zone next, Roster roster) {
+    List<LiveTerm> changed = registry.index().changedBetween(before, next, roster);
+    changed.sort(Comparator.comparingLong(LiveTerm::serial));
     Map<LiveTerm, Positions> members = new LinkedHashMap<>();
-    for (LiveTerm term : registry.termsChangedBetween(zone.zone(), next)) {
-      if (term.existsIn(roster)) {
+    for (LiveTerm term : changed) {
+      if (term.serial() <= addedSerial && term.existsIn(roster)) {
         members.put(term, membersOf(term, next, roster));
+        context.progress().onStep();
       }
     }
+    return members;
+  }
+
+  private void reassign(ZonePlan zone, Roster roster) {
+    Map<LiveTerm, Positions> members = membersChangedBetween(zone.zone(), zone.session().zone(), roster);
     send(zone);
     zone.reassign(members);
     send(zone);
@@ -239,23 +257,5 @@ public final class ZonePlans implements SubjectNumbers {
     }
     Slice slice = term.resolveMembers(roster).slice(zone.number());
     return slice == null ? Positions.NONE : slice.positions();
-  }
-
-  /** Returns the zones whose sessions are new. */
-  private BitSet adoptSessions() {
-    Map<Integer, RelaySession> sessions = context.relaySessions();
-    BitSet newZones = new BitSet();
-    byZone.keySet().retainAll(sessions.keySet());
-    zones.clear();
-    sessions.forEach(
-        (number, session) -> {
-          zones.set(number);
-          if (planOf(session) == null) {
-            zonesGained += byZone.put(number, new ZonePlan(session)) == null ? 1 : 0;
-            newZones.set(number);
-          }
-        });
-    hasNewSessions = false;
-    return newZones;
   }
 }

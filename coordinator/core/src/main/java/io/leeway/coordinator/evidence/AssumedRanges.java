@@ -31,7 +31,9 @@ final class AssumedRanges {
   private final Int2ObjectMap<Optional<List<Range>>> commonByZone = new Int2ObjectOpenHashMap<>();
 
   /** The uncovered zones that are not among the {@link #silentZones}. */
-  private final BitSet otherUncoveredZones;
+  private final BitSet otherUncoveredZones = new BitSet();
+
+  private boolean hasSortedZones;
 
   /** The last result for a zone with common ranges, since a term's next zone has the same. */
   private @Nullable Common last;
@@ -61,7 +63,15 @@ final class AssumedRanges {
 
     this.metrics = metrics;
     this.outliers = outliers;
-    this.otherUncoveredZones = merger.coveredZones();
+  }
+
+  /** Sorts the uncovered zones, which no term needs whose own zones are all covered. */
+  private void sortZones() {
+    if (hasSortedZones) {
+      return;
+    }
+    hasSortedZones = true;
+    otherUncoveredZones.or(merger.coveredZones());
     otherUncoveredZones.flip(0, scope.roster().zones().size());
     for (int number : otherUncoveredZones.stream().toArray()) {
       Zone zone = scope.roster().zone(number);
@@ -76,6 +86,7 @@ final class AssumedRanges {
 
   /** Returns the uncovered zones whose members must be listed one by one. */
   BitSet otherUncoveredZones() {
+    sortZones();
     return otherUncoveredZones;
   }
 
@@ -84,6 +95,7 @@ final class AssumedRanges {
    * the set.
    */
   BitSet silentZones() {
+    sortZones();
     return silentZones;
   }
 
@@ -97,7 +109,7 @@ final class AssumedRanges {
     AssumedRanges series = ofSeries();
     return term.assumedRangeOfSeries(
         metrics,
-        series.silentZones.equals(silentZones)
+        series.silentZones().equals(silentZones)
             ? series.inSilentZones
             : Collections.nCopies(metrics.size(), Range.ALL));
   }

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import java.util.Collection;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * This coordinator's evidence for one instant, and the only maker of its partials. A summary counts
  * only members of the zones that the partial names, and a zone once named stays named. So a summary
  * that is out of date can lack members, but cannot count one that a peer counts too.
+ *
+ * <p>At a beat, the terms that stood when the first digest came are <i>folded</i> into {@link
+ * TermParts}. The tallies of any other term are searched for.
  */
 public final class LocalEvidence {
   /**
@@ -41,6 +46,11 @@ public final class LocalEvidence {
    * @param demand passed on to the peers' allocators
    */
   public record Request(ResolvedTerm term, Listing listing, boolean isCoarse, float demand) {}
+
+  private interface PartReader {
+    /** Takes a term's subject in one zone, and the number of its tally or else -1. */
+    void read(ZoneEvidence zone, int number, Subject subject, int members);
+  }
 
   /**
    * The most keys beyond the {@linkplain TermSummary#ORDINARY_KEYS ordinary} that one amendment
@@ -62,32 +72,39 @@ public final class LocalEvidence {
   /** The heard zones that have had a digest since the last partial. */
   private final BitSet renewedZones = new BitSet();
 
-  /** The heard zones whose evidence is of another version than the roster's. */
-  private final BitSet otherVersions = new BitSet();
-
   private final SortedMap<Integer, Covered> covered = new TreeMap<>();
-  private final Summariser summariser = new Summariser();
-  private final PublishedSummaries summaries = new PublishedSummaries(summariser.keys());
+  private final Summariser summariser;
+  private final PublishedSummaries summaries;
+  private final @Nullable TermIndex<?> index;
+  private final @Nullable TermParts parts;
 
-  /** By entry, how many first digests had come when its term was last summarised. */
-  private final IntArrayList firstDigestsSeen = new IntArrayList();
+  /** The numbers of the folded terms that may count other members than their last summaries do. */
+  private final BitSet recounted = new BitSet();
 
-  /** By zone, how many first digests had come before that of its evidence. */
-  private final int[] firstDigestsBefore;
+  /** The numbers of the folded terms whose tallies may be sharper than their last summaries. */
+  private final BitSet sharpened = new BitSet();
 
-  private int firstDigests;
-
-  /** The zones that are not heard. It is made anew when they change, since terms keep it. */
-  private @Nullable BitSet unheardZones;
+  /** The serial of the newest term that is folded, or -1 until a digest has come. */
+  private long foldedSerial = -1;
 
   private boolean published;
   private int extraKeys;
 
+  /** Makes one that folds no terms. */
   public LocalEvidence(long instantUs, Roster roster) {
+    this(instantUs, roster, null, new Summariser());
+  }
+
+  /** If it is given an index, it takes only digests that match the roster. */
+  public LocalEvidence(
+      long instantUs, Roster roster, @Nullable TermIndex<?> index, Summariser summariser) {
     this.instantUs = instantUs;
     this.roster = roster;
     this.byZone = new ZoneEvidence[roster.zones().size()];
-    this.firstDigestsBefore = new int[byZone.length];
+    this.index = index;
+    this.parts = index == null ? null : new TermParts(index, byZone.length);
+    this.summariser = summariser;
+    this.summaries = new PublishedSummaries(summariser.keys());
   }
 
   public Roster roster() {
@@ -116,13 +133,12 @@ public final class LocalEvidence {
    * one is of no more use.
    */
   public LocalEvidence movedTo(Roster other) {
-    LocalEvidence moved = new LocalEvidence(instantUs, other);
+    LocalEvidence moved = new LocalEvidence(instantUs, other, index, summariser);
     heardZones.stream()
         .filter(zone -> heard(zone).relaySession().canSpeakOf(other))
         .filter(zone -> other.zones().get(zone).version() == heard(zone).zone().version())
         .forEach(zone -> moved.put(zone, heard(zone)));
 
-    moved.heardZones.stream().forEach(zone -> heard(zone).forgetReaders());
     return moved;
   }
 
@@ -134,8 +150,8 @@ public final class LocalEvidence {
   public boolean add(Claims claims) {
     RelaySession relaySession = claims.session();
     Digest digest = claims.digest();
-    if (digest.instantUs() != instantUs || !relaySession.canSpeakOf(roster)) {
-      throw new IllegalArgumentException("a digest is of another instant or of other metrics");
+    if (digest.instantUs() != instantUs || !(parts == null ? relaySession.canSpeakOf(roster) : claims.matches(roster))) {
+      throw new IllegalArgumentException("a digest is of another instant or another roster");
     }
     int zone = relaySession.zone().number();
     ZoneEvidence known = byZone[zone];
@@ -147,44 +163,56 @@ public final class LocalEvidence {
     }
     try {
       if (known == null || digest.first()) {
-        known = new ZoneEvidence(claims);
-        if (!summariser.keys().isCrowded()) {
-          // The session's table is in the processor's cache now, and will not be for each term.
-          known.tallies().values().renumber(summariser.keys());
-        }
+        put(zone, new ZoneEvidence(claims));
       } else {
+        BitSet changed = known.changesMembers(claims) ? recounted : sharpened;
         known.add(claims);
+        renewedZones.set(zone);
+        if (parts != null) {
+          parts.onAmended(known, changed);
+        }
       }
     } catch (RuntimeException e) {
       put(zone, null);
       throw e;
     }
-    put(zone, known);
     return true;
   }
 
-  /**
-   * Shows each summarised term that a zone's last digest may have changed. That digest must not
-   * have been a first one.
-   */
-  public void forEachAmended(int zone, Consumer<ResolvedTerm> action) {
-    heard(zone).forEachAmendedReader(entry -> action.accept(summaries.term(entry)));
+  public boolean isFolded(ResolvedTerm term) {
+    return term.serial <= foldedSerial;
+  }
+
+  /** Returns those of the instant's terms that are not folded. */
+  public Collection<? extends ResolvedTerm> unfoldedAmong(Collection<? extends ResolvedTerm> all) {
+    return index == null ? all : index.addedSince(foldedSerial);
+  }
+
+  /** Shows, and then forgets, the folded terms that may count other members by now. */
+  public void takeRecounted(Consumer<ResolvedTerm> action) {
+    for (int at = recounted.nextSetBit(0); at >= 0; at = recounted.nextSetBit(at + 1)) {
+      ResolvedTerm term = requireNonNull(index).withNumber(at);
+      if (term != null && isFolded(term)) {
+        action.accept(term);
+      }
+    }
+    recounted.clear();
+  }
+
+  /** Returns whether a digest has had a tally of a folded term since its last summary. */
+  public boolean isSharpened(ResolvedTerm term) {
+    return sharpened.get(term.number);
   }
 
   /** Shows each of a term's tallies, by its number in its zone's evidence. */
   public void forEachTally(ResolvedTerm term, ObjIntConsumer<ZoneEvidence> action) {
-    MemberSet members = term.resolveMembers(roster);
-    TallyNumbers numbers = numbersOf(term, members);
-    for (int index = 0; index < numbers.size(); index++) {
-      ZoneEvidence zone = byZone[numbers.zone(index)];
-      if (zone != null) {
-        int number = recall(numbers, index, zone);
-        number = number < 0 ? zone.numberOf(subjectOf(term, members, zone)) : number;
-        if (number >= 0) {
-          action.accept(zone, number);
-        }
-      }
-    }
+    forEachPart(
+        term,
+        (zone, number, subject, members) -> {
+          if (number >= 0) {
+            action.accept(zone, number);
+          }
+        });
   }
 
   /** Summarises some terms anew. Returns what has changed since the last call, or null. */
@@ -193,15 +221,15 @@ public final class LocalEvidence {
       OutlierRegistry outliers,
       FailureListener failures,
       Progress progress) {
-    boolean zonesChanged = describeRenewedZones(outliers);
+    List<Covered> zones = describeRenewedZones(outliers);
 
     Summaries changed = summariseAll(requests, failures, progress);
-    if (published && !zonesChanged && changed.size() == 0) {
+    if (published && zones.isEmpty() && changed.size() == 0) {
       return null;
     }
     Partial partial =
         new Partial(
-            instantUs, roster.version(), !published, List.copyOf(covered.values()), changed);
+            instantUs, roster.version(), !published, covered.size(), zones, changed);
     published = true;
     return partial;
   }
@@ -234,7 +262,7 @@ public final class LocalEvidence {
     extraKeys = 0;
     for (Request request : requests) {
       int entry = summaries.entryOf(request.term());
-      summariseOrGiveUp(request, entry, fresh, failures);
+      summariseOrGiveUp(request, fresh, failures);
       summaries.offerLast(entry, fresh);
       progress.onStep();
     }
@@ -246,9 +274,9 @@ public final class LocalEvidence {
     return overflow.isEmpty() ? fresh : fresh.only(row -> summaries.isLatest(fresh, row));
   }
 
-  /** Returns whether any description has changed. */
-  private boolean describeRenewedZones(OutlierRegistry outliers) {
-    boolean anyChanged = false;
+  /** Returns the descriptions that are new or have changed. */
+  private List<Covered> describeRenewedZones(OutlierRegistry outliers) {
+    List<Covered> changed = new ArrayList<>();
     for (int zone : renewedZones.stream().toArray()) {
       List<Outliers> found = outliers.describe(heard(zone), roster.zones().get(zone));
       BitSet late = heard(zone).late();
@@ -257,10 +285,12 @@ public final class LocalEvidence {
         late.or(covered.get(zone).late());
       }
       Covered described = new Covered(zone, heard(zone).silent(), late, found, listOf(zone));
-      anyChanged |= !described.equals(covered.put(zone, described));
+      if (!described.equals(covered.put(zone, described))) {
+ changed.add(described);
+}
     }
     renewedZones.clear();
-    return anyChanged;
+    return changed;
   }
 
   /** Returns a zone's list, which names as many runs as the partial has room for. */
@@ -278,9 +308,9 @@ public final class LocalEvidence {
   }
 
   private void summariseOrGiveUp(
-      Request request, int entry, Summaries into, FailureListener failures) {
+      Request request, Summaries into, FailureListener failures) {
     try {
-      summarise(request, entry, into);
+      summarise(request, into);
     } catch (RuntimeException e) {
       failures.onFailure("summarising " + request.term().term(), e);
       into.values().discard();
@@ -294,36 +324,18 @@ public final class LocalEvidence {
     summariser.finish(term, Listing.ALL, 0, into);
   }
 
-  private void summarise(Request request, int entry, Summaries into) {
+  private void summarise(Request request, Summaries into) {
     ResolvedTerm term = request.term();
-    MemberSet members = term.resolveMembers(roster);
-    TallyNumbers numbers = numbersOf(term, members);
-    while (firstDigestsSeen.size() <= entry) {
-      firstDigestsSeen.add(0);
+    if (isFolded(term)) {
+ sharpened.clear(term.number);
+}
+    summariser.begin(term.combination());
+    if (!isFolded(term) || !requireNonNull(parts).addTotal(term.number, summariser)) {
+      forEachPart(term, (zone, number, subject, members) -> add(term, zone, number, subject, members));
     }
-    int seen = firstDigestsSeen.set(entry, firstDigests);
-    summariser.begin(term.question().combination());
-    for (int index = 0; index < numbers.size(); index++) {
-      ZoneEvidence zone = byZone[numbers.zone(index)];
-      if (zone == null) {
-        continue;
-      }
-      int number = recall(numbers, index, zone);
-      if (number < 0) {
-        number = searchAndAdd(term, members, zone);
-        if (number >= 0 && isOfRoster(zone)) {
-          numbers.remember(index, zone, number);
-        }
-      } else {
-        zone.summarise(term, number, numbers.members(index), summariser);
-      }
-      if (seen <= firstDigestsBefore[numbers.zone(index)]) {
-        zone.noteReader(number, entry);
-      }
-      if (summariser.cellsAdded() > TermSummary.ORDINARY_KEYS && extraKeys > MAX_EXTRA_KEYS) {
-        giveUp(term, Reason.OVER_LIMIT, into);
-        return;
-      }
+    if (isOverLimit()) {
+      giveUp(term, Reason.OVER_LIMIT, into);
+      return;
     }
     if (request.isCoarse()) {
       summariser.markCoarse();
@@ -334,60 +346,54 @@ public final class LocalEvidence {
     extraKeys += Math.max(0, listed - TermSummary.ORDINARY_KEYS);
   }
 
-  /** Adds a term's members in one zone, and returns the number of their tally or else -1. */
-  private int searchAndAdd(ResolvedTerm term, MemberSet members, ZoneEvidence zone) {
-    Subject subject = subjectOf(term, members, zone);
-    Positions sources = subject.sources();
-    Positions all = sliceOf(members, zone).positions();
-    if (sources.size() < all.size()) {
+  private boolean isOverLimit() {
+    return summariser.cellsAdded() > TermSummary.ORDINARY_KEYS && extraKeys > MAX_EXTRA_KEYS;
+  }
+
+  private void add(ResolvedTerm term, ZoneEvidence zone, int number, Subject subject, int members) {
+    if (parts == null && roster.versionOf(zone.zone()).version() != zone.zone().version()) {
       // Between beats, the relay may have checked the agents against the next roster.
-      summariser.addAbsent(
-          List.of(
-              new Absence(
-                  zone.zone().number(), all.without(sources), Reason.SOURCE_SILENT, false)));
+      int at = zone.zone().number();
+      Positions all = requireNonNull(term.resolveMembers(roster).slice(at)).positions();
+      if (members < all.size()) {
+        summariser.addAbsent(
+            List.of(new Absence(at, all.without(subject.sources()), Reason.SOURCE_SILENT, false)));
+      }
     }
-    int number = zone.numberOf(subject);
-    if (number >= 0) {
-      zone.summarise(term, number, sources.size(), summariser);
-    } else if (sources.size() > 0) {
-      summariser.addAbsent(zone.explainUncovered(subject));
+    if (number < 0) {
+      summariser.addAbsent(members == 0 ? List.of() : zone.explainUncovered(subject));
+    } else if (!isOverLimit()) {
+      zone.summarise(term, number, members, summariser);
     }
-    return number;
   }
 
-  private static Subject subjectOf(ResolvedTerm term, MemberSet members, ZoneEvidence zone) {
-    return term.subjectOf(zone.zone(), zone.zone().unchangedOf(sliceOf(members, zone)));
-  }
-
-  private static Slice sliceOf(MemberSet members, ZoneEvidence zone) {
-    return requireNonNull(members.slice(zone.zone().number()));
-  }
-
-  private int recall(TallyNumbers numbers, int index, ZoneEvidence zone) {
-    return otherVersions.get(numbers.zone(index)) ? -1 : numbers.recall(index, zone);
-  }
-
-  private boolean isOfRoster(ZoneEvidence zone) {
-    return roster.versionOf(zone.zone()).version() == zone.version();
-  }
-
-  private TallyNumbers numbersOf(ResolvedTerm term, MemberSet members) {
-    if (unheardZones == null) {
-      unheardZones = (BitSet) heardZones.clone();
-      unheardZones.flip(0, byZone.length);
+  private void forEachPart(ResolvedTerm term, PartReader reader) {
+    if (parts != null && isFolded(term)) {
+      for (int part = parts.first(term.number); part != TermParts.END; part = parts.next(part)) {
+        ZoneEvidence zone = byZone[parts.zone(part)];
+        if (zone != null) {
+          reader.read(zone, parts.findTally(part, zone), parts.subject(part), parts.members(part));
+        }
+      }
+      return;
     }
-    TallyNumbers numbers = term.tallyNumbers.reaching(members, heardZones, unheardZones);
-    if (numbers != term.tallyNumbers) {
-      term.tallyNumbers = numbers;
+    for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
+      ZoneEvidence zone = heard(slice.zone().number());
+      Subject subject = term.subjectOf(zone.zone(), zone.zone().unchangedOf(slice));
+      reader.read(zone, zone.numberOf(subject), subject, subject.sources().size());
     }
-    return numbers;
   }
 
   private void put(int zone, @Nullable ZoneEvidence evidence) {
-    if (byZone[zone] != evidence) {
-      firstDigestsBefore[zone] = firstDigests++;
-      otherVersions.set(zone, evidence != null && !isOfRoster(evidence));
-      unheardZones = null;
+    if (evidence != null && !summariser.isCrowded()) {
+      // The session's table is in the processor's cache now, and will not be for each term.
+      evidence.tallies().values().renumber(summariser.keys());
+    }
+    if (parts != null && evidence != null) {
+      foldedSerial = foldedSerial < 0 ? requireNonNull(index).lastSerial() : foldedSerial;
+      parts.fold(evidence, roster, recounted);
+    } else if (parts != null) {
+      parts.onReplaced(zone, recounted);
     }
     byZone[zone] = evidence;
     heardZones.set(zone, evidence != null);

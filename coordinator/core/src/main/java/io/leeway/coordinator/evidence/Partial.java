@@ -13,12 +13,18 @@ import java.util.function.LongPredicate;
  * One coordinator's part of the answers for an instant.
  *
  * @param first it replaces whatever the sender said of this instant before; otherwise it amends it
- * @param zones all the zones whose evidence the sender has used, so that none is counted twice
+ * @param zonesInAll how many zones the sender has used the evidence of, here and in what this amends
+ * @param zones those of them that are new, or whose descriptions have changed
  * @param summaries those that are new or have changed
  */
 public record Partial(
-    long instantUs, long rosterVersion, boolean first, List<Covered> zones, Summaries summaries)
+    long instantUs, long rosterVersion, boolean first, int zonesInAll, List<Covered> zones, Summaries summaries)
     implements Frame {
+  /** Makes one that describes all its zones. */
+  public Partial(long instantUs, long rosterVersion, boolean first, List<Covered> zones, Summaries summaries) {
+    this(instantUs, rosterVersion, first, zones.size(), zones, summaries);
+  }
+
 
   /**
    * A zone, the positions of its silent and its late sources, its outliers for each metric that has
@@ -44,7 +50,7 @@ public record Partial(
   /** With only some terms' entries. Whoever merges it counts none of the other terms' members. */
   public Partial only(LongPredicate terms) {
     Summaries kept = summaries.only(row -> terms.test(summaries.term(row)));
-    return new Partial(instantUs, rosterVersion, first, zones, kept);
+    return new Partial(instantUs, rosterVersion, first, zonesInAll, zones, kept);
   }
 
   /** Says nothing, in place of all that the sender has said of this instant. */
@@ -53,18 +59,18 @@ public record Partial(
   }
 
   public Partial asAmendment() {
-    return new Partial(instantUs, rosterVersion, /* first= */ false, zones, summaries);
+    return new Partial(instantUs, rosterVersion, /* first= */ false, zonesInAll, zones, summaries);
   }
 
   @Override
   public void write(WireWriter out) {
-    out.signed(instantUs).unsigned(rosterVersion).flag(first);
+    out.signed(instantUs).unsigned(rosterVersion).flag(first).unsigned(zonesInAll);
     out.list(zones, Covered::write);
     summaries.write(out);
   }
 
   public static Partial read(WireReader in) {
     return new Partial(
-        in.signed(), in.unsigned(), in.flag(), in.list(Covered::read), Summaries.read(in));
+        in.signed(), in.unsigned(), in.flag(), in.index(), in.list(Covered::read), Summaries.read(in));
   }
 }

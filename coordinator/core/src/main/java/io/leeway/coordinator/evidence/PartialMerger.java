@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartialMerger {
   private final SummariesByTerm byTerm = new SummariesByTerm();
-  private final Summariser summariser = new Summariser();
+  private final Summariser summariser;
 
   /** Holds each merge until it has been copied out. */
-  private final Summaries scratch = new Summaries(summariser.keys(), 1, 1);
+  private final Summaries scratch;
 
   private final SortedMap<String, PeerPartial> partials = new TreeMap<>();
   private final BitSet countedZones = new BitSet();
@@ -51,6 +51,11 @@ public final class PartialMerger {
    */
   private boolean isLastFirst;
 
+  public PartialMerger(Summariser summariser) {
+    this.summariser = summariser;
+    this.scratch = new Summaries(summariser.keys(), 1, 1);
+  }
+
   /** Call {@link #choose} afterwards. An amendment to something never received is useless. */
   public void add(String sender, Partial partial) {
     isLastFirst = partial.first();
@@ -58,14 +63,20 @@ public final class PartialMerger {
       partials.put(sender, new PeerPartial(sender, partial.rosterVersion()));
     }
     PeerPartial peerPartial = partials.get(sender);
-    if (peerPartial != null) {
-      peerPartial.covered = partial.zones();
-      peerPartial.zones.clear();
-      for (Covered covered : partial.zones()) {
-        WireReader.require(covered.zone() < Roster.MAX_ZONES, "an unknown zone");
-        peerPartial.zones.set(covered.zone());
-      }
+    if (peerPartial == null) {
+      return;
+    }
+    for (Covered covered : partial.zones()) {
+      WireReader.require(covered.zone() < Roster.MAX_ZONES, "an unknown zone");
+      peerPartial.zones.set(covered.zone());
+      peerPartial.lateZones.set(covered.zone(), !covered.late().isEmpty());
+      peerPartial.covered.put(covered.zone(), covered);
+    }
+    if (peerPartial.covered.size() == partial.zonesInAll()) {
       byTerm.addAll(peerPartial, partial.summaries());
+    } else {
+      // Its summaries may count zones that were named in a partial which was not taken.
+      add(sender, partial.withdrawn());
     }
   }
 
@@ -113,12 +124,9 @@ public final class PartialMerger {
     lateByZone.clear();
     lateZones.clear();
     for (PeerPartial peerPartial : countedPartials) {
-      for (Covered covered : peerPartial.covered) {
-        if (!covered.late().isEmpty()) {
-          lateByZone.put(covered.zone(), covered.late());
-          lateZones.set(covered.zone());
-        }
-      }
+      lateZones.or(peerPartial.lateZones);
+      peerPartial.lateZones.stream()
+          .forEach(zone -> lateByZone.put(zone, peerPartial.covered.get(zone).late()));
     }
   }
 
@@ -279,7 +287,7 @@ public final class PartialMerger {
 
   /** Returns what the partials that count say of their zones. */
   public List<Covered> descriptions() {
-    return Arrays.stream(countedPartials).flatMap(one -> one.covered.stream()).toList();
+    return Arrays.stream(countedPartials).flatMap(one -> one.covered.values().stream()).toList();
   }
 
   private boolean isUnsummarised(int entry) {

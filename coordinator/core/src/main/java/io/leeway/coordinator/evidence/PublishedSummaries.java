@@ -123,7 +123,7 @@ final class PublishedSummaries {
     IntArrays.stableSort(large, (one, other) -> Long.compare(sizes[one], sizes[other]));
     List<ResolvedTerm> overflow = new ArrayList<>();
     WireWriter out = new WireWriter();
-    Summaries.Writer writer = new Summaries.Writer(keys, out);
+    Summaries.Writer writer = new Summaries.Writer(out);
     for (int entry : large) {
       Summaries table = tables.get(entry);
       if (table != null && out.size() <= MAX_BYTES) {

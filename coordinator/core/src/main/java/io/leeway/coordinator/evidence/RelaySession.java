@@ -46,6 +46,7 @@ public final class RelaySession {
 
   private final LongSupplier relayHeapBytes;
   private final Layout layout;
+  private final ZoneTerms terms;
 
   /** A plan, or a new version of the zone, that is on its way to the relay. */
   private record Change(boolean changesSubjects, Runnable effect) {}
@@ -74,6 +75,7 @@ public final class RelaySession {
     this.metrics = metrics;
 
     this.digestedZone = zone;
+    this.terms = new ZoneTerms(zone);
     this.layout = new Layout(zone.slots(), zone.size());
   }
 
@@ -148,6 +150,10 @@ public final class RelaySession {
 
   public void forgetLackOfRoom() {
     withoutRoom.clear();
+  }
+
+  ZoneTerms terms() {
+    return terms;
   }
 
   boolean hasNoRoomFor(Subject subject) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.keyed.Combination;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Assumption;
@@ -43,6 +44,7 @@ public class ResolvedTerm {
   private final Term term;
   private final long key;
   private final Reduction reduction;
+  private final Combination combination;
   private final MemberSetCache membership;
 
   private final String metricOfMembers;
@@ -53,11 +55,15 @@ public class ResolvedTerm {
   private final List<String> metricNames;
   private final boolean ranksGauge;
 
-  /** Whether its tallies have no key but {@link KeyTable#NONE}. */
   private final boolean hasOneCell;
 
-  /* LocalEvidence keeps these from one instant to the next, to save searches and copying. */
-  TallyNumbers tallyNumbers = TallyNumbers.NONE;
+  private final boolean isOfGauge;
+
+  /* A TermIndex gives it these. */
+  int number = -1;
+  long serial = Long.MAX_VALUE;
+
+  /** How many cells its last summary had, which the next partial makes room for. */
   int lastCells = 1;
 
   /** What a member evaluates over its series, apart from any tests of labels. */
@@ -83,6 +89,7 @@ public class ResolvedTerm {
     this.term = term;
     this.key = term.key();
     this.reduction = term.reduction();
+    this.combination = reduction.combination();
     this.membership = membership;
     this.subjects = new Subjects(term);
     this.question = subjects.question();
@@ -93,6 +100,7 @@ public class ResolvedTerm {
     this.metricOfMembers = MemberSet.metricOf(term).intern();
     this.ranksGauge = term.isOfGauge() && reduction instanceof TopK;
     this.hasOneCell = !term.hasKeys() && !(reduction instanceof Quantile);
+    this.isOfGauge = term.isOfGauge();
     this.metricNames = ofSeries.metrics();
   }
 
@@ -104,8 +112,22 @@ public class ResolvedTerm {
     return key;
   }
 
+  /** Returns a number that is greater for a term that was registered later. */
+  public final long serial() {
+    return serial;
+  }
+
+  /** Returns whether its tallies have no key but {@link KeyTable#NONE}. */
+  public final boolean hasOneCell() {
+    return hasOneCell;
+  }
+
   public final Reduction reduction() {
     return reduction;
+  }
+
+  public final Combination combination() {
+    return combination;
   }
 
   public final MemberSetCache membership() {
@@ -129,7 +151,7 @@ public class ResolvedTerm {
 
   /** Whether it can be evaluated: a gauge must be declared, and series need not be. */
   public final boolean existsIn(Roster in) {
-    return !term.isOfGauge() || !declaredIn(in).isEmpty();
+    return !isOfGauge || !declaredIn(in).isEmpty();
   }
 
   /** Searches for its members, unless they are already known for this roster. */

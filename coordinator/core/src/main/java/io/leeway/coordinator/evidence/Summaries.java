@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.coordinator.answer.Absence;
@@ -120,7 +121,7 @@ public final class Summaries {
 
   public void write(WireWriter out) {
     out.unsigned(size).unsigned(values.cells());
-    Writer writer = new Writer(values.keys(), out);
+    Writer writer = new Writer(out);
     for (int row = 0; row < size; row++) {
       writer.write(this, row);
     }
@@ -259,19 +260,17 @@ public final class Summaries {
   /** Writes the rows of one message, which all have one table. It spells each key once. */
   static final class Writer {
     private final WireWriter out;
-    private final int[] onWire;
-    private final IntUnaryOperator toWire;
+    private final Int2IntOpenHashMap onWire = new Int2IntOpenHashMap();
+    private final IntUnaryOperator toWire = onWire::get;
     private final List<Key> unspelt = new ArrayList<>();
-    private int spelt;
 
-    Writer(KeyTable keys, WireWriter out) {
+    Writer(WireWriter out) {
       this.out = out;
-      this.onWire = new int[keys.size()];
-      this.toWire = key -> onWire[key];
     }
 
+    @SuppressWarnings("ReferenceEquality") // All empty remarks are one object.
     void write(Summaries from, int row) {
-      boolean hasRemarks = !from.remarks[row].equals(Remarks.NONE);
+      boolean hasRemarks = from.remarks[row] != Remarks.NONE;
       out.fixed64(from.terms[row]).octet(from.flags[row] | (hasRemarks ? HAS_REMARKS : 0));
       out.unsigned(from.reporting[row]).float32(from.demands[row]);
       if (hasRemarks) {
@@ -287,8 +286,7 @@ public final class Summaries {
     private void spellNewKeys(Rows values, int row) {
       for (int cell = values.start(row); cell < values.end(row); cell++) {
         int key = values.key(cell);
-        if (onWire[key] == KeyTable.NONE && key != KeyTable.NONE) {
-          onWire[key] = ++spelt;
+        if (key != KeyTable.NONE && onWire.putIfAbsent(key, onWire.size() + 1) == KeyTable.NONE) {
           unspelt.add(values.keyOf(cell));
         }
       }

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evidence;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import io.leeway.coordinator.answer.TermSummary;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
@@ -21,8 +24,12 @@ final class SummariesByTerm {
     final String name;
     final long rosterVersion;
     final BitSet zones = new BitSet();
-    List<Partial.Covered> covered = List.of();
+    final Int2ObjectMap<Partial.Covered> covered = new Int2ObjectOpenHashMap<>();
+    final BitSet lateZones = new BitSet();
     boolean isCounted;
+
+    /** The place of its name among those of all the senders. */
+    int rank;
 
     PeerPartial(String name, long rosterVersion) {
       this.name = name;
@@ -31,6 +38,7 @@ final class SummariesByTerm {
   }
 
   private final Long2IntOpenHashMap headByTerm = new Long2IntOpenHashMap();
+  private final List<PeerPartial> everySender = new ArrayList<>();
   private int[] next = {END};
   private int[] rows = new int[1];
   private PeerPartial[] senders = new PeerPartial[1];
@@ -39,18 +47,21 @@ final class SummariesByTerm {
   private int size = 1;
 
   void addAll(PeerPartial sender, Summaries table) {
+    if (!everySender.contains(sender)) {
+      everySender.add(sender);
+      List<String> names = everySender.stream().map(one -> one.name).sorted().toList();
+      everySender.forEach(one -> one.rank = names.indexOf(one.name));
+    }
     makeRoom(size + 2 * table.size());
     headByTerm.ensureCapacity(table.size());
     for (int row = 0; row < table.size(); row++) {
       int before = headByTerm.putIfAbsent(table.term(row), size);
       before = before == END ? size++ : before;
       merges[before] = null;
-      int order = -1;
-      while (next[before] != END
-          && (order = sender.name.compareTo(senders[next[before]].name)) > 0) {
+      while (next[before] != END && senders[next[before]].rank < sender.rank) {
         before = next[before];
       }
-      if (order != 0) {
+      if (next[before] == END || senders[next[before]].rank != sender.rank) {
         next[size] = next[before];
         next[before] = size++;
       }

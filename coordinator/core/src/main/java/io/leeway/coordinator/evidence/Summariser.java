@@ -14,8 +14,17 @@ import io.leeway.protocol.keyed.Rows;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Adds up what is known of different members of a term. One serves term after term. */
-final class Summariser {
+/**
+ * Adds up what is known of different members of a term. One serves term after term and instant after
+ * instant, so a key is looked up once, and stays the same object from beat to beat.
+ */
+public final class Summariser {
+  /** Its table may grow by this much, and by what the first beat needed, before it is replaced. */
+  private static final long SPARE_KEY_BYTES = 8 << 20;
+
+  /** It serves no more beats than this, so that one beat's crowd of keys is not kept for ever. */
+  private static final int MOST_BEATS = 100;
+
   private final KeyTable keys = new KeyTable();
   private final Combiner combiner = new Combiner();
   private final List<Absence> absences = new ArrayList<>();
@@ -26,6 +35,18 @@ final class Summariser {
   private boolean isSharp;
   private double sharpWidth;
   private int cellsAdded;
+  private int beats;
+  private long neededKeyBytes;
+
+  /** Returns this one, or a new one if most of its keys are likely to be dead. */
+  public Summariser forNextBeat() {
+    neededKeyBytes = beats++ == 0 ? keys.footprint() : neededKeyBytes;
+    return isCrowded() || beats > MOST_BEATS ? new Summariser() : this;
+  }
+
+  boolean isCrowded() {
+    return keys.footprint() > 2 * neededKeyBytes + SPARE_KEY_BYTES;
+  }
 
   /** Returns the table of all the keys that it has met. */
   KeyTable keys() {
@@ -58,9 +79,8 @@ final class Summariser {
   /** Adds a tally that has the values of so many members. */
   void add(Tallies tallies, int number, int members) {
     if (members > 0) {
-      add(tallies.values(), number, members, tallies.isSharp(number), 0);
+      add(tallies.values(), number, members, tallies.isSharp(number), 0, tallies.peak(number));
       extraSeries += tallies.extraSeries(number);
-      peak = combination.further(peak, tallies.peak(number));
     }
   }
 
@@ -68,10 +88,22 @@ final class Summariser {
     Remarks remarks = parts.remarks(row);
     addAbsent(remarks.absences());
     if (parts.reporting(row) > 0) {
-      add(parts.values(), row, parts.reporting(row), parts.isSharp(row), remarks.sharpWidth());
+      add(parts.values(), row, parts.reporting(row), parts.isSharp(row), remarks.sharpWidth(), remarks.peak());
       extraSeries += remarks.extraSeries();
-      peak = combination.further(peak, remarks.peak());
     }
+  }
+
+  /** Adds a value without a key, whose members must be {@linkplain #count counted}. */
+  void addCell(double lo, double hi, int surely, int possibly) {
+    combiner.add(lo, hi, surely, possibly);
+  }
+
+  /** Counts the members whose values have just been added. */
+  void count(int members, boolean isPartSharp, double sharpPart, double partPeak) {
+    reporting += members;
+    isSharp &= isPartSharp;
+    sharpWidth += sharpPart;
+    peak = combination.further(peak, partPeak);
   }
 
   /** Says that a probe could narrow the values, although no filter has widened them. */
@@ -91,7 +123,7 @@ final class Summariser {
     }
     // A sharp width is not worth sending if it is under a quarter of the whole width.
     boolean isWorthSending =
-        !isSharp && 4 * sharpWidth >= widthOf(values, row) && !term.term().hasKeys();
+        !isSharp && sharpWidth > 0 && 4 * sharpWidth >= widthOf(values, row) && !term.term().hasKeys();
     Remarks remarks =
         Remarks.of(absences, extraSeries, peak, isWorthSending ? (float) sharpWidth : 0);
     into.add(term.key(), combination, reporting, isSharp, remarks, demand);
@@ -104,12 +136,11 @@ final class Summariser {
     return combiner.summary(Listing.ALL);
   }
 
-  private void add(Rows values, int row, int members, boolean isPartSharp, double sharpPart) {
+  private void add(Rows values, int row, int members, boolean isPartSharp, double sharpPart, double partPeak) {
     combiner.add(values, row);
     cellsAdded += values.size(row);
-    reporting += members;
-    isSharp &= isPartSharp;
-    sharpWidth += isPartSharp && combination.adds() ? widthOf(values, row) : sharpPart;
+    double sharp = isPartSharp && combination.adds() ? widthOf(values, row) : sharpPart;
+    count(members, isPartSharp, sharp, partPeak);
   }
 
   /** The keys that a listing wants of histograms are their windows. */

@@ -47,7 +47,6 @@ public final class ZoneEvidence {
 
   private final RelaySession relaySession;
   private final Zone zone;
-  private final long version;
 
   /** The latest tally of each subject. They are this instant's own copies. */
   private final Tallies tallies;
@@ -61,9 +60,6 @@ public final class ZoneEvidence {
 
   /** The numbers of the tallies whose summaries the latest digest may have changed. */
   private final BitSet amended = new BitSet();
-
-  /** Has in turn the number of a tally, or -1 for one that was lacking, and a reader of it. */
-  private final IntList readers;
 
   /** In an outage many terms lack the same members, and they share one list of them. */
   private final Map<Positions, List<Absence>> absentOfGroup = new HashMap<>();
@@ -83,10 +79,8 @@ public final class ZoneEvidence {
     this.zone = first.zone();
     this.latest = first.digest();
     this.latestHasValues = first.hasValues();
-    this.version = zone.version();
     this.presentAtFirst = latest.presence().present();
     Tallies claimed = first.tallies();
-    this.readers = new IntArrayList(2 * claimed.size());
     if (makeRoomForAll(claimed)) {
       this.tallies = claimed;
       noteLacking(claimed);
@@ -99,10 +93,6 @@ public final class ZoneEvidence {
   /** Returns the tallies by their numbers, which {@link LocalEvidence#forEachTally} finds. */
   public Tallies tallies() {
     return tallies;
-  }
-
-  long version() {
-    return version;
   }
 
   /** Returns the version of the zone whose positions the digests use. */
@@ -130,6 +120,12 @@ public final class ZoneEvidence {
       }
     }
     return false;
+  }
+
+  /** Returns whether the tally with a number is of this very object, which takes no search. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean has(int number, Subject subject) {
+    return tallies.subject(number) == subject;
   }
 
   /** Returns -1 unless a digest has covered exactly this question of exactly these sources. */
@@ -186,24 +182,20 @@ public final class ZoneEvidence {
     tallies.values().compact();
   }
 
-  /** Notes that a summary was made from a tally, or from the lack of one if the number is -1. */
-  void noteReader(int number, int reader) {
-    readers.add(number);
-    readers.add(reader);
+  /** Returns whether the latest digest may have changed a tally's summary. */
+  boolean isAmended(int number) {
+    return amended.get(number);
   }
 
-  void forgetReaders() {
-    readers.clear();
-  }
-
-  /** Shows the readers whose summaries the latest digest may have changed. */
-  void forEachAmendedReader(IntConsumer action) {
-    for (int index = 0; index < readers.size(); index += 2) {
-      int number = readers.getInt(index);
-      if (number < 0 || amended.get(number)) {
-        action.accept(readers.getInt(index + 1));
-      }
-    }
+  /** Returns whether a tally is one certain value without a key, which is of all its sources. */
+  boolean isPlain(int number) {
+    Rows values = tallies.values();
+    return values.size(number) == 1
+        && values.rest(number) == Rows.ABSENT
+        && values.key(values.start(number)) == KeyTable.NONE
+        && values.surely(values.start(number)) > 0
+        && tallies.extraSeries(number) == 0
+        && !lacking.get(number);
   }
 
   /** Returns the sources that have reported, and lack no value that depends on a metric. */
@@ -266,7 +258,7 @@ public final class ZoneEvidence {
         : awaited(subject.sources());
   }
 
-  private Subject subject(int number) {
+  Subject subject(int number) {
     return requireNonNull(tallies.subject(number));
   }
 

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.round;
 
+import io.leeway.coordinator.evidence.LocalEvidence;
+import io.leeway.coordinator.evidence.Summariser;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.RosterHistory;
@@ -54,14 +56,13 @@ final class Round {
   private final RoundContext context;
   private final TermRegistry registry;
   private final AnswerDeadline deadline;
-  private final PartialMerger merger = new PartialMerger();
+  private final PartialMerger merger;
   private final QueryEvaluator evaluator;
   private final ZoneTimeouts zoneTimeouts = new ZoneTimeouts();
   private final Set<RelaySession> polled = new HashSet<>();
   private final BitSet darkZones = new BitSet();
   private LocalAggregator own;
   private final AnswerTimes times;
-  private List<Partial.Covered> publishedZones = List.of();
   private boolean begun;
 
   /** The least revision at which a peer has confirmed the catalog since the instant. */
@@ -72,6 +73,7 @@ final class Round {
       Roster roster,
       RoundContext context,
       TermRegistry registry,
+      Summariser summariser,
       LatestAnswers latestAnswers) {
     this.instantUs = instantUs;
     this.context = context;
@@ -79,8 +81,9 @@ final class Round {
     this.queries = new RoundQueries(instantUs, timetable().isBeat(instantUs), registry);
     this.deadline = new AnswerDeadline(instantUs);
     this.times = context.answerTimes();
-    this.own =
-        new LocalAggregator(instantUs, roster, context.outliers(), context, context.progress());
+    this.merger = new PartialMerger(summariser);
+    LocalEvidence evidence = new LocalEvidence(instantUs, roster, isBeat() ? registry.index() : null, summariser);
+    this.own = new LocalAggregator(evidence, context.outliers(), context, context.progress());
     this.evaluator =
         new QueryEvaluator(queries, own, merger, deadline, context, registry, latestAnswers);
     registry.admit(roster);
@@ -294,12 +297,11 @@ final class Round {
     if (partial == null) {
       return;
     }
-    if (partial.first() || !partial.zones().equals(publishedZones)) {
+    if (partial.first() || !partial.zones().isEmpty()) {
       context.subscribers().sendToAll(partial);
     } else {
       context.subscribers().sendToSubscribers(partial);
     }
-    publishedZones = partial.zones();
     onPartial(context.self(), partial);
     if (!partial.first()) {
       own.onAmendmentSent(begunAtUs, context.monotonicUs());

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.round;
 
+import io.leeway.coordinator.evidence.Summariser;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -40,6 +41,7 @@ public final class Rounds {
   private final TermRegistry registry;
   private final LatestAnswers latestAnswers;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
+  private Summariser summariser = new Summariser();
   private long scheduledUntilUs = Long.MIN_VALUE;
   private Timetable knownTimetable = Timetable.DEFAULT;
   private @Nullable SilentSources beforeLeaseChange;
@@ -277,7 +279,8 @@ public final class Rounds {
       Roster roster = context.catalog().rosters().at(instantUs);
       if (roster != null && (rounds.size() < LIMIT || timetable().isBeat(instantUs))) {
 
-        round = new Round(instantUs, roster, context, registry, latestAnswers);
+        summariser = timetable().isBeat(instantUs) ? summariser.forNextBeat() : summariser;
+        round = new Round(instantUs, roster, context, registry, summariser, latestAnswers);
         rounds.put(instantUs, round);
         if (round.isBeat()) {
           registry.keepOnly(rounds.values().stream().map(Round::roster).toList());

@@ -47,21 +47,14 @@ public final class LiveTerm extends ResolvedTerm {
   /** So many keys of a result are kept for planning. Any others are given a slack in common. */
   private static final int KEYS_PLANNED = 100;
 
-  private final long serial;
   private final List<LiveGroup> groups = new ArrayList<>(1);
   private final TermStatistics statistics = new TermStatistics();
 
   /** The keys that its queries pick, or null if those have changed. */
   private @Nullable Listing picked;
 
-  LiveTerm(Term term, long serial, MemberSetCache membership) {
+  LiveTerm(Term term, MemberSetCache membership) {
     super(term, membership);
-    this.serial = serial;
-  }
-
-  /** Greater for a term that was registered later. */
-  public long serial() {
-    return serial;
   }
 
   /** The values that it goes into. Empty once the last of them has gone. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.coordinator.evidence.TermIndex;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -39,7 +40,7 @@ public final class TermRegistry {
   private final Map<String, LiveQuery> queries = new LinkedHashMap<>();
   private final List<@Nullable LiveQuery> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
-  private final Map<MemberSetCache, List<LiveTerm>> byMembership = new IdentityHashMap<>();
+  private final TermIndex<LiveTerm> index;
   private final Set<LiveQuery> grouped = new LinkedHashSet<>();
   private final SortedMap<String, StandingQuery> frequent = new TreeMap<>();
 
@@ -57,6 +58,7 @@ public final class TermRegistry {
   public TermRegistry(QueryBudget budget, RosterScanner scanner) {
     this.scanner = scanner;
     this.budget = budget;
+    this.index = new TermIndex<>(scanner);
   }
 
   public RosterScanner scanner() {
@@ -72,12 +74,8 @@ public final class TermRegistry {
     return byKey.get(key);
   }
 
-  /** Returns the terms whose members may differ between two versions of a zone. */
-  public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) {
-    return scanner.touchedBetween(before, after).stream()
-        .flatMap(membership -> byMembership.getOrDefault(membership, List.of()).stream())
-        .sorted(Comparator.comparingLong(LiveTerm::serial))
-        .toList();
+  public TermIndex<LiveTerm> index() {
+    return index;
   }
 
   /** Those of all the queries. Not to be changed. */
@@ -221,8 +219,7 @@ public final class TermRegistry {
     if (term.groups().isEmpty()) {
       terms.remove(term.term());
       byKey.remove(term.key());
-      byMembership.computeIfPresent(
-          term.membership(), (same, users) -> users.remove(term) && users.isEmpty() ? null : users);
+      index.remove(term);
       scanner.release(term.membership());
       version++;
     }
@@ -265,10 +262,10 @@ public final class TermRegistry {
   }
 
   private LiveTerm create(Term term) {
-    MemberSetCache membership = scanner.retain(term.selector());
-    LiveTerm live = new LiveTerm(term, ++version, membership);
+    LiveTerm live = new LiveTerm(term, scanner.retain(term.selector()));
     byKey.put(live.key(), live);
-    byMembership.computeIfAbsent(membership, first -> new ArrayList<>(1)).add(live);
+    index.add(live);
+    version++;
     return live;
   }
 }

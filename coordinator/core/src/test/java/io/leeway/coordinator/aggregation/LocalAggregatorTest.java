@@ -1,5 +1,7 @@
 package io.leeway.coordinator.aggregation;
 
+import io.leeway.coordinator.evidence.Summariser;
+import static org.assertj.core.api.Assertions.fail;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -139,23 +141,16 @@ class LocalAggregatorTest {
   void aLaterDigestAmendsOnlyTheTermsWhoseTalliesItChanges() {
     LiveTerm max = Fixtures.termOf(registry, "max(load) within 1");
     int other = relay.add(max, Slack.NONE);
-    LocalEvidence evidence = new LocalEvidence(BEAT_US, roster);
+    LocalEvidence evidence = newEvidence();
     evidence.add(relay.say(BEAT_US, true, update(number, 100), update(other, 60)));
-    evidence.amend(
-        Stream.of(sum, max)
-            .map(it -> new LocalEvidence.Request(it, Listing.ALL, false, 0))
-            .toList(),
-        new OutlierRegistry(),
-        FailureListener.RETHROW,
-        Progress.IGNORED);
+    evidence.takeRecounted(term -> {});
     Digest late = relay.digest(BEAT_US, false, relay.everyone(), List.of(), update(other, 70));
     late.covered().clear(number);
 
     evidence.add(relay.session.apply(late));
 
-    List<Object> amended = new ArrayList<>();
-    evidence.forEachAmended(0, amended::add);
-    assertThat(amended).containsExactly(max);
+    assertThat(List.of(sum, max)).filteredOn(evidence::isSharpened).containsExactly(max);
+ evidence.takeRecounted(term -> fail("no member has changed"));
   }
 
   @Test
@@ -232,6 +227,10 @@ class LocalAggregatorTest {
 
   private LocalAggregator newAggregator() {
     return new LocalAggregator(
-        BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+        newEvidence(), new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+  }
+
+  private LocalEvidence newEvidence() {
+    return new LocalEvidence(BEAT_US, roster, registry.index(), new Summariser());
   }
 }

@@ -126,7 +126,7 @@ final class Sampled {
         coordinators.get(random.nextInt(COORDINATORS)).add(claimsOf(zone, term, listing));
       }
     }
-    PartialMerger merger = new PartialMerger();
+    PartialMerger merger = new PartialMerger(new Summariser());
     OutlierRegistry outliers = new OutlierRegistry();
     for (int sender = 0; sender < COORDINATORS; sender++) {
       List<LocalEvidence.Request> requests =

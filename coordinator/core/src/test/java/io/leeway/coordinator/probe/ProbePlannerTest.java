@@ -1,5 +1,7 @@
 package io.leeway.coordinator.probe;
 
+import io.leeway.coordinator.evidence.Summariser;
+import io.leeway.coordinator.evidence.LocalEvidence;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,7 +62,7 @@ class ProbePlannerTest {
   private final ZonePlans plans = new ZonePlans(registry, new Sessions());
   private final LocalAggregator own =
       new LocalAggregator(
-          BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+          new LocalEvidence(BEAT_US, roster, registry.index(), new Summariser()), new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
   private final ProbePlanner planner = new ProbePlanner(own, plans, (term, pass, nowUs) -> {});
   private final Map<Integer, Probe> probes = new TreeMap<>();
 

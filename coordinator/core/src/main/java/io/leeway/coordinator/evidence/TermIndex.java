@@ -1,0 +1,101 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.model.roster.MemberSetCache;
+import java.util.BitSet;
+import io.leeway.model.roster.Zone;
+import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.Roster;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.List;
+import java.util.IdentityHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+
+/**
+ * The standing terms. It gives each a small number, and finds those that a change of a zone touches
+ * without looking at the others.
+ */
+public final class TermIndex<T extends ResolvedTerm> {
+  private final RosterScanner scanner;
+  private final Long2ObjectSortedMap<T> bySerial = new Long2ObjectRBTreeMap<>();
+  private final List<@Nullable T> byNumber = new ArrayList<>();
+  private final BitSet numbers = new BitSet();
+  private final Map<MemberSetCache, List<T>> byMembership = new IdentityHashMap<>();
+  private long lastSerial;
+  private long resolvedSerial;
+  private long removals;
+
+  /** How many parts the last beat had, which the next makes room for. */
+  int lastParts;
+
+  public TermIndex(RosterScanner scanner) {
+    this.scanner = scanner;
+  }
+
+  /** Adds a term whose membership the scanner has retained. */
+  public void add(T term) {
+    term.serial = ++lastSerial;
+    term.number = numbers.nextClearBit(0);
+    numbers.set(term.number);
+    if (term.number == byNumber.size()) {
+      byNumber.add(null);
+    }
+    byNumber.set(term.number, term);
+    bySerial.put(term.serial, term);
+    byMembership.computeIfAbsent(term.membership(), first -> new ArrayList<>(1)).add(term);
+  }
+
+  public void remove(T term) {
+    numbers.clear(term.number);
+    byNumber.set(term.number, null);
+    bySerial.remove(term.serial);
+    byMembership.computeIfPresent(
+        term.membership(), (same, users) -> users.remove(term) && users.isEmpty() ? null : users);
+    // Its number may go to another term, so no beat may take it for folded any more.
+    term.serial = Long.MAX_VALUE;
+    removals++;
+  }
+
+  /** Returns the {@linkplain ResolvedTerm#serial serial} of the term that was added last. */
+  public long lastSerial() {
+    return lastSerial;
+  }
+
+  /** Returns the terms that have greater serials, the oldest first. */
+  public Collection<T> addedSince(long serial) {
+    return serial == lastSerial ? List.of() : bySerial.tailMap(serial + 1).values();
+  }
+
+  /**
+   * Returns the terms whose members may differ between two versions of a zone, in no order.
+   *
+   * @param roster is any that is in use
+   */
+  public List<T> changedBetween(Zone before, Zone after, Roster roster) {
+    // The scanner follows a selector only once it has been resolved.
+    addedSince(resolvedSerial).forEach(term -> term.resolveMembers(roster));
+    resolvedSerial = lastSerial;
+    List<T> changed = new ArrayList<>();
+    for (MemberSetCache membership : scanner.touchedBetween(before, after)) {
+      changed.addAll(byMembership.getOrDefault(membership, List.of()));
+    }
+    return changed;
+  }
+
+  /** Returns null if no term has the number, which may have been another's before. */
+  @Nullable T withNumber(int number) {
+    return byNumber.get(number);
+  }
+
+  /** Returns a number that is above every term's. */
+  int size() {
+    return byNumber.size();
+  }
+
+  long removals() {
+    return removals;
+  }
+}

@@ -1,0 +1,201 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.model.keyed.Combination;
+import java.util.BitSet;
+import java.util.Arrays;
+import io.leeway.link.evidence.Tallies;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.keyed.KeyedValue;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import io.leeway.link.evidence.Subject;
+import java.util.List;
+
+/**
+ * One beat's tallies, by the numbers of their terms. A <i>part</i> is one term's subject in one
+ * zone, and each term has a chain of them.
+ *
+ * <p>A zone is folded as its first digest arrives, while its tallies are in the processor's cache.
+ * Most tallies are {@linkplain ZoneEvidence#isPlain plain}, and are added to their term's running
+ * total then. A term's chain is read only if one of its parts was not plain, or has changed since.
+ */
+final class TermParts {
+  /** Ends every chain. */
+  static final int END = 0;
+
+  /* These are the fields of a part. */
+  private static final int NEXT = 0;
+  private static final int TERM = 1;
+  private static final int ZONE = 2;
+  private static final int TALLY = 3;
+  private static final int MEMBERS = 4;
+  private static final int PART_FIELDS = 5;
+
+  /* These are the fields of a term, which fill one line of the cache. */
+  private static final int FIRST = 0;
+  private static final int REPORTING = 1;
+  private static final int LO = 2;
+  private static final int HI = 3;
+  private static final int SURELY = 4;
+  private static final int POSSIBLY = 5;
+  private static final int SHARP_WIDTH = 6;
+  private static final int PEAK = 7;
+  private static final int TERM_FIELDS = 8;
+
+  private final TermIndex<?> index;
+
+  /** By zone, its first part and the one after its last. Both are {@link #END} until it has any. */
+  private final int[] starts;
+
+  private final int[] ends;
+
+  /** The terms whose running totals do not stand for all their parts. */
+  private final BitSet untotalled = new BitSet();
+
+  private final BitSet blunt = new BitSet();
+  private double[] terms = {};
+  private int[] parts = {};
+  private Subject[] subjects = {};
+  private int size = END + 1;
+
+  TermParts(TermIndex<?> index, int zones) {
+    this.index = index;
+    this.starts = new int[zones];
+    this.ends = new int[zones];
+  }
+
+  /** Takes a zone's first digest, and adds the numbers of the zone's terms to a set. */
+  void fold(ZoneEvidence evidence, Roster roster, BitSet changed) {
+    int zone = evidence.zone().number();
+    if (starts[zone] != END) {
+      onReplaced(zone, changed);
+      return;
+    }
+    ZoneTerms ofZone = evidence.relaySession().terms();
+    ofZone.follow(index, roster);
+    makeRoom(size + ofZone.size());
+    starts[zone] = size;
+    for (int entry = 0; entry < ofZone.size(); entry++) {
+      int term = ofZone.termNumber(entry);
+      int tally = ofZone.findTally(entry, evidence);
+      Combination how = ofZone.ofOneCell(entry);
+      link(term, zone, tally, ofZone.members(entry), ofZone.subject(entry));
+      changed.set(term);
+      if (how != null && tally >= 0 && evidence.isPlain(tally)) {
+        addToTotal(term, how, evidence.tallies(), tally, ofZone.members(entry));
+      } else {
+        untotalled.set(term);
+      }
+    }
+    ends[zone] = size;
+    index.lastParts = size;
+  }
+
+  /** Notes that a zone has other evidence or none, and adds the numbers of its terms to a set. */
+  void onReplaced(int zone, BitSet changed) {
+    for (int part = starts[zone]; part < ends[zone]; part++) {
+      onChanged(part, changed);
+    }
+  }
+
+  /** Adds to a set the numbers of the terms that a zone's later digest may have changed. */
+  void onAmended(ZoneEvidence evidence, BitSet changed) {
+    int zone = evidence.zone().number();
+    for (int part = starts[zone]; part < ends[zone]; part++) {
+      int tally = parts[PART_FIELDS * part + TALLY];
+      if (!evidence.has(tally, subjects[part]) || evidence.isAmended(tally)) {
+        onChanged(part, changed);
+      }
+    }
+  }
+
+  /** Adds a term's running total to a summary if it stands for all its parts, and says whether. */
+  boolean addTotal(int term, Summariser sum) {
+    if (untotalled.get(term) || first(term) == END) {
+      return false;
+    }
+    int at = TERM_FIELDS * term;
+    sum.addCell(terms[at + LO], terms[at + HI], holders(at + SURELY), holders(at + POSSIBLY));
+    sum.count((int) terms[at + REPORTING], !blunt.get(term), terms[at + SHARP_WIDTH], terms[at + PEAK]);
+    return true;
+  }
+
+  int first(int term) {
+    return TERM_FIELDS * term < terms.length ? (int) terms[TERM_FIELDS * term + FIRST] : END;
+  }
+
+  int next(int part) {
+    return parts[PART_FIELDS * part + NEXT];
+  }
+
+  int zone(int part) {
+    return parts[PART_FIELDS * part + ZONE];
+  }
+
+  int members(int part) {
+    return parts[PART_FIELDS * part + MEMBERS];
+  }
+
+  Subject subject(int part) {
+    return subjects[part];
+  }
+
+  /** Returns the number of a part's tally in its zone's evidence, or -1 if that has none. */
+  int findTally(int part, ZoneEvidence evidence) {
+    int at = PART_FIELDS * part + TALLY;
+    if (!evidence.has(parts[at], subjects[part])) {
+      parts[at] = evidence.numberOf(subjects[part]);
+      subjects[part] = parts[at] < 0 ? subjects[part] : evidence.subject(parts[at]);
+    }
+    return parts[at];
+  }
+
+  private void onChanged(int part, BitSet changed) {
+    untotalled.set(parts[PART_FIELDS * part + TERM]);
+    changed.set(parts[PART_FIELDS * part + TERM]);
+  }
+
+  private void link(int term, int zone, int tally, int members, Subject subject) {
+    int at = PART_FIELDS * size;
+    parts[at + NEXT] = first(term);
+    parts[at + TERM] = term;
+    parts[at + ZONE] = zone;
+    parts[at + TALLY] = tally;
+    parts[at + MEMBERS] = members;
+    subjects[size] = subject;
+    terms[TERM_FIELDS * term + FIRST] = size++;
+  }
+
+  private void addToTotal(int term, Combination how, Tallies tallies, int tally, int members) {
+    Rows values = tallies.values();
+    int cell = values.start(tally);
+    double lo = values.lo(cell);
+    double hi = values.hi(cell);
+    int at = TERM_FIELDS * term;
+    boolean isFirst = terms[at + REPORTING] == 0;
+    terms[at + LO] = isFirst ? lo : how.lower(terms[at + LO], lo);
+    terms[at + HI] = isFirst ? hi : how.upper(terms[at + HI], hi);
+    terms[at + PEAK] = how.further(isFirst ? Double.NaN : terms[at + PEAK], tallies.peak(tally));
+    terms[at + SURELY] += values.surely(cell);
+    terms[at + POSSIBLY] += values.possibly(cell);
+    terms[at + REPORTING] += members;
+    if (!tallies.isSharp(tally)) {
+      blunt.set(term);
+    } else if (how.adds()) {
+      terms[at + SHARP_WIDTH] += hi - lo;
+    }
+  }
+
+  private int holders(int field) {
+    return (int) Math.min(KeyedValue.MAX_HOLDERS, terms[field]);
+  }
+
+  private void makeRoom(int needed) {
+    terms = DoubleArrays.grow(terms, TERM_FIELDS * index.size());
+    if (needed > subjects.length) {
+      int room = Math.max(needed + needed / 2, index.lastParts + index.lastParts / 16);
+      parts = Arrays.copyOf(parts, PART_FIELDS * room);
+      subjects = Arrays.copyOf(subjects, room);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.leeway.coordinator.evidence;
+
+import static java.util.Objects.requireNonNull;
+import io.leeway.link.evidence.Subject;
+import io.leeway.model.keyed.Combination;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import io.leeway.model.roster.Zone;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.MemberSet;
+import java.util.List;
+
+/**
+ * The terms that have members in one session's zone, each with its subject there and the number
+ * under which that was last found. So a steady beat looks at no term and searches for no subject,
+ * and a change of the zone costs only the terms that it touches.
+ */
+final class ZoneTerms {
+  private Zone zone;
+  private long serial;
+  private long removals;
+  private int size;
+
+  /* These have one element for each term. */
+  private ResolvedTerm[] terms = {};
+  private Subject[] subjects = {};
+  private int[] termNumbers = {};
+  private int[] tallyNumbers = {};
+  private int[] members = {};
+  private @Nullable Combination[] ofOneCell = {};
+
+  ZoneTerms(Zone any) {
+    this.zone = Zone.empty(any.number(), any.name());
+  }
+
+  /** Turns to the index's present terms, and to a roster's version of the zone. */
+  void follow(TermIndex<?> index, Roster roster) {
+    Zone next = roster.zones().get(zone.number());
+    if (next == zone && serial == index.lastSerial() && removals == index.removals()) {
+      return;
+    }
+    BitSet changed = new BitSet();
+    if (next != zone) {
+      index.changedBetween(zone, next, roster).forEach(term -> changed.set(term.number));
+    }
+    if (zone.size() > 0) {
+      index.addedSince(serial).forEach(term -> changed.set(term.number));
+    }
+    zone = next;
+    serial = index.lastSerial();
+    removals = index.removals();
+    keepUnchanged(index, changed);
+    changed.stream().forEach(number -> add(requireNonNull(index.withNumber(number)), roster));
+  }
+
+  int size() {
+    return size;
+  }
+
+  int termNumber(int entry) {
+    return termNumbers[entry];
+  }
+
+  Subject subject(int entry) {
+    return subjects[entry];
+  }
+
+  int members(int entry) {
+    return members[entry];
+  }
+
+  /** Returns how a term is combined if its tallies have one cell, and otherwise null. */
+  @Nullable Combination ofOneCell(int entry) {
+    return ofOneCell[entry];
+  }
+
+  /** Returns the number of a term's tally in some evidence, or -1 if it has none. */
+  int findTally(int entry, ZoneEvidence evidence) {
+    if (!evidence.has(tallyNumbers[entry], subjects[entry])) {
+      int number = evidence.numberOf(subjects[entry]);
+      if (number < 0) {
+        return -1;
+      }
+      tallyNumbers[entry] = number;
+      subjects[entry] = evidence.subject(number);
+    }
+    return tallyNumbers[entry];
+  }
+
+  private void keepUnchanged(TermIndex<?> index, BitSet changed) {
+    int kept = 0;
+    for (int entry = 0; entry < size; entry++) {
+      int number = termNumbers[entry];
+      if (!changed.get(number) && index.withNumber(number) == terms[entry]) {
+        terms[kept] = terms[entry];
+        subjects[kept] = subjects[entry];
+        termNumbers[kept] = number;
+        tallyNumbers[kept] = tallyNumbers[entry];
+        members[kept] = members[entry];
+        ofOneCell[kept++] = ofOneCell[entry];
+      }
+    }
+    Arrays.fill(terms, kept, size, null);
+    Arrays.fill(subjects, kept, size, null);
+    size = kept;
+  }
+
+  private void add(ResolvedTerm term, Roster roster) {
+    MemberSet.Slice slice = term.resolveMembers(roster).slice(zone.number());
+    if (slice == null) {
+      return;
+    }
+    if (size == terms.length) {
+      grow(size + size / 2 + 1);
+    }
+    terms[size] = term;
+    subjects[size] = term.subjectOf(zone, slice.positions());
+    termNumbers[size] = term.number;
+    tallyNumbers[size] = -1;
+    members[size] = slice.positions().size();
+    ofOneCell[size++] = term.hasOneCell() ? term.question().combination() : null;
+  }
+
+  private void grow(int room) {
+    terms = Arrays.copyOf(terms, room);
+    subjects = Arrays.copyOf(subjects, room);
+    termNumbers = Arrays.copyOf(termNumbers, room);
+    tallyNumbers = Arrays.copyOf(tallyNumbers, room);
+    members = Arrays.copyOf(members, room);
+    ofOneCell = Arrays.copyOf(ofOneCell, room);
+  }
+}
