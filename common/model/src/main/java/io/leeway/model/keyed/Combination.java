@@ -35,7 +35,7 @@ public enum Combination {
   }
 
   /** Returns a number that is lower for a value that is more worth listing. */
-  double placeOf(double lo, double hi) {
+  public double placeOf(double lo, double hi) {
     return direction() < 0 ? lo : -hi;
   }
 

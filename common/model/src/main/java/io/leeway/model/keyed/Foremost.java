@@ -6,11 +6,11 @@ import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeaps;
 
 /** Finds the first few of many items without sorting them all. */
-final class Foremost {
+public final class Foremost {
   private Foremost() {}
 
   /** Moves up to so many of the first items to the front, in no order, and returns how many. */
-  static int moveToFront(IntArrayList items, int most, IntComparator order) {
+  public static int moveToFront(IntArrayList items, int most, IntComparator order) {
     int[] heap = items.elements();
     if (0 < most && most < items.size()) {
       IntComparator lastFirst = order.reversed();
@@ -26,7 +26,7 @@ final class Foremost {
   }
 
   /** Orders two items by their places, and then by their numbers. */
-  static int compare(double place, int number, double otherPlace, int otherNumber) {
+  public static int compare(double place, int number, double otherPlace, int otherNumber) {
     return place == otherPlace ? number - otherNumber : place < otherPlace ? -1 : 1;
   }
 }

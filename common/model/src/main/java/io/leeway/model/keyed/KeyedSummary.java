@@ -1,5 +1,6 @@
 package io.leeway.model.keyed;
 
+import java.util.function.IntPredicate;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
@@ -184,36 +185,37 @@ public final class KeyedSummary {
 
   /** Returns the same summary without the keys that no server has. Its rest then covers them. */
   public KeyedSummary withPossibleKeys() {
-    int possible = 0;
+    return only(cell -> possibly(cell) > 0);
+  }
+
+  /** Returns the same summary with only some cells listed. Its rest covers the others too. */
+  public KeyedSummary only(IntPredicate kept) {
+    int count = 0;
     for (int cell = 0; cell < size(); cell++) {
-      possible += possibly(cell) > 0 ? 1 : 0;
+      count += kept.test(cell) ? 1 : 0;
     }
-    if (possible == size()) {
+    if (count == size()) {
       return this;
     }
-    KeyedSummary fewer = new KeyedSummary(possible);
-    for (int from = 0, cell = 0; from < size(); from++) {
-      if (possibly(from) > 0) {
+    KeyedSummary fewer = new KeyedSummary(count);
+    for (int from = 0, cell = 0; from <= size(); from++) {
+      if (from < size() && kept.test(from)) {
         fewer.keys[cell] = keys[from];
         fewer.set(cell++, lo(from), hi(from), surely(from), possibly(from));
+      } else if (possibly(from) > 0) {
+        fewer.widenRest(lo(from), hi(from), possibly(from));
       }
     }
-    fewer.set(possible, lo(rest()), hi(rest()), 0, possibly(rest()));
     return fewer;
   }
 
-  /** Returns the same summary with only the keys of a listing listed. */
-  public KeyedSummary cut(Listing listing, Combination combination) {
-    Combiner combiner = new Combiner(combination);
-    combiner.add(this);
-    return combiner.summary(listing);
-  }
-
-  /** Returns a new map of the listed values, in their order. */
-  public Map<Key, KeyedValue> byKey() {
-    Map<Key, KeyedValue> byKey = new LinkedHashMap<>(2 * listed().size());
-    listed().forEach(value -> byKey.put(value.key(), value));
-    return byKey;
+  private void widenRest(double lo, double hi, int holders) {
+    set(
+        rest(),
+        hasRest() ? Math.min(lo(rest()), lo) : lo,
+        hasRest() ? Math.max(hi(rest()), hi) : hi,
+        0,
+        Math.max(possibly(rest()), holders));
   }
 
   @Override

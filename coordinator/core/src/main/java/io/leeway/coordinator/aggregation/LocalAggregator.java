@@ -162,7 +162,7 @@ public final class LocalAggregator {
       progress.onStep();
     }
     probedTerms.keySet().stream().filter(this::isSharpened).forEach(staleTerms::add);
-    staleTerms.stream().filter(term -> !term.groups().isEmpty()).forEach(term -> request(term, stale));
+    staleTerms.stream().filter(term -> !term.isUnused()).forEach(term -> request(term, stale));
     Partial partial = evidence.amend(stale, outliers, failures, progress);
     changedZones.clear();
     staleTerms.clear();

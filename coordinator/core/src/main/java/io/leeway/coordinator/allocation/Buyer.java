@@ -114,8 +114,10 @@ public final class Buyer {
     mayBeRelative = false;
   }
 
-  /** Puts the slack that it has bought into effect. */
-  void grant() {
+  /** Puts the slack that it has bought into effect, and returns whether that is a change. */
+  boolean grant() {
+    double before = granted;
+    boolean wasRelative = isRelative;
     double wanted = Math.min(slack, MOST_NOISES * noise);
     if (isWhole && wanted < ROUNDED_BELOW) {
       granted = Math.floor(wanted);
@@ -125,6 +127,7 @@ public final class Buyer {
       isRelative = mayBeRelative && wanted < magnitude / 2;
       granted = isRelative ? wanted / magnitude : wanted;
     }
+    return granted != before || isRelative != wasRelative;
   }
 
   /** Returns the stretch that gives its slack to a key of this weight. */

@@ -73,11 +73,14 @@ public final class MovePlanner {
   }
 
   private void aim(LiveTerm term, Roster roster, boolean hasBudget) {
+    if (!term.statistics().takeUnaimedResult()) {
+ return;
+}
     Target last = term.statistics().target();
     Target wanted = term.term().isOfGauge() ? targetOf(term, roster, hasBudget) : null;
     if (last == null || wanted == null ? !Objects.equals(last, wanted) : !isNear(last, wanted)) {
       term.statistics().onAimed(wanted);
-      plans.subjectsOf(term, roster).forEach(PlannedSubject::onTargetChanged);
+      plans.ofTerms().of(term).forEach(PlannedSubject::onTargetChanged);
     }
   }
 
@@ -102,11 +105,7 @@ public final class MovePlanner {
   private static Target ofExtreme(
       LiveTerm term, Range value, Roster roster, float bound, float noticeBound) {
     boolean isMax = term.question().combination().direction() > 0;
-    double level =
-        Stream.concat(Stream.of(value), term.statistics().recent())
-            .mapToDouble(recent -> isMax ? recent.lo() : -recent.hi())
-            .min()
-            .orElseThrow();
+    double level = Math.min(isMax ? value.lo() : -value.hi(), term.statistics().leastLately(isMax ? 1 : -1));
     Target last = term.statistics().target();
     if (last != null) {
       level = Math.min(level, last.level() + FASTEST_RISE * bound);

@@ -48,6 +48,8 @@ public final class PlannedSubject {
   private Growth growth = Growth.FIXED;
   private boolean hasNewShape;
   private Subject subject;
+  private int members;
+  private long group;
   private @Nullable Buyer buyer;
   private Rule sent = EXACT;
   private @Nullable Target sentTarget;
@@ -56,7 +58,15 @@ public final class PlannedSubject {
     this.metric = metric;
     this.zone = zone;
     this.number = number;
-    this.subject = subject;
+    regroup(subject);
+  }
+
+  ZonePlan zone() {
+    return zone;
+  }
+
+  int members() {
+    return members;
   }
 
   int number() {
@@ -81,14 +91,9 @@ public final class PlannedSubject {
     return zone.session().centresOf(subject);
   }
 
-  /** Returns the centres of all its zone's subjects. */
+  /** Returns the centres of all its zone's subjects, by their numbers. */
   Rows zoneCentres() {
     return zone.session().centres();
-  }
-
-  /** Returns its row of those, or -1 if the relay has not been heard to have it. */
-  int row() {
-    return zone.session().numberOf(subject);
   }
 
   /** Returns null unless it has been in a budget, which only the subjects of sums are. */
@@ -110,7 +115,7 @@ public final class PlannedSubject {
 
   /** Returns a number that the subjects of its group share, and others seldom have. */
   long group() {
-    return (long) subject.sources().hashCode() << Integer.SIZE | zone.zone().number();
+    return group;
   }
 
   /** Returns how far one unit of its buyer's slack lets a cell move from a centre. */
@@ -141,8 +146,7 @@ public final class PlannedSubject {
   void grant(double slack) {
     Buyer granted = requireNonNull(buyer);
     granted.slack = slack;
-    granted.grant();
-    if (!stretch().equals(sent.stretch())) {
+    if (granted.grant()) {
       zone.onRuleChanged(this);
     }
   }
@@ -153,11 +157,14 @@ public final class PlannedSubject {
     if (buyer == null && earlier.buyer != null) {
       buyer = earlier.buyer.copy();
       growth = earlier.growth;
+      onShapeChanged();
     }
   }
 
   void regroup(Subject next) {
     subject = next;
+    members = next.sources().size();
+    group = (long) next.sources().hashCode() << Integer.SIZE | zone.zone().number();
   }
 
   void release(LiveTerm term) {
@@ -169,16 +176,6 @@ public final class PlannedSubject {
       onTargetChanged();
       onShapeChanged();
     }
-  }
-
-  /** Forgets the terms that no query needs any more, and returns whether any is left. */
-  boolean dropUnusedTerms() {
-    for (int index = terms.size() - 1; index >= 0; index--) {
-      if (terms.get(index).groups().isEmpty()) {
-        release(terms.get(index));
-      }
-    }
-    return !terms.isEmpty();
   }
 
   /** Measures how far it has moved, from its row of centres to its row of values. */
@@ -267,9 +264,8 @@ public final class PlannedSubject {
   }
 
   private double firstCentre() {
-    int row = row();
     Rows centres = zoneCentres();
-    return row < 0 || centres.size(row) == 0 ? 1 : centres.middle(centres.start(row));
+    return centres.size(number) == 0 ? 1 : centres.middle(centres.start(number));
   }
 
   /** Returns zero only if no key has any weight. */

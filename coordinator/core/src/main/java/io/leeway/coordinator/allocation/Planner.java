@@ -1,5 +1,7 @@
 package io.leeway.coordinator.allocation;
 
+import static java.util.Objects.requireNonNull;
+import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.failure.FailureListener;
@@ -34,15 +36,12 @@ public final class Planner {
   private final TaskQueue tasks;
   private final Market market = new Market();
 
-  /** The rule that all the subjects of a term have, for terms that are not sums. */
-  private final Map<LiveTerm, Rule> given = new HashMap<>();
-
-  private long additions;
   private long closedBeatUs = Long.MIN_VALUE;
   private long plannedBeatUs = Long.MIN_VALUE;
   private long zonesGained;
   private long plansSinceGain;
   private long sweptVersion;
+  private long sweptRemovals;
 
   public Planner(
       Allocator allocator,
@@ -80,24 +79,21 @@ public final class Planner {
     boolean isFull =
         plansSinceGain < FULL_PLANS_AT_FIRST
             || PlanningTimes.isFullyPlanned(plannedBeatUs, settings.timetable());
+    if (registry.index().removals() != sweptRemovals) {
+      sweptRemovals = registry.index().removals();
+      tasks.then(plans.ofTerms()::releaseUnused);
+    }
     if (isFull || registry.version() != sweptVersion) {
       sweptVersion = registry.version();
       tasks.forEach(plans.all(), ZONES_PER_TASK, this::dropUnused);
-    }
-    if (isFull || plans.additions() != additions) {
-      additions = plans.additions();
-      given.clear();
     }
     List<SumRules> sums = new ArrayList<>();
     tasks.forEach(
         List.copyOf(registry.terms()),
         TERMS_PER_TASK,
         term -> {
-          boolean isDue = isFull || term.statistics().needsPlan();
-          if (isDue
-              || term.question().combination() != Combination.SUM
-              || term.hasUnwatchedLeader()) {
-            plan(term, isDue, roster, sums);
+          if (isDue(term, isFull)) {
+            plan(term, roster, sums);
           }
         });
     tasks.then(() -> share(sums, isFull, settings.timetable().beatUs()));
@@ -111,36 +107,42 @@ public final class Planner {
     plans.send(zone);
   }
 
+  private static boolean isDue(LiveTerm term, boolean isFull) {
+    TermStatistics statistics = term.statistics();
+    if (statistics.latest() == null || term.isUnused()) {
+      return false;
+    }
+    return statistics.needsPlan()
+        || (term.combination() == Combination.SUM
+            ? isFull || term.hasUnwatchedLeader()
+            : statistics.hasUnplannedNews());
+  }
+
   /** Sums share their cells' widths, so they are only collected here. */
-  private void plan(LiveTerm term, boolean isDue, Roster roster, List<SumRules> sums) {
-    TermResult latest = term.statistics().latest();
-    if (latest == null || term.groups().isEmpty() || !plans.hasSubjectsOf(term, roster)) {
+  private void plan(LiveTerm term, Roster roster, List<SumRules> sums) {
+    if (plans.ofTerms().of(term).isEmpty()) {
+      term.skipPlan(plannedBeatUs);
       return;
     }
-    if (isDue || term.term().hasKeys() || term.hasAlerts()) {
-      term.beginPlan(plannedBeatUs);
-    }
+    term.beginPlan(plannedBeatUs);
     if (term.isPickedFrom()) {
       // With so many keys, one would nearly always leave its filter, and the group be reported.
-      Rule exact = Rule.exact(term.firstListing());
-      plans.subjectsOf(term, roster).forEach(subject -> subject.require(term, exact));
-    } else if (term.question().combination() == Combination.SUM) {
+      plans.ofTerms().requireOfAll(term, Rule.exact(term.firstListing()));
+    } else if (term.combination() == Combination.SUM) {
       SumRules sum =
           new SumRules(
               term,
-              plans.subjectsOf(term, roster),
+              plans.subjectsOf(term),
               term.resolveMembers(roster),
-              latest.overReported());
-      sum.giveShapes();
+              requireNonNull(term.statistics().latest()).overReported());
+      sum.giveShapes(plans.ofTerms());
       sums.add(sum);
     } else {
       Rule rule =
           term.reduction() instanceof Quantile
               ? QuantileRules.of(term, roster)
               : ExtremeRules.of(term, roster);
-      if (!rule.equals(given.put(term, rule))) {
-        plans.subjectsOf(term, roster).forEach(subject -> subject.require(term, rule));
-      }
+      plans.ofTerms().requireOfAll(term, rule);
     }
   }
 

@@ -49,6 +49,7 @@ final class SumRules {
   private final MemberSet members;
   private final KeyedSummary latest;
   private final Allowance allowance;
+  private final boolean isOfHistogram;
 
   /** The keys that matter to a ranking, or null if every key matters. */
   private @Nullable Set<Key> watched;
@@ -67,22 +68,20 @@ final class SumRules {
     this.members = members;
     this.latest = latest;
     this.allowance = term.allowance();
+    this.isOfHistogram = term.term().isOfHistogram();
   }
 
   /** Gives each subject its rule but for the stretch. All sums must, before any enters a market. */
-  void giveShapes() {
+  void giveShapes(TermSubjects all) {
     if (term.isCoarse()) {
       Watchlist watchlist = new Watchlist(term, latest, members.members(), ownMembers());
       watched = watchlist.keys();
       term.measureOnly(watched);
       Rule shape = shapeOfKeys(Slack.NONE);
-      for (PlannedSubject subject : subjects) {
-        subject.require(term, watchlist.ruleOf(subject.subject().sources().size(), shape));
-      }
+      all.requireOfEach(term, subject -> watchlist.ruleOf(subject.members(), shape));
       term.statistics().onListingChosen(watchlist.ownListing());
     } else {
-      Rule shape = commonShape();
-      subjects.forEach(subject -> subject.require(term, shape));
+      all.requireOfAll(term, commonShape());
     }
   }
 
@@ -181,7 +180,7 @@ final class SumRules {
   }
 
   private Key budgetKeyOf(Key key) {
-    return term.term().isOfHistogram() ? HistogramRules.budgetKeyOf(key, term) : key;
+    return isOfHistogram ? HistogramRules.budgetKeyOf(key, term) : key;
   }
 
   /**
@@ -191,10 +190,7 @@ final class SumRules {
   private double findStakes(PlannedSubject subject, double[] stakes) {
     Arrays.fill(stakes, 0);
     double size = -1;
-    int row = subject.row();
-    if (row < 0) {
-      return size;
-    }
+    int row = subject.number();
     Rows centres = subject.zoneCentres();
     for (int cell = centres.start(row); cell < centres.end(row); cell++) {
       double value = centres.middle(cell);
@@ -257,6 +253,6 @@ final class SumRules {
   }
 
   private int ownMembers() {
-    return subjects.stream().mapToInt(subject -> subject.subject().sources().size()).sum();
+    return subjects.stream().mapToInt(PlannedSubject::members).sum();
   }
 }

@@ -1,5 +1,9 @@
 package io.leeway.coordinator.allocation;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.function.IntToDoubleFunction;
 import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermStatistics.Headroom;
@@ -77,27 +81,26 @@ final class Watchlist {
     this.ownShare = (double) ownMembers / members;
     Listing held = term.listing();
     Headroom given = term.statistics().headroom();
-    ToDoubleFunction<KeyedValue> likely =
-        value ->
-            value.range().isOpen()
-                ? value.hi()
-                : Math.max(
-                    value.range().middle(), (value.hi() - given.ceiling()) / (1 + given.rise()));
-    List<KeyedValue> ranked =
-        latest.listed().stream().sorted(Comparator.comparingDouble(likely).reversed()).toList();
+    IntToDoubleFunction likely =
+        cell ->
+            latest.range(cell).isOpen()
+                ? latest.hi(cell)
+                : Math.max(latest.middle(cell), (latest.hi(cell) - given.ceiling()) / (1 + given.rise()));
+    int[] ranked = IntStream.range(0, latest.size()).toArray();
+    IntArrays.stableSort(ranked, (one, other) -> Double.compare(likely.applyAsDouble(other), likely.applyAsDouble(one)));
     this.keys =
-        choose(ranked.stream().map(KeyedValue::key).toList(), held.wanted(), term.leadersNeeded());
+        choose(Arrays.stream(ranked).mapToObj(latest::key).toList(), held.wanted(), term.leadersNeeded());
     Range last = term.pivotOf(latest);
     double rival =
-        ranked.stream()
-            .filter(value -> !keys.contains(value.key()))
+        Arrays.stream(ranked)
+            .filter(cell -> !keys.contains(latest.key(cell)))
             .mapToDouble(likely)
             .findFirst()
             .orElse(0);
     this.lastLeader = last == null || last.isOpen() ? 0 : last.lo();
     this.gap = Double.isFinite(lastLeader - rival) ? Math.max(0, lastLeader - rival) : 0;
     int bits =
-        bitsFor(ranked.subList(0, Math.min(ranked.size(), term.leadersNeeded())), term.allowance());
+        bitsFor(latest, Arrays.copyOf(ranked, Math.min(ranked.length, term.leadersNeeded())), term.allowance());
     this.valueBits = held.valueBits() == bits + 1 ? bits + 1 : bits;
     float rise = gap == 0 ? 0 : (float) Math.min(LARGEST_RISE, FOR_RISES * gap / Math.abs(rival));
     boolean isKept =
@@ -146,14 +149,14 @@ final class Watchlist {
     return one <= factor * other && other <= factor * one;
   }
 
-  private static int bitsFor(List<KeyedValue> leaders, Allowance allowance) {
+  private static int bitsFor(KeyedSummary values, int[] leaders, Allowance allowance) {
     int bits = SPARE_BITS;
-    for (KeyedValue leader : leaders) {
+    for (int leader : leaders) {
       bits =
           Math.max(
               bits,
-              Math.getExponent(leader.hi())
-                  - Math.getExponent(allowance.widthOf(leader))
+              Math.getExponent(values.hi(leader))
+                  - Math.getExponent(allowance.widthOf(values, leader))
                   + SPARE_BITS);
     }
     return Math.min(bits, FloatGrid.BITS_OF_A_DOUBLE);

@@ -51,12 +51,16 @@ public final class ZonePlan {
   private static final int PARTS_OF_THE_ROOM = 100;
 
   private final RelaySession session;
+  private final TermSubjects ofTerms;
   private final RowIndex index = new RowIndex();
   private final Warmups warmups = new Warmups();
   private final Map<Subject, PlannedSubject> subjects = new HashMap<>();
   private final Map<LiveTerm, PlannedSubject> byTerm = new HashMap<>();
   private final List<@Nullable PlannedSubject> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
+
+  /** The numbers of the subjects that may have no term. */
+  private final BitSet doubtful = new BitSet();
 
   /** The subjects of each gauge, by the session's number for it. */
   private final Map<Integer, Set<PlannedSubject>> byMetric = new HashMap<>();
@@ -91,7 +95,8 @@ public final class ZonePlan {
 
   private Zone zone;
 
-  ZonePlan(RelaySession session) {
+  ZonePlan(RelaySession session, TermSubjects ofTerms) {
+    this.ofTerms = ofTerms;
     this.session = session;
     this.zone = session.zone();
     addSlots();
@@ -145,12 +150,31 @@ public final class ZonePlan {
       waiting.put(term, sources);
       session.noteNoRoomFor(term.subjectOf(zone, sources));
     } else if (subject != null && byTerm.putIfAbsent(term, subject) == null) {
-      if (before == null) {
-        subject.require(term, Rule.exact(term.firstListing()));
-      } else {
+      if (before != null) {
         subject.inherit(term, before);
       }
+      Rule common = ofTerms.commonRuleOf(term);
+      if (common != null || before == null) {
+        subject.require(term, common == null ? Rule.exact(term.firstListing()) : common);
+      }
+      ofTerms.add(term, subject);
     }
+  }
+
+  /** Takes a term off its subject, which is removed at the next sweep unless it has others. */
+  void release(LiveTerm term) {
+    release(term, requireNonNull(byTerm.remove(term)));
+  }
+
+  private void release(LiveTerm term, PlannedSubject planned) {
+    planned.release(term);
+    ofTerms.remove(term, planned);
+    doubtful.set(planned.number());
+  }
+
+  /** Leaves its subjects out of all later plans. */
+  void end() {
+    byTerm.forEach(ofTerms::remove);
   }
 
   /**
@@ -170,6 +194,7 @@ public final class ZonePlan {
       }
       subjects.put(subject, planned);
       numbers.set(number);
+      doubtful.set(number);
       if (number == byNumber.size()) {
         byNumber.add(null);
       }
@@ -204,7 +229,7 @@ public final class ZonePlan {
             waiting.remove(term);
             add(term, subject.sources(), planned);
             if (planned != null) {
-              planned.release(term);
+              release(term, planned);
               left.add(planned);
             }
           }
@@ -270,17 +295,17 @@ public final class ZonePlan {
    */
   void dropUnused() {
     warmups.onSweep();
-    byTerm.keySet().removeIf(term -> term.groups().isEmpty());
-    for (int number = 0; number < byNumber.size(); number++) {
+    for (int number : doubtful.stream().toArray()) {
       PlannedSubject planned = byNumber.get(number);
-      if (planned != null && !planned.dropUnusedTerms()) {
+      if (planned != null && planned.terms().isEmpty()) {
         remove(planned);
       }
     }
+    doubtful.clear();
     Map<LiveTerm, Positions> retried = new LinkedHashMap<>(waiting);
     waiting.clear();
     session.forgetLackOfRoom();
-    retried.keySet().removeIf(term -> term.groups().isEmpty());
+    retried.keySet().removeIf(LiveTerm::isUnused);
     retried.forEach((term, sources) -> add(term, sources, null));
   }
 
@@ -400,9 +425,12 @@ public final class ZonePlan {
   }
 
   private int metricOf(LiveTerm term) {
-    return term.term().isOfGauge()
-        ? session.metrics().stream().map(Metric::name).toList().indexOf(term.term().metric())
-        : -1;
+    String gauge = term.term().isOfGauge() ? term.term().metric() : "";
+    int metric = session.metrics().size() - 1;
+    while (metric >= 0 && !session.metrics().get(metric).name().equals(gauge)) {
+      metric--;
+    }
+    return metric;
   }
 
   private void onRecentred(int number, Rows centres, Rows values) {

@@ -54,10 +54,11 @@ public final class ZonePlans implements SubjectNumbers {
   private final TermRegistry registry;
   private final Context context;
   private final Map<Integer, ZonePlan> byZone = new TreeMap<>();
+  private final TermSubjects ofTerms = new TermSubjects();
   private final BitSet zones = new BitSet();
   private boolean hasNewSessions;
+  private boolean hasEndedSessions;
   private long zonesGained;
-  private long additions;
   private long addedVersion;
   private long addedSerial;
   private Set<Expression> lookingBack = Set.of();
@@ -124,6 +125,7 @@ public final class ZonePlans implements SubjectNumbers {
   void noteEndedSessions() {
     Map<Integer, RelaySession> sessions = context.relaySessions();
     byZone.forEach((number, zone) -> zones.set(number, sessions.get(number) == zone.session()));
+    hasEndedSessions = zones.cardinality() < byZone.size();
   }
 
   public List<ZonePlan> all() {
@@ -135,25 +137,16 @@ public final class ZonePlans implements SubjectNumbers {
     return zonesGained;
   }
 
-  /** Returns how many times terms have been added to sessions. */
-  long additions() {
-    return additions;
+  TermSubjects ofTerms() {
+    return ofTerms;
   }
 
-  boolean hasSubjectsOf(LiveTerm term, Roster roster) {
+  /** Returns a term's subjects in the sessions that have not ended. */
+  List<PlannedSubject> subjectsOf(LiveTerm term) {
     context.progress().onStep();
-    return term.resolveMembers(roster).slicesIn(zones).stream()
-        .anyMatch(slice -> subjectOf(term, slice) != null);
-  }
-
-  /** Returns a term's subjects in this coordinator's zones. */
-  List<PlannedSubject> subjectsOf(LiveTerm term, Roster roster) {
-    List<PlannedSubject> subjects = new ArrayList<>();
-    for (Slice slice : term.resolveMembers(roster).slicesIn(zones)) {
-      PlannedSubject subject = subjectOf(term, slice);
-      if (subject != null) {
-        subjects.add(subject);
-      }
+    List<PlannedSubject> subjects = new ArrayList<>(ofTerms.of(term));
+    if (hasEndedSessions) {
+      subjects.removeIf(subject -> !zones.get(subject.zone().zone().number()));
     }
     return subjects;
   }
@@ -178,16 +171,16 @@ public final class ZonePlans implements SubjectNumbers {
     return lookingBack;
   }
 
-  private @Nullable PlannedSubject subjectOf(LiveTerm term, Slice slice) {
-    return requireNonNull(byZone.get(slice.zone().number())).subjectOf(term);
-  }
-
   /** Follows the zones that have changed, and adds the terms that any session lacks. */
   private void catchUp() {
     Map<Integer, RelaySession> sessions = context.relaySessions();
     Roster roster = context.rosterInFocus();
     hasNewSessions = false;
-    byZone.keySet().retainAll(sessions.keySet());
+    for (int number : List.copyOf(byZone.keySet())) {
+      if (!sessions.containsKey(number)) {
+        requireNonNull(byZone.remove(number)).end();
+      }
+    }
     zones.clear();
     sessions.forEach(
         (number, session) -> {
@@ -206,13 +199,16 @@ public final class ZonePlans implements SubjectNumbers {
 
   /** Gives a new session the terms that the others have, with the rules of its zone's last one. */
   private void adopt(RelaySession session, Roster roster) {
-    ZonePlan zone = new ZonePlan(session);
+    ZonePlan zone = new ZonePlan(session, ofTerms);
     Zone next = session.zone();
     ZonePlan last = byZone.put(next.number(), zone);
     membersChangedBetween(Zone.empty(next.number(), next.name()), next, roster)
         .forEach((term, sources) -> zone.add(term, sources, last == null ? null : last.subjectOf(term)));
-    zonesGained += last == null ? 1 : 0;
-    additions++;
+    if (last == null) {
+ zonesGained++;
+} else {
+ last.end();
+}
   }
 
   private void addNewTerms(Roster roster) {
@@ -248,7 +244,6 @@ public final class ZonePlans implements SubjectNumbers {
     send(zone);
     zone.reassign(members);
     send(zone);
-    additions++;
   }
 
   private static Positions membersOf(LiveTerm term, Zone zone, Roster roster) {

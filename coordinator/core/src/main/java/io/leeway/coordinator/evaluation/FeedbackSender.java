@@ -25,8 +25,8 @@ import java.util.TreeSet;
 
 /**
  * Sends one instant's feedback on the terms of which this coordinator is the home. It goes to the
- * peers that have members of a term, unless they answer every query and so know it all. A sum's
- * goes only when they are about to plan it.
+ * peers that have members of a term, unless they answer every query and so know it all. It
+ * goes only when they are about to plan the term.
  */
 final class FeedbackSender {
   private static final long NEVER = Long.MAX_VALUE;
@@ -54,11 +54,16 @@ final class FeedbackSender {
     if (!isSenderFor(term)) {
       return;
     }
-    Set<String> peers = planners(term);
-    if (peers.isEmpty() || (tooWide.isEmpty() && canWait(term, peers))) {
+    int hash = hashOfPlanners(term);
+    if (tooWide.isEmpty() && canWait(term, hash)) {
       return;
     }
-    term.statistics().onTold(instantUs, peers);
+    term.statistics().onTold(instantUs, hash);
+    Set<String> peers = planners(term);
+    if (peers.isEmpty()) {
+      return;
+    }
+    TermStatistics.Untold untold = term.statistics().untold(term.combination() != Combination.SUM);
     TermStatistics.Width width = term.statistics().latestWidth();
     TermSummary summary = term.trim(result.summary());
     List<String> ids = tooWide.stream().map(query -> query.standing().id()).toList();
@@ -71,7 +76,7 @@ final class FeedbackSender {
               (float) merger.demandOfOthers(peer, term),
               width.fitted(),
               (float) width.shareOfAllowed(),
-              term.statistics().untold(),
+              untold,
               ids);
       batchFor(peer, dueAtUs).terms.put(term, merged);
     }
@@ -108,14 +113,19 @@ final class FeedbackSender {
     byPeer.clear();
   }
 
-  /** Feedback goes a beat ahead of a full plan, which a peer may begin before any more comes. */
-  private boolean canWait(LiveTerm term, Set<String> peers) {
+  /** A sum's feedback goes a beat ahead of a full plan, which a peer may begin before any more comes. */
+  private boolean canWait(LiveTerm term, int peers) {
     Timetable timetable = context.catalog().settings().timetable();
-    return term.question().combination() == Combination.SUM
-        && !PlanningTimes.isFullyPlanned(instantUs + timetable.beatUs(), timetable)
-        && !term.statistics().needsPlan()
-        && term.statistics().hasToldBefore(instantUs, peers)
-        && !term.hasUnwatchedLeader();
+    boolean isDue =
+        term.combination() == Combination.SUM
+            ? PlanningTimes.isFullyPlanned(instantUs + timetable.beatUs(), timetable) || term.hasUnwatchedLeader()
+            : term.statistics().hasNewsOf(instantUs);
+    return !isDue && !term.statistics().needsPlan() && term.statistics().hasToldBefore(instantUs, peers);
+  }
+
+  /** Returns a number that changes with its {@link #planners}, and is quicker to find. */
+  private int hashOfPlanners(LiveTerm term) {
+    return context.subscribers().changesOfSharers() + merger.hashOfContributors(term);
   }
 
   private boolean isSenderFor(LiveTerm term) {

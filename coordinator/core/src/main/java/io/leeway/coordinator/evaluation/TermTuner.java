@@ -65,7 +65,7 @@ final class TermTuner {
   void remember(LiveTerm term, TermResult result) {
     if (queries.isBeat() && result.isSettled()) {
       term.remember(result);
-      if (term.question().combination() == Combination.SUM) {
+      if (term.combination() == Combination.SUM) {
         term.statistics().onOthersDemand(merger.demandOfOthers(context.self(), term));
       }
     }
@@ -89,6 +89,7 @@ final class TermTuner {
     ProbeTarget target = builder.targetOf(term);
     if (target != null) {
       againAtUs = probePlanner.narrow(term, target, pacing);
+      term.statistics().onNews();
       context.progress().onStep();
     }
     if (queries.isBeat()) {
@@ -135,13 +136,16 @@ final class TermTuner {
   }
 
   private void learn(LiveTerm term, Feedback.Merged merged, Certifier.Batch batch) {
-    TermResult result = batch.resultOf(term, merged.summary());
+    TermResult own = term.statistics().latest();
+    boolean isKnown = own != null && own.instantUs() == queries.instantUs() && !term.statistics().isOnlyTold();
+    TermResult result = isKnown ? own : batch.resultOf(term, merged.summary());
     if (result == null) {
       return;
     }
-    term.remember(result);
-    term.statistics().onOthersDemand(merged.othersDemand());
     term.statistics().onUntold(queries.instantUs(), merged.untold());
+    term.remember(result);
+    term.statistics().onToldByHome(context.answered().needs(term.key()));
+    term.statistics().onOthersDemand(merged.othersDemand());
     term.statistics().onWidth(queries.instantUs(), merged.fitted(), merged.shareOfAllowed());
 
     maybeRetry(

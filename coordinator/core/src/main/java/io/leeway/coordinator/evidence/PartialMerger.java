@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import static io.leeway.coordinator.evidence.SummariesByTerm.END;
 import static java.util.Objects.requireNonNull;
 
@@ -204,7 +205,7 @@ public final class PartialMerger {
     if (first != END && byTerm.next(first) == END) {
       return byTerm.table(first).get(byTerm.row(first));
     }
-    summariser.begin(term.question().combination());
+    summariser.begin(term.combination());
     for (int entry = first; entry != END; entry = byTerm.next(entry)) {
       summariser.add(byTerm.table(entry), byTerm.row(entry));
     }
@@ -230,7 +231,7 @@ public final class PartialMerger {
         || plain.accountedFor() >= members.membersIn(countedZones)) {
       return plain;
     }
-    summariser.begin(term.question().combination());
+    summariser.begin(term.combination());
     for (PeerPartial peerPartial : countedPartials) {
       int entry = byTerm.find(term, peerPartial);
       if (entry != END && countNamedBy(entry) >= members.membersIn(peerPartial.zones)) {
@@ -262,6 +263,14 @@ public final class PartialMerger {
       contributors.add(byTerm.sender(entry).name);
     }
     return contributors;
+  }
+
+  public int hashOfContributors(ResolvedTerm term) {
+    int hash = 0;
+    for (int entry = byTerm.first(term); entry != END; entry = byTerm.next(entry)) {
+      hash = HashCommon.mix(hash + byTerm.sender(entry).name.hashCode());
+    }
+    return hash;
   }
 
   /** NaN if another coordinator has members but has made no claim yet. */

@@ -57,6 +57,7 @@ public class ResolvedTerm {
 
   private final boolean hasOneCell;
 
+  private final boolean hasKeys;
   private final boolean isOfGauge;
 
   /* A TermIndex gives it these. */
@@ -99,7 +100,8 @@ public class ResolvedTerm {
     this.name = term.metric();
     this.metricOfMembers = MemberSet.metricOf(term).intern();
     this.ranksGauge = term.isOfGauge() && reduction instanceof TopK;
-    this.hasOneCell = !term.hasKeys() && !(reduction instanceof Quantile);
+    this.hasKeys = term.hasKeys();
+    this.hasOneCell = !hasKeys && !(reduction instanceof Quantile);
     this.isOfGauge = term.isOfGauge();
     this.metricNames = ofSeries.metrics();
   }
@@ -112,9 +114,13 @@ public class ResolvedTerm {
     return key;
   }
 
-  /** Returns a number that is greater for a term that was registered later. */
+  /** Returns a number that is greater for a term that was registered later, and greatest if it is not registered. */
   public final long serial() {
     return serial;
+  }
+
+  public final boolean hasKeys() {
+    return hasKeys;
   }
 
   /** Returns whether its tallies have no key but {@link KeyTable#NONE}. */

@@ -123,7 +123,7 @@ public final class Summariser {
     }
     // A sharp width is not worth sending if it is under a quarter of the whole width.
     boolean isWorthSending =
-        !isSharp && sharpWidth > 0 && 4 * sharpWidth >= widthOf(values, row) && !term.term().hasKeys();
+        !isSharp && sharpWidth > 0 && 4 * sharpWidth >= widthOf(values, row) && !term.hasKeys();
     Remarks remarks =
         Remarks.of(absences, extraSeries, peak, isWorthSending ? (float) sharpWidth : 0);
     into.add(term.key(), combination, reporting, isSharp, remarks, demand);

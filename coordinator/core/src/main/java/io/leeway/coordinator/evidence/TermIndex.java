@@ -95,7 +95,8 @@ public final class TermIndex<T extends ResolvedTerm> {
     return byNumber.size();
   }
 
-  long removals() {
+  /** Returns how many terms have been removed. */
+  public long removals() {
     return removals;
   }
 }

@@ -37,7 +37,8 @@ public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, L
       List<String> tooWide) {
     void write(WireWriter out) {
       out.float32(othersDemand).flag(fitted).float32(shareOfAllowed);
-      out.octet(untold.beats()).float32(untold.widest()).texts(tooWide);
+      out.octet(untold.beats()).float32(untold.widest());
+ out.list(untold.pivots(), (pivot, to) -> to.range(pivot)).texts(tooWide);
     }
 
     static Merged read(Summaries summaries, int row, WireReader in) {
@@ -47,7 +48,7 @@ public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, L
           in.float32(),
           in.flag(),
           in.float32(),
-          new Untold(in.octet(), in.float32()),
+          new Untold(in.octet(), in.float32(), in.list(WireReader::range)),
           in.texts());
     }
   }

@@ -64,9 +64,13 @@ public final class SpikeNotifier {
       return false;
     }
     Told last = told.get(term);
-    return term.question().combination().direction() > 0
-        ? value > known.hi() && (last == null || value > last.value())
-        : value < known.lo() && (last == null || value < last.value());
+    int direction = term.combination().direction();
+    double edge = direction > 0 ? known.hi() : -known.lo();
+    if (term.statistics().isOnlyTold()) {
+      // Its latest answer may have fallen back since, and those that have it will know.
+      edge = Math.min(edge, term.statistics().leastLately(direction));
+    }
+    return direction * value > edge && (last == null || direction * value > direction * last.value());
   }
 
   /**

@@ -65,6 +65,7 @@ public final class AnsweredQueries {
   private boolean placementChanged;
   private long homesRegistryVersion = -1;
   private long homesRosterVersion = -1;
+  private long subscribedVersion = -1;
   private long mayReviewAtUs = Long.MIN_VALUE;
 
   AnsweredQueries(
@@ -180,7 +181,10 @@ public final class AnsweredQueries {
       if (!times.get().hasTimeForFeedback()) {
         share.or(findWithMembersHere(roster, placement));
       }
-      subscription.changeTo(termsOf(share));
+      if (areAll() || !share.equals(before) || subscribedVersion != registry.groupChanges()) {
+        subscribedVersion = registry.groupChanges();
+        subscription.changeTo(termsOf(share));
+      }
     } else {
       share.or(requested);
       subscription.add(termsOf(requested));

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.share;
 
+import static java.util.Objects.requireNonNull;
+import it.unimi.dsi.fastutil.HashCommon;
+import io.leeway.model.roster.MemberSet;
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -28,12 +31,42 @@ import org.jspecify.annotations.Nullable;
  * fails. If the zone has no successor, every coordinator stands in for one.
  */
 final class Homes {
-  /**
-   * The zone whose owner is a query's home, and the term with the least key, which mostly decides
-   * it.
-   */
-  private record Anchor(
-      LiveQuery query, List<LiveTerm> terms, List<LiveTerm> least, int zone, boolean isAlert) {}
+  /** The zone whose owner is a query's home. */
+  private static final class Anchor {
+    final LiveQuery query;
+    final List<LiveTerm> terms;
+
+    /** The term with the least key, which mostly decides the zone. */
+    final @Nullable LiveTerm least;
+
+    final boolean isAlert;
+    final boolean followsRoster;
+
+    /** A hash of the keys that it picks from shared terms. */
+    final int picks;
+
+    /** The edition of that term's members from which the zone was chosen, if it was. */
+    @Nullable Object edition;
+
+    int zone = -1;
+
+    Anchor(LiveQuery query) {
+      this.query = query;
+      this.terms = query.terms();
+      this.picks = query.standing().query().expression().picks().values().stream().mapToInt(pick -> pick.key().hashCode()).sum();
+      this.followsRoster = query.followsRoster();
+      this.least = terms.stream().min(Comparator.comparingLong(LiveTerm::key)).orElse(null);
+      this.isAlert = query.standing().query().alert() != null;
+    }
+
+    void moveTo(Roster roster) {
+      MemberSet members = least == null ? MemberSet.NONE : least.resolveMembers(roster);
+      if (members.edition() != edition) {
+        edition = members.members() > 0 ? members.edition() : null;
+        zone = zoneOf(query, edition == null ? terms : List.of(requireNonNull(least)), picks, roster);
+      }
+    }
+  }
 
   private final String self;
   private final TermRegistry registry;
@@ -44,7 +77,7 @@ final class Homes {
   /** By the numbers of the queries. */
   private @Nullable Anchor[] anchors = {};
 
-  private long rosterVersion = -1;
+  private long registryVersion = -1;
 
   Homes(String self, TermRegistry registry) {
     this.self = self;
@@ -81,64 +114,49 @@ final class Homes {
       String successor = isOwned ? placement.of(roster.zones().get(zone)).successor() : self;
       succeeded.set(zone, successor.equals(self) || !placement.isActive(successor));
     }
-    BitSet added = moveAnchorsTo(roster);
+    BitSet added = registry.version() == registryVersion ? new BitSet() : followQueries();
     for (int number = 0; number < anchors.length; number++) {
       Anchor anchor = anchors[number];
-      if (anchor != null && owned.get(anchor.zone())) {
-        queries.add(anchor.query());
+      if (anchor != null && anchor.followsRoster && anchor.terms != anchor.query.terms()) {
+        anchor = new Anchor(anchor.query);
+        anchors[number] = anchor;
+      }
+      if (anchor != null) {
+        anchor.moveTo(roster);
+      }
+      if (anchor != null && owned.get(anchor.zone)) {
+        queries.add(anchor.query);
         numbers.set(number);
-        anchor.terms().forEach(term -> terms.add(term.key()));
-      } else if (anchor != null && anchor.isAlert() && succeeded.get(anchor.zone())) {
+        anchor.terms.forEach(term -> terms.add(term.key()));
+      } else if (anchor != null && anchor.isAlert && succeeded.get(anchor.zone)) {
         numbers.set(number);
       }
     }
     return added;
   }
 
-  private BitSet moveAnchorsTo(Roster roster) {
+  private BitSet followQueries() {
     BitSet added = new BitSet();
+    registryVersion = registry.version();
     anchors = Arrays.copyOf(anchors, registry.numbers().length());
     for (int number = 0; number < anchors.length; number++) {
       LiveQuery query = registry.withNumber(number);
       Anchor old = anchors[number];
       if (query == null) {
         anchors[number] = null;
-      } else if (old == null || old.query() != query || old.terms() != query.terms()) {
-        added.set(number, old == null || old.query() != query);
-        List<LiveTerm> least =
-            query.terms().stream().min(Comparator.comparingLong(LiveTerm::key)).stream().toList();
-        anchors[number] =
-            new Anchor(
-                query,
-                query.terms(),
-                least,
-                zoneOf(query, least, roster),
-                query.standing().query().alert() != null);
-      } else if (roster.version() != rosterVersion) {
-        int zone = zoneOf(query, old.least(), roster);
-        anchors[number] =
-            zone == old.zone()
-                ? old
-                : new Anchor(query, old.terms(), old.least(), zone, old.isAlert());
+      } else if (old == null || old.query != query || old.terms != query.terms()) {
+        added.set(number, old == null || old.query != query);
+        anchors[number] = new Anchor(query);
       }
     }
-    rosterVersion = roster.version();
     return added;
   }
 
-  private static int zoneOf(LiveQuery query, List<LiveTerm> least, Roster roster) {
-    int zone = zoneOf(least, roster);
-    zone = zone >= 0 ? zone : zoneOf(query.terms(), roster);
-    return zone >= 0
-        ? zone
-        : Math.floorMod(query.standing().id().hashCode(), Math.max(1, roster.zones().size()));
-  }
-
   /**
-   * Returns a zone of the term with the least key that has members, or else -1. It depends only on
-   * the terms, so queries that differ only in their bounds share a home.
+   * Returns a zone of the term with the least key that has members. It depends only on the terms and
+   * on the keys that are picked from them, so queries that differ only in their bounds share a home.
    */
-  private static int zoneOf(List<LiveTerm> terms, Roster roster) {
+  private static int zoneOf(LiveQuery query, List<LiveTerm> terms, int picks, Roster roster) {
     long key = 0;
     IntList zones = IntList.of();
     for (LiveTerm term : terms) {
@@ -150,6 +168,23 @@ final class Homes {
         }
       }
     }
-    return zones.isEmpty() ? -1 : zones.getInt(Math.floorMod(key, zones.size()));
+    if (zones.isEmpty()) {
+      return Math.floorMod(query.standing().id().hashCode(), Math.max(1, roster.zones().size()));
+    }
+    return draw(zones, HashCommon.murmurHash3(key + picks));
+  }
+
+  /** Draws a lot for each zone, so that the choice stays while other zones come and go. */
+  private static int draw(IntList zones, long seed) {
+    int chosen = -1;
+    long lowest = Long.MAX_VALUE;
+    for (int index = 0; index < zones.size(); index++) {
+      long lot = HashCommon.murmurHash3(seed + zones.getInt(index));
+      if (lot <= lowest) {
+        chosen = zones.getInt(index);
+        lowest = lot;
+      }
+    }
+    return chosen;
   }
 }

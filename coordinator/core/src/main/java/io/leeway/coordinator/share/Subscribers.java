@@ -20,6 +20,8 @@ public final class Subscribers {
   /** Only for the peers that do not want every term. */
   private final Map<String, LongSet> termsByPeer = new HashMap<>();
 
+  private int changesOfSharers;
+
   Subscribers(Peers peers) {
     this.peers = peers;
   }
@@ -40,6 +42,7 @@ public final class Subscribers {
       missed.removeIf(before::contains);
       catchUp(peer, published.apply(missed::contains));
     }
+    changesOfSharers += subscription.kind() == Subscription.Kind.CHANGE ? 0 : 1;
     switch (subscription.kind()) {
       case ALL -> termsByPeer.remove(peer);
       case ONLY -> termsByPeer.put(peer, new LongOpenHashSet(subscription.added()));
@@ -80,6 +83,11 @@ public final class Subscribers {
   /** Whether some peer answers only a share of the queries, and so needs feedback. */
   public boolean doesAnyShare() {
     return !termsByPeer.isEmpty();
+  }
+
+  /** Returns how often a peer has subscribed afresh, as one does that has restarted. */
+  public int changesOfSharers() {
+    return changesOfSharers;
   }
 
   public boolean shares(String peer) {

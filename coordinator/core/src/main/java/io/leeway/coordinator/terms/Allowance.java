@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import static java.util.Objects.requireNonNullElse;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
@@ -44,14 +45,14 @@ public record Allowance(Map<Key, HalfWidth> byKey) {
 
   /** Returns one half-width that is within every key's. It is none if there are no keys. */
   public HalfWidth strictest() {
-    boolean isRelative = byKey.values().stream().allMatch(HalfWidth::relative);
-    double least =
-        byKey.values().stream()
-            .mapToDouble(
-                width -> width.relative() == isRelative ? width.amount() : Double.POSITIVE_INFINITY)
-            .min()
-            .orElse(0);
-    return new HalfWidth((float) least, isRelative);
+    HalfWidth least = null;
+    for (HalfWidth width : byKey.values()) {
+      boolean isStricter =
+          least == null
+              || (least.relative() == width.relative() ? width.amount() < least.amount() : least.relative());
+      least = isStricter ? width : least;
+    }
+    return requireNonNullElse(least, HalfWidth.NONE);
   }
 
   /**

@@ -158,18 +158,21 @@ public final class LiveGroup implements Certifier.Group {
    */
   Map<Key, HalfWidth> allowancesOf(LiveTerm term) {
     Query asked = query.standing().query();
-    if (isSharing || !Sensitivity.isCheap(expression.formula())) {
+    TermResult latest = requireNonNull(term.statistics().latest());
+    Range only = latest.reportedValue();
+    if (terms.size() == 1 && expression.formula() instanceof Formula.Leaf && !term.hasKeys() && only != null && !only.isOpen()) {
+      return Map.of(Key.NONE, allowanceOfAggregate(only.middle(), latest.summary().reporting()));
+    } else if (isSharing || !Sensitivity.isCheap(expression.formula())) {
       return Map.of();
     }
     List<Vector> values = new ArrayList<>(terms.size());
     for (int index = 0; index < terms.size(); index++) {
-      TermResult result = terms.get(index).statistics().latest();
+      TermResult result = terms.get(index).trimLatest();
       values.add(
           result == null
               ? Vector.EMPTY
               : Operand.of(result, expression, index).overReported().atMiddles());
     }
-    TermResult latest = requireNonNull(term.statistics().latest());
     long keys = values.stream().mapToLong(value -> 1 + value.listed().size()).sum();
     WorkMeter meter = new WorkMeter(PLANNING_STEPS_PER_KEY * keys);
     try {
@@ -183,6 +186,15 @@ public final class LiveGroup implements Certifier.Group {
     } catch (WorkMeter.Overrun e) {
       return Map.of();
     }
+  }
+
+  /** Most queries are one aggregate of some members, which needs no sensitivities. */
+  private HalfWidth allowanceOfAggregate(double value, int members) {
+    Query asked = query.standing().query();
+    int divisor = expression.uses().get(0).aggregate() == Aggregate.AVG ? members : 1;
+    Range shown = Range.exactly(value / divisor);
+    double width = divisor * allowedWidth(asked, shown);
+    return HalfWidth.of(Double.isFinite(width) ? width / 2 : 0, value, asked.bound().isRelativeAt(shown));
   }
 
   /**
@@ -227,17 +239,18 @@ public final class LiveGroup implements Certifier.Group {
         !term.term().isOfHistogram()
             && sensitivity.results().stream().allMatch(asked.bound()::isRelativeAt);
     Map<Key, HalfWidth> allowances = new HashMap<>();
-    for (KeyedValue value : latest.overReported().listed()) {
+    KeyedSummary values = latest.overReported();
+    for (int cell = 0; cell < values.size(); cell++) {
       double strictest = Double.POSITIVE_INFINITY;
       for (int index = 0; index < terms.size(); index++) {
         if (terms.get(index) == term) {
-          strictest = Math.min(strictest, widthOf(index, value.key(), latest, sensitivity));
+          strictest = Math.min(strictest, widthOf(index, values.key(cell), latest, sensitivity));
         }
       }
       allowances.put(
-          value.key(),
+          values.key(cell),
           HalfWidth.of(
-              strictest / 2, value.range().middle(), isRelative && !value.range().isOpen()));
+              strictest / 2, values.range(cell).middle(), isRelative && !values.range(cell).isOpen()));
     }
     return allowances;
   }

@@ -98,7 +98,7 @@ public final class LiveQuery {
   }
 
   /** Returns whether its groups, or their terms, depend on the roster. */
-  boolean followsRoster() {
+  public boolean followsRoster() {
     return expression().isGrouped() || !expression().picks().isEmpty();
   }
 

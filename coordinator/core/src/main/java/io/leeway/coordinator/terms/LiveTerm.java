@@ -1,5 +1,11 @@
 package io.leeway.coordinator.terms;
 
+import static java.util.Objects.requireNonNull;
+import io.leeway.model.keyed.Foremost;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntToDoubleFunction;
+import java.util.BitSet;
+import java.util.HashSet;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.ResolvedTerm;
@@ -47,11 +53,17 @@ public final class LiveTerm extends ResolvedTerm {
   /** So many keys of a result are kept for planning. Any others are given a slack in common. */
   private static final int KEYS_PLANNED = 100;
 
+  /** A result is news if it is further out than the recent ones by this share of its allowance. */
+  private static final double NEWSWORTHY = 0.2;
+
   private final List<LiveGroup> groups = new ArrayList<>(1);
   private final TermStatistics statistics = new TermStatistics();
 
   /** The keys that its queries pick, or null if those have changed. */
   private @Nullable Listing picked;
+
+  /** What {@link #leadersNeeded} returns, or -1 if its queries have changed. */
+  private int leadersNeeded = -1;
 
   LiveTerm(Term term, MemberSetCache membership) {
     super(term, membership);
@@ -60,6 +72,10 @@ public final class LiveTerm extends ResolvedTerm {
   /** The values that it goes into. Empty once the last of them has gone. */
   public Collection<LiveGroup> groups() {
     return groups;
+  }
+
+  public boolean isUnused() {
+    return serial() == Long.MAX_VALUE;
   }
 
   /** Returns the first instant that any of its queries is answered for. */
@@ -135,19 +151,37 @@ public final class LiveTerm extends ResolvedTerm {
   /** Keeps a result for planning. */
   public void remember(TermResult result) {
     TermResult last = statistics.latest();
+    boolean hadMoved = statistics.hasMoved();
     if (last != null
         && !statistics.hasMoved()
         && last.summary().reporting() == result.summary().reporting()
         && differ(leadersOf(last.overReported()), leadersOf(result.overReported()))) {
       statistics.onMoved();
     }
-    boolean isLarge = result.overReported().size() > TermSummary.ORDINARY_KEYS;
-    statistics.remember(isLarge ? trimmed(result) : result, pivotOf(result.overReported()));
+    boolean isSum = combination() == Combination.SUM;
+    Range pivot = isSum && !hasOneCell() ? null : pivotOf(result.overReported());
+    statistics.remember(result, pivot);
+    if (!isSum && (hadMoved != statistics.hasMoved() || statistics.isNewsOutOfDate() || hasStrayed(pivot))) {
+      statistics.onNews();
+    }
   }
 
-  private TermResult trimmed(TermResult result) {
-    TermSummary kept = trim(result.summary());
-    return kept.values() == result.summary().values() ? result : result.withOnly(kept);
+  /** The rule of a max follows only the lowest that it has been, unless it nears a threshold. */
+  private boolean hasStrayed(@Nullable Range pivot) {
+    double beyond = pivot == null || pivot.isOpen() ? 0 : statistics.beyondKnown(pivot.middle());
+    return beyond != 0
+        && (combination().direction() * beyond < 0 || reduction() instanceof Quantile || hasAlerts())
+        && Math.abs(beyond) > NEWSWORTHY * allowance().strictest().at(requireNonNull(pivot).middle());
+  }
+
+  /** Leaves only the keys that a plan needs in the latest result, and returns that. */
+  @Nullable TermResult trimLatest() {
+    TermResult latest = statistics.latest();
+    if (latest != null && hasKeys()) {
+      TermSummary kept = trim(latest.summary());
+      statistics.onTrimmed(kept.values() == latest.summary().values() ? latest : latest.withOnly(kept));
+    }
+    return statistics.latest();
   }
 
   /**
@@ -156,14 +190,13 @@ public final class LiveTerm extends ResolvedTerm {
    */
   public boolean hasUnwatchedLeader() {
     TermResult latest = statistics.latest();
-    Set<Key> watched = listing().wanted();
-    if (latest == null || watched.isEmpty() || leadersNeeded() == 0) {
+    if (latest == null || leadersNeeded() == 0) {
       return false;
     }
+    Set<Key> watched = listing().wanted();
     KeyedSummary values = latest.overReported();
-    return Arrays.stream(foremostFirst(values))
-        .limit(leadersNeeded())
-        .anyMatch(leader -> !watched.contains(values.key(leader)));
+    return !watched.isEmpty()
+        && Arrays.stream(foremostFirst(values)).anyMatch(leader -> !watched.contains(values.key(leader)));
   }
 
   /** Returns whether the true values behind two lists of ranges are certain to differ. */
@@ -188,8 +221,21 @@ public final class LiveTerm extends ResolvedTerm {
         || term().isOfHistogram()) {
       return summary;
     }
-    Listing listing = Listing.of(leaders, watched, Range.ALL);
-    return summary.withValues(summary.values().cut(listing, reduction().combination()));
+    KeyedSummary values = summary.values();
+    Set<Key> wanted = new HashSet<>(watched);
+    BitSet kept = new BitSet();
+    IntArrayList others = new IntArrayList(values.size());
+    for (int cell = 0; cell < values.size(); cell++) {
+      if (wanted.contains(values.key(cell))) {
+        kept.set(cell);
+      } else {
+        others.add(cell);
+      }
+    }
+    IntComparator order = byPlace(cell -> combination().placeOf(values.lo(cell), values.hi(cell)));
+    others.size(Foremost.moveToFront(others, leaders, order));
+    others.forEach((int cell) -> kept.set(cell));
+    return summary.withValues(values.only(kept::get));
   }
 
   /**
@@ -197,45 +243,52 @@ public final class LiveTerm extends ResolvedTerm {
    * ranking. It is null if there is no such value.
    */
   public @Nullable Range pivotOf(KeyedSummary values) {
-    int k = term().hasKeys() ? leadersNeeded() : 1;
+    int k = hasKeys() ? leadersNeeded() : 1;
     if (k == 0 || values.size() < k) {
       return null;
     }
+    if (values.size() == 1) {
+ return values.surely(0) > 0 ? values.range(0) : null;
+}
     int[] cells = foremostFirst(values);
     return cells.length < k ? null : values.range(cells[k - 1]);
   }
 
   /** Returns where the values are that its answers show: a ranking's leaders, or else all. */
   public List<Range> leadersOf(KeyedSummary values) {
-    int k = leadersNeeded();
     return Arrays.stream(foremostFirst(values))
-        .limit(k == 0 ? KEYS_PLANNED : k)
         .mapToObj(values::range)
         .toList();
   }
 
-  /** Returns the listed cells that certainly exist, in the order of a ranking. */
+  /** Returns the cells of its {@linkplain #leadersOf leaders}, which certainly exist, in order. */
   public int[] foremostFirst(KeyedSummary values) {
-    int[] cells = new int[values.size()];
-    int count = 0;
-    for (int cell = 0; cell < cells.length; cell++) {
+    IntArrayList cells = new IntArrayList(values.size());
+    for (int cell = 0; cell < values.size(); cell++) {
       if (values.surely(cell) > 0) {
-        cells[count++] = cell;
+        cells.add(cell);
       }
     }
-    IntComparator order =
-        reduction().combination().direction() > 0
-            ? (one, other) -> Double.compare(values.lo(other), values.lo(one))
-            : (one, other) -> Double.compare(values.hi(one), values.hi(other));
-    IntArrays.stableSort(cells, 0, count, order);
-    return IntArrays.trim(cells, count);
+    IntComparator order = byPlace(combination().direction() > 0 ? cell -> -values.lo(cell) : values::hi);
+    int k = leadersNeeded();
+    cells.size(Foremost.moveToFront(cells, k == 0 ? KEYS_PLANNED : k, order));
+    cells.unstableSort(order);
+    return cells.toIntArray();
+  }
+
+  private static IntComparator byPlace(IntToDoubleFunction place) {
+    return (one, other) -> Foremost.compare(place.applyAsDouble(one), one, place.applyAsDouble(other), other);
   }
 
   /** The greatest k among its queries, or 0 if any of them needs more than its leading keys. */
   public int leadersNeeded() {
-    if (!term().hasKeys()) {
-      return 0;
+    if (leadersNeeded < 0) {
+      leadersNeeded = hasKeys() ? findLeadersNeeded() : 0;
     }
+    return leadersNeeded;
+  }
+
+  private int findLeadersNeeded() {
     int direction = reduction().combination().direction();
     int most = 0;
     for (LiveGroup group : groups) {
@@ -275,11 +328,13 @@ public final class LiveTerm extends ResolvedTerm {
 
   /** Works out its allowance anew, for a plan that is about to be made. */
   public void beginPlan(long beatUs) {
-    TermResult latest = statistics.latest();
-    if (latest != null) {
-      statistics.onTrimmed(trimmed(latest));
-    }
     statistics.setAllowance(findAllowance());
+    statistics.onPlanned(beatUs);
+  }
+
+  /** Notes that a plan was due, although this coordinator has none of its members. */
+  public void skipPlan(long beatUs) {
+    statistics.setAllowance(null);
     statistics.onPlanned(beatUs);
   }
 
@@ -295,18 +350,19 @@ public final class LiveTerm extends ResolvedTerm {
 
   /** Returns what the strictest of its queries allows each of its latest values. */
   private Allowance findAllowance() {
-    TermResult latest = statistics.latest();
+    TermResult latest = trimLatest();
     if (latest == null || groups.isEmpty() || isPickedFrom()) {
       return Allowance.NONE;
     }
-    Map<Key, HalfWidth> strictest = new HashMap<>();
+    KeyedSummary values = latest.overReported();
+    Map<Key, HalfWidth> strictest = new HashMap<>(2 * values.size());
     for (LiveGroup group : groups) {
       Map<Key, HalfWidth> allowed = group.allowancesOf(this);
-      for (KeyedValue value : latest.overReported().listed()) {
-        double size = value.range().middle();
+      for (int cell = 0; cell < values.size(); cell++) {
+        double size = values.middle(cell);
         strictest.merge(
-            value.key(),
-            allowed.getOrDefault(value.key(), HalfWidth.NONE),
+            values.key(cell),
+            allowed.getOrDefault(values.key(cell), HalfWidth.NONE),
             (one, other) -> one.at(size) <= other.at(size) ? one : other);
       }
     }
@@ -333,14 +389,18 @@ public final class LiveTerm extends ResolvedTerm {
   void join(LiveGroup group) {
     if (groups.isEmpty() || groups.get(groups.size() - 1) != group) {
       groups.add(group);
-      picked = null;
-      statistics.onQueriesChanged();
+      onQueriesChanged();
     }
   }
 
   void leave(LiveGroup group) {
     groups.remove(group);
+    onQueriesChanged();
+  }
+
+  private void onQueriesChanged() {
     picked = null;
+    leadersNeeded = -1;
     statistics.onQueriesChanged();
   }
 

@@ -50,6 +50,7 @@ public final class TermRegistry {
   private final QueryBudget budget;
   private final RosterScanner scanner;
   private long version;
+  private long groupChanges;
   private boolean isShared;
 
   /** Those that are too slow to answer here, and keep their terms for the peers' sake. */
@@ -127,6 +128,11 @@ public final class TermRegistry {
   /** Rises with every change. */
   public long version() {
     return version;
+  }
+
+  /** Returns a number that rises whenever a query takes up a term or gives one up. */
+  public long groupChanges() {
+    return groupChanges;
   }
 
   /** Makes sure that there is a term for each group that has members in this roster. */
@@ -211,10 +217,12 @@ public final class TermRegistry {
   }
 
   LiveTerm open(Term term) {
+    groupChanges++;
     return terms.computeIfAbsent(term, this::create);
   }
 
   void release(LiveTerm term, LiveGroup user) {
+    groupChanges++;
     term.leave(user);
     if (term.groups().isEmpty()) {
       terms.remove(term.term());

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.terms;
 
+import java.util.List;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.TermResult;
@@ -24,10 +26,9 @@ public final class TermStatistics {
    * The beats before the latest of which a term's home has told its peers nothing. All fitted.
    *
    * @param widest the greatest share of what is allowed that any of them used
+   * @param pivots their pivots, the oldest first, unless the term is a sum
    */
-  public record Untold(int beats, float widest) {
-    public static final Untold NONE = new Untold(0, 0);
-  }
+  public record Untold(int beats, float widest, List<Range> pivots) {}
 
   /**
    * How far all the relays together may overstate a key that a ranking does not watch.
@@ -64,7 +65,18 @@ public final class TermStatistics {
   private long ownPartUs = Long.MIN_VALUE;
   private long measuredUs = Long.MIN_VALUE;
   private Width latestWidth = new Width(true, Double.NaN);
-  private Untold untold = Untold.NONE;
+  private int untoldBeats;
+  private float untoldWidest;
+
+  /* These are of the last result that was news, and of the middles of the pivots until then. */
+  private long newsUs = Long.MIN_VALUE;
+  private int beatsSinceNews = PlanningTimes.BEATS_PER_FULL_PLAN;
+  private double lowestKnown;
+  private double highestKnown;
+
+  private boolean hasUnplannedNews;
+  private boolean hasUnaimedResult;
+  private boolean isOnlyTold;
   private long toldUs = Long.MIN_VALUE;
   private int toldPeers;
   private boolean wasTooWide;
@@ -99,6 +111,7 @@ public final class TermStatistics {
   public void keepOwnPartSharp(long beatUs, Range part) {
     ownPartUs = beatUs;
     ownPart = part;
+    hasUnplannedNews = true;
   }
 
   public @Nullable TermResult latest() {
@@ -115,15 +128,83 @@ public final class TermStatistics {
         || (latest != null && latest.instantUs() > result.instantUs())) {
       return;
     }
+    boolean isOfNewBeat = latest == null || latest.instantUs() != result.instantUs();
     if (pivot == null || pivot.isOpen()) {
       beats = 0;
     } else {
-      beats += beats == 0 || requireNonNull(latest).instantUs() != result.instantUs() ? 1 : 0;
-      int slot = (int) ((beats - 1) % BEATS_KEPT);
-      ends[2 * slot] = pivot.lo();
-      ends[2 * slot + 1] = pivot.hi();
+      beats -= beats == 0 || isOfNewBeat ? 0 : 1;
+      addPivot(pivot);
     }
+    beatsSinceNews += isOfNewBeat ? 1 : 0;
+    hasUnaimedResult = true;
+    isOnlyTold = false;
     latest = result;
+  }
+
+  private void addPivot(Range pivot) {
+    int slot = (int) (beats++ % BEATS_KEPT);
+    ends[2 * slot] = pivot.lo();
+    ends[2 * slot + 1] = pivot.hi();
+  }
+
+  /** Returns the least that any recent pivot may have been, with signs turned if the direction is -1. */
+  public double leastLately(int direction) {
+    double least = Double.POSITIVE_INFINITY;
+    for (int end = 0; end < 2 * Math.min(beats, BEATS_KEPT); end++) {
+      least = Math.min(least, direction * ends[end]);
+    }
+    return least;
+  }
+
+  /** Returns how far a value is above the pivots until the last news, or if negative below them. */
+  double beyondKnown(double value) {
+    return value - Math.max(lowestKnown, Math.min(highestKnown, value));
+  }
+
+  /** Returns whether the last news is old, or had a pivot where there is none now or the reverse. */
+  boolean isNewsOutOfDate() {
+    return beatsSinceNews >= PlanningTimes.BEATS_PER_FULL_PLAN
+        || (beats == 0) != (lowestKnown > highestKnown);
+  }
+
+  /** Notes that the latest result is <i>news</i>, for which a term that is no sum is planned again. */
+  public void onNews() {
+    newsUs = latest == null ? newsUs : latest.instantUs();
+    beatsSinceNews = 0;
+    hasUnplannedNews = true;
+    lowestKnown = Double.POSITIVE_INFINITY;
+    highestKnown = Double.NEGATIVE_INFINITY;
+    for (int slot = 0; slot < Math.min(beats, BEATS_KEPT); slot++) {
+      double middle = ends[2 * slot] / 2 + ends[2 * slot + 1] / 2;
+      lowestKnown = Math.min(lowestKnown, middle);
+      highestKnown = Math.max(highestKnown, middle);
+    }
+  }
+
+  public boolean hasNewsOf(long beatUs) {
+    return newsUs == beatUs;
+  }
+
+  public boolean hasUnplannedNews() {
+    return hasUnplannedNews;
+  }
+
+  /** Returns whether there has been a result since the last call. */
+  public boolean takeUnaimedResult() {
+    boolean had = hasUnaimedResult;
+    hasUnaimedResult = false;
+    return had;
+  }
+
+  /** Returns whether only its home tells of its results, so that the latest may be some beats old. */
+  public boolean isOnlyTold() {
+    return isOnlyTold;
+  }
+
+  /** Notes that the latest result has come from the term's home. */
+  public void onToldByHome(boolean isAnsweredHere) {
+    isOnlyTold = !isAnsweredHere;
+    onNews();
   }
 
   /** Replaces the latest result with one that has fewer keys. */
@@ -147,7 +228,7 @@ public final class TermStatistics {
     return allowance;
   }
 
-  void setAllowance(Allowance found) {
+  void setAllowance(@Nullable Allowance found) {
     allowance = found;
   }
 
@@ -177,6 +258,7 @@ public final class TermStatistics {
   void onPlanned(long beatUs) {
     plannedUs = beatUs;
     wasTooWide = false;
+    hasUnplannedNews = false;
     plans = Math.min(plans + 1, FIRST_PLANS);
   }
 
@@ -232,12 +314,9 @@ public final class TermStatistics {
    */
   public void onWidth(long beatUs, boolean fitted, double shareOfAllowed) {
     if (beatUs > measuredUs) {
-      untold =
-          toldUs == measuredUs
-              ? Untold.NONE
-              : new Untold(
-                  Math.min(untold.beats() + 1, PlanningTimes.BEATS_PER_FULL_PLAN),
-                  (float) Math.max(untold.widest(), latestWidth.shareOfAllowed()));
+      boolean wasTold = toldUs == measuredUs;
+      untoldBeats = wasTold ? 0 : Math.min(untoldBeats + 1, PlanningTimes.BEATS_PER_FULL_PLAN);
+      untoldWidest = wasTold ? 0 : (float) Math.max(untoldWidest, latestWidth.shareOfAllowed());
       measuredUs = beatUs;
       latestWidth = new Width(fitted, shareOfAllowed);
       wasTooWide |= !fitted;
@@ -250,22 +329,30 @@ public final class TermStatistics {
     for (int beat = 0; beat < earlier.beats() && beatUs > measuredUs; beat++) {
       learn(true, earlier.widest());
     }
+    if (isOnlyTold && beatUs > measuredUs) {
+      earlier.pivots().forEach(this::addPivot);
+    }
   }
 
-  public Untold untold() {
-    return untold;
+  public Untold untold(boolean withPivots) {
+    List<Range> pivots = new ArrayList<>();
+    for (long beat = Math.max(0, beats - 1 - untoldBeats); withPivots && beat < beats - 1; beat++) {
+      int slot = (int) (beat % BEATS_KEPT);
+      pivots.add(new Range(ends[2 * slot], ends[2 * slot + 1]));
+    }
+    return new Untold(untoldBeats, untoldWidest, pivots);
   }
 
   /**
-   * Returns whether feedback has gone to just these peers, and was of an earlier beat than this.
+   * Returns whether feedback has gone to the peers that have this hash, and was of an earlier beat than this.
    */
-  public boolean hasToldBefore(long beatUs, Set<String> peers) {
-    return toldUs < beatUs && toldPeers == peers.hashCode();
+  public boolean hasToldBefore(long beatUs, int peers) {
+    return toldUs < beatUs && toldPeers == peers;
   }
 
-  public void onTold(long beatUs, Set<String> peers) {
+  public void onTold(long beatUs, int peers) {
     toldUs = beatUs;
-    toldPeers = peers.hashCode();
+    toldPeers = peers;
   }
 
   private void learn(boolean fitted, double shareOfAllowed) {

@@ -50,7 +50,8 @@ class ZoneLimitTest {
                   .toList());
   private final TermRegistry registry = Fixtures.registry();
   private final ScriptedRelay relay = new ScriptedRelay(roster, 0);
-  private final ZonePlan zone = new ZonePlan(relay.session);
+  private final TermSubjects ofTerms = new TermSubjects();
+  private final ZonePlan zone = new ZonePlan(relay.session, ofTerms);
 
   @Test
   void theNewestLargeTermsAreOverTheLimitUntilThereIsRoomAndASmallOneIsNot() {
@@ -68,6 +69,7 @@ class ZoneLimitTest {
         .containsExactly(new Absence(0, all, Reason.OVER_LIMIT, false));
 
     IntStream.range(0, QUERIES / 2).forEach(n -> registry.remove(countQuery(n)));
+    ofTerms.releaseUnused();
     zone.dropUnused();
     relay.follow(requireNonNull(zone.takeChanges()));
 
@@ -95,7 +97,7 @@ class ZoneLimitTest {
     long usableBytes = heapMegabytes == 64 ? 64 << 20 : (heapMegabytes << 20) * 9 / 10;
     ZonePlan plan =
         new ZonePlan(
-            new RelaySession(1, roster.zones().get(0), roster.metrics(), () -> usableBytes));
+            new RelaySession(1, roster.zones().get(0), roster.metrics(), () -> usableBytes), ofTerms);
     BitSet selected = new BitSet();
     selected.set(0, servers);
     Positions members = Positions.of(selected);
