@@ -8,6 +8,7 @@ import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.Reading;
+import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.number.Range;
 import java.util.BitSet;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class InstantReports {
   private final List<Enrolled> sources;
   private final List<Metric> metrics;
   private final @Nullable SourceReport[] reports;
+  private final ReadingsDecoder.Readings[] expressions;
   private final BitSet expected = new BitSet();
   private final BitSet present = new BitSet();
   private final BitSet relabelled = new BitSet();
@@ -33,6 +35,7 @@ public final class InstantReports {
     this.sources = sources;
     this.metrics = metrics;
     this.reports = new SourceReport[sources.size()];
+    this.expressions = new ReadingsDecoder.Readings[sources.size()];
     this.gauges = new GaugeReadings(sources.size());
     this.ranges =
         IntStream.range(0, metrics.size())
@@ -48,6 +51,7 @@ public final class InstantReports {
       throw new IllegalArgumentException("a report was filed under the wrong source or instant");
     }
     reports[source] = said;
+    expressions[source] = said.expressions();
     present.set(source);
     gauges.add(source, said);
     relabelled.set(source, enrolled(source).isRelabelled(said.member(), said.fingerprint()));
@@ -113,6 +117,11 @@ public final class InstantReports {
 
   int slots() {
     return reports.length;
+  }
+
+  /** Returns a present source's readings of server expressions. */
+  ReadingsDecoder.Readings readingsOf(int source) {
+    return expressions[source];
   }
 
   /** The source must be present. */

@@ -11,6 +11,7 @@ import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.KeyNames;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.Subject;
@@ -54,7 +55,11 @@ public final class RenewedKeys implements Runnable {
     KeyTable original = session.centres().keys();
 
     for (int instantUs = 1; instantUs < LATER_INSTANTS; instantUs++) {
-      claim(instantUs, KeyedSummary.of(KeyedValue.of(Key.of(instantUs + "x".repeat(1_400)), 1, 1)));
+      Key key = Key.of(instantUs + "x".repeat(1_400));
+      claim(instantUs, KeyedSummary.of(KeyedValue.of(key, 1, 1)));
+      if (!session.centres().keyOf(session.centres().start(0)).equals(key)) {
+        throw new Violation(this, "a name is read by an earlier dictionary");
+      }
     }
     evidence.add(held);
     evidence.amend(
@@ -81,7 +86,7 @@ public final class RenewedKeys implements Runnable {
             true,
             new Presence(zone.occupied(), new BitSet(), new BitSet(), new BitSet(), true),
             List.of(),
-            new Digest.Changes(1, List.of(), updates.encode(), true, 1),
+            new Digest.Changes(1, List.of(), updates.encode(new KeyNames()), true, 1),
             BitSet.valueOf(new long[] {1})));
   }
 }
