@@ -139,7 +139,7 @@ final class TermResults {
             new Kind(term.declaredIn(roster), !term.term().isOfGauge()), this::assume);
     boolean isAllCovered = summary.accountedFor() == scope.members();
     MissingMembers inSilentZones = isAllCovered ? MissingMembers.NONE : addSilentZones(term, assumed, values);
-    BitSet uncovered = isAllCovered ? new BitSet() : assumed.otherUncoveredZones();
+    BitSet otherZones = isAllCovered ? new BitSet() : assumed.otherUncoveredZones();
     int elsewhere = missing - inSilentZones.count();
     int unlisted = elsewhere - pending.size() - guests.count();
     int givenUp =
@@ -147,7 +147,7 @@ final class TermResults {
             + guests.count()
             + (absentZones == AbsentZones.AWAITED ? 0 : inSilentZones.count());
     List<Part> parts = new ArrayList<>();
-    for (Absence absence : absences(summary, scope, uncovered)) {
+    for (Absence absence : absences(summary, scope, otherZones)) {
       Zone zone = roster.zones().get(absence.zone());
       IntFunction<Range> ranges =
           allowingForRuns(term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
