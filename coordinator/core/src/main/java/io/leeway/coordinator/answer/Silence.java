@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -64,6 +65,19 @@ public final class Silence {
     this.questions = questions;
     this.query = query;
     this.terms = terms;
+  }
+
+  /** Returns those of some missing members that have let their leases run out, by id. */
+  public static SortedMap<String, Zone> silentAmong(MissingMembers missing) {
+    SortedMap<String, Zone> silent = new TreeMap<>();
+    for (MissingMembers.Part part : missing.parts()) {
+      for (int member = 0;
+          part.reason() == Reason.SOURCE_SILENT && member < part.sources().size();
+          member++) {
+        silent.put(part.id(member), part.zone());
+      }
+    }
+    return silent;
   }
 
   /**

@@ -11,6 +11,7 @@ import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.ExpressionRange;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Specialiser;
 import io.leeway.model.query.Term;
@@ -54,6 +55,7 @@ public class ResolvedTerm {
   private final KeyValidator keys;
   private final List<String> metricNames;
   private final boolean ranksGauge;
+  final boolean isOfLeases;
 
   private final boolean hasOneCell;
 
@@ -98,6 +100,7 @@ public class ResolvedTerm {
         term.isOfGauge() ? requireNonNull(Specialiser.of(term, List.of())) : term.expression();
     this.keys = new KeyValidator(ofSeries);
     this.name = term.metric();
+    this.isOfLeases = Liveness.isOfLeases(term);
     this.metricOfMembers = MemberSet.metricOf(term).intern();
     this.ranksGauge = term.isOfGauge() && reduction instanceof TopK;
     this.hasKeys = term.hasKeys();

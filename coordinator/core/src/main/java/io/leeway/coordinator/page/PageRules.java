@@ -7,6 +7,7 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Finding;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Alert;
 import io.leeway.protocol.time.CatalogTimes;
 
 /**
@@ -60,6 +61,20 @@ final class PageRules {
       return row.moved(Page.Phase.CLOSING, instantUs);
     }
     return knownUs < instantUs ? row.moved(Page.Phase.GONE, instantUs) : row;
+  }
+
+  /** Returns the same, but keeps a page until its condition has failed for "keep_firing_for". */
+  static Page next(Page row, Sighting seen, long knownUs, Alert alert) {
+    Page next = next(row, seen, knownUs, alert.forUs());
+    long sinceWrittenUs = seen.instantUs() - row.atUs();
+    if (alert.keepUs() == 0 || !row.isActive() || seen.fires() || sinceWrittenUs <= 0) {
+      return next;
+    } else if (seen.decision().finding().holds() == Truth.TRUE) {
+      return row.phase() == Page.Phase.OPEN
+          ? row
+          : row.opened(seen.instantUs(), row.excused().among(seen.silent().get()), row.members());
+    }
+    return !next.isActive() && sinceWrittenUs < alert.keepUs() ? row : next;
   }
 
   /** Returns what clients may be told of a tolerant alert while the catalog has this row. */

@@ -1316,6 +1316,7 @@ components:
         members: {type: integer}
         servers: {type: array, items: {type: string}}
         number: {type: integer}
+        server_labels: {type: object, additionalProperties: {type: string}}
 
     Backup:
       type: object
