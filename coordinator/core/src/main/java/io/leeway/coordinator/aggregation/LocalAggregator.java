@@ -1,12 +1,12 @@
 package io.leeway.coordinator.aggregation;
 
-import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.LocalEvidence.Request;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -201,7 +201,8 @@ public final class LocalAggregator {
       requests.add(new Request(term, Listing.ALL, false, demand));
     } else {
       Listing probed = probedTerms.get(term);
-      requests.add(new Request(term, probed == null ? term.listing() : probed, term.isCoarse(), demand));
+      requests.add(
+          new Request(term, probed == null ? term.listing() : probed, term.isCoarse(), demand));
     }
   }
 

@@ -15,7 +15,6 @@ import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,8 +73,8 @@ public final class MovePlanner {
 
   private void aim(LiveTerm term, Roster roster, boolean hasBudget) {
     if (!term.statistics().takeUnaimedResult()) {
- return;
-}
+      return;
+    }
     Target last = term.statistics().target();
     Target wanted = term.term().isOfGauge() ? targetOf(term, roster, hasBudget) : null;
     if (last == null || wanted == null ? !Objects.equals(last, wanted) : !isNear(last, wanted)) {
@@ -105,7 +104,8 @@ public final class MovePlanner {
   private static Target ofExtreme(
       LiveTerm term, Range value, Roster roster, float bound, float noticeBound) {
     boolean isMax = term.question().combination().direction() > 0;
-    double level = Math.min(isMax ? value.lo() : -value.hi(), term.statistics().leastLately(isMax ? 1 : -1));
+    double level =
+        Math.min(isMax ? value.lo() : -value.hi(), term.statistics().leastLately(isMax ? 1 : -1));
     Target last = term.statistics().target();
     if (last != null) {
       level = Math.min(level, last.level() + FASTEST_RISE * bound);

@@ -1,12 +1,12 @@
 package io.leeway.coordinator.allocation;
 
 import static java.util.Objects.requireNonNull;
-import io.leeway.coordinator.terms.TermStatistics;
+
 import io.leeway.catalog.state.Settings;
-import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.link.evidence.Rule;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.reduction.Quantile;
@@ -14,9 +14,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Draws up the rules of this coordinator's zones, after each beat, and sends out those that have

@@ -1,14 +1,15 @@
 package io.leeway.coordinator.allocation;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Map;
-import io.leeway.link.evidence.Rule;
+
 import io.leeway.coordinator.terms.LiveTerm;
-import org.jspecify.annotations.Nullable;
+import io.leeway.link.evidence.Rule;
 import java.util.ArrayList;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Each term's subjects in all of this coordinator's zones. */
 final class TermSubjects {
@@ -52,7 +53,8 @@ final class TermSubjects {
 
   void remove(LiveTerm term, PlannedSubject subject) {
     byTerm.computeIfPresent(
-        term, (same, entry) -> entry.subjects.remove(subject) && entry.subjects.isEmpty() ? null : entry);
+        term,
+        (same, entry) -> entry.subjects.remove(subject) && entry.subjects.isEmpty() ? null : entry);
   }
 
   /** Takes the terms that no query needs any more off their subjects. */

@@ -1,9 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.function.IntToDoubleFunction;
 import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermStatistics.Headroom;
@@ -14,16 +10,17 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.ToDoubleFunction;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * The keys that matter to a sum which is only ranked: the recent leaders and their nearest rivals,
@@ -85,11 +82,17 @@ final class Watchlist {
         cell ->
             latest.range(cell).isOpen()
                 ? latest.hi(cell)
-                : Math.max(latest.middle(cell), (latest.hi(cell) - given.ceiling()) / (1 + given.rise()));
+                : Math.max(
+                    latest.middle(cell), (latest.hi(cell) - given.ceiling()) / (1 + given.rise()));
     int[] ranked = IntStream.range(0, latest.size()).toArray();
-    IntArrays.stableSort(ranked, (one, other) -> Double.compare(likely.applyAsDouble(other), likely.applyAsDouble(one)));
+    IntArrays.stableSort(
+        ranked,
+        (one, other) -> Double.compare(likely.applyAsDouble(other), likely.applyAsDouble(one)));
     this.keys =
-        choose(Arrays.stream(ranked).mapToObj(latest::key).toList(), held.wanted(), term.leadersNeeded());
+        choose(
+            Arrays.stream(ranked).mapToObj(latest::key).toList(),
+            held.wanted(),
+            term.leadersNeeded());
     Range last = term.pivotOf(latest);
     double rival =
         Arrays.stream(ranked)
@@ -100,7 +103,10 @@ final class Watchlist {
     this.lastLeader = last == null || last.isOpen() ? 0 : last.lo();
     this.gap = Double.isFinite(lastLeader - rival) ? Math.max(0, lastLeader - rival) : 0;
     int bits =
-        bitsFor(latest, Arrays.copyOf(ranked, Math.min(ranked.length, term.leadersNeeded())), term.allowance());
+        bitsFor(
+            latest,
+            Arrays.copyOf(ranked, Math.min(ranked.length, term.leadersNeeded())),
+            term.allowance());
     this.valueBits = held.valueBits() == bits + 1 ? bits + 1 : bits;
     float rise = gap == 0 ? 0 : (float) Math.min(LARGEST_RISE, FOR_RISES * gap / Math.abs(rival));
     boolean isKept =

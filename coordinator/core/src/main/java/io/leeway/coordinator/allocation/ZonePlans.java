@@ -1,6 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.evidence.RelaySession;
@@ -19,7 +18,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.PlanningTimes;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -203,12 +202,13 @@ public final class ZonePlans implements SubjectNumbers {
     Zone next = session.zone();
     ZonePlan last = byZone.put(next.number(), zone);
     membersChangedBetween(Zone.empty(next.number(), next.name()), next, roster)
-        .forEach((term, sources) -> zone.add(term, sources, last == null ? null : last.subjectOf(term)));
+        .forEach(
+            (term, sources) -> zone.add(term, sources, last == null ? null : last.subjectOf(term)));
     if (last == null) {
- zonesGained++;
-} else {
- last.end();
-}
+      zonesGained++;
+    } else {
+      last.end();
+    }
   }
 
   private void addNewTerms(Roster roster) {
@@ -240,7 +240,8 @@ public final class ZonePlans implements SubjectNumbers {
   }
 
   private void reassign(ZonePlan zone, Roster roster) {
-    Map<LiveTerm, Positions> members = membersChangedBetween(zone.zone(), zone.session().zone(), roster);
+    Map<LiveTerm, Positions> members =
+        membersChangedBetween(zone.zone(), zone.session().zone(), roster);
     send(zone);
     zone.reassign(members);
     send(zone);

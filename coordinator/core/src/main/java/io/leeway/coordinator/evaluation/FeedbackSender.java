@@ -25,8 +25,8 @@ import java.util.TreeSet;
 
 /**
  * Sends one instant's feedback on the terms of which this coordinator is the home. It goes to the
- * peers that have members of a term, unless they answer every query and so know it all. It
- * goes only when they are about to plan the term.
+ * peers that have members of a term, unless they answer every query and so know it all. It goes
+ * only when they are about to plan the term.
  */
 final class FeedbackSender {
   private static final long NEVER = Long.MAX_VALUE;
@@ -113,14 +113,20 @@ final class FeedbackSender {
     byPeer.clear();
   }
 
-  /** A sum's feedback goes a beat ahead of a full plan, which a peer may begin before any more comes. */
+  /**
+   * A sum's feedback goes a beat ahead of a full plan, which a peer may begin before any more
+   * comes.
+   */
   private boolean canWait(LiveTerm term, int peers) {
     Timetable timetable = context.catalog().settings().timetable();
     boolean isDue =
         term.combination() == Combination.SUM
-            ? PlanningTimes.isFullyPlanned(instantUs + timetable.beatUs(), timetable) || term.hasUnwatchedLeader()
+            ? PlanningTimes.isFullyPlanned(instantUs + timetable.beatUs(), timetable)
+                || term.hasUnwatchedLeader()
             : term.statistics().hasNewsOf(instantUs);
-    return !isDue && !term.statistics().needsPlan() && term.statistics().hasToldBefore(instantUs, peers);
+    return !isDue
+        && !term.statistics().needsPlan()
+        && term.statistics().hasToldBefore(instantUs, peers);
   }
 
   /** Returns a number that changes with its {@link #planners}, and is quicker to find. */

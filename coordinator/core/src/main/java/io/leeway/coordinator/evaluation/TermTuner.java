@@ -137,7 +137,8 @@ final class TermTuner {
 
   private void learn(LiveTerm term, Feedback.Merged merged, Certifier.Batch batch) {
     TermResult own = term.statistics().latest();
-    boolean isKnown = own != null && own.instantUs() == queries.instantUs() && !term.statistics().isOnlyTold();
+    boolean isKnown =
+        own != null && own.instantUs() == queries.instantUs() && !term.statistics().isOnlyTold();
     TermResult result = isKnown ? own : batch.resultOf(term, merged.summary());
     if (result == null) {
       return;

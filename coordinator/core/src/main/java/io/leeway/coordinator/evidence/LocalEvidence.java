@@ -1,7 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import java.util.Collection;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
@@ -14,13 +12,13 @@ import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Subject;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.membership.UndescribedRuns;
-import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -150,7 +148,8 @@ public final class LocalEvidence {
   public boolean add(Claims claims) {
     RelaySession relaySession = claims.session();
     Digest digest = claims.digest();
-    if (digest.instantUs() != instantUs || !(parts == null ? relaySession.canSpeakOf(roster) : claims.matches(roster))) {
+    if (digest.instantUs() != instantUs
+        || !(parts == null ? relaySession.canSpeakOf(roster) : claims.matches(roster))) {
       throw new IllegalArgumentException("a digest is of another instant or another roster");
     }
     int zone = relaySession.zone().number();
@@ -228,8 +227,7 @@ public final class LocalEvidence {
       return null;
     }
     Partial partial =
-        new Partial(
-            instantUs, roster.version(), !published, covered.size(), zones, changed);
+        new Partial(instantUs, roster.version(), !published, covered.size(), zones, changed);
     published = true;
     return partial;
   }
@@ -286,8 +284,8 @@ public final class LocalEvidence {
       }
       Covered described = new Covered(zone, heard(zone).silent(), late, found, listOf(zone));
       if (!described.equals(covered.put(zone, described))) {
- changed.add(described);
-}
+        changed.add(described);
+      }
     }
     renewedZones.clear();
     return changed;
@@ -307,8 +305,7 @@ public final class LocalEvidence {
     return list.namingAtMost(Math.max(LEAST_NAMED_IN_ZONE, MOST_NAMED - elsewhere));
   }
 
-  private void summariseOrGiveUp(
-      Request request, Summaries into, FailureListener failures) {
+  private void summariseOrGiveUp(Request request, Summaries into, FailureListener failures) {
     try {
       summarise(request, into);
     } catch (RuntimeException e) {
@@ -327,11 +324,12 @@ public final class LocalEvidence {
   private void summarise(Request request, Summaries into) {
     ResolvedTerm term = request.term();
     if (isFolded(term)) {
- sharpened.clear(term.number);
-}
+      sharpened.clear(term.number);
+    }
     summariser.begin(term.combination());
     if (!isFolded(term) || !requireNonNull(parts).addTotal(term.number, summariser)) {
-      forEachPart(term, (zone, number, subject, members) -> add(term, zone, number, subject, members));
+      forEachPart(
+          term, (zone, number, subject, members) -> add(term, zone, number, subject, members));
     }
     if (isOverLimit()) {
       giveUp(term, Reason.OVER_LIMIT, into);

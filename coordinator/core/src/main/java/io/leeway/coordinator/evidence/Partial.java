@@ -13,18 +13,24 @@ import java.util.function.LongPredicate;
  * One coordinator's part of the answers for an instant.
  *
  * @param first it replaces whatever the sender said of this instant before; otherwise it amends it
- * @param zonesInAll how many zones the sender has used the evidence of, here and in what this amends
+ * @param zonesInAll how many zones the sender has used the evidence of, here and in what this
+ *     amends
  * @param zones those of them that are new, or whose descriptions have changed
  * @param summaries those that are new or have changed
  */
 public record Partial(
-    long instantUs, long rosterVersion, boolean first, int zonesInAll, List<Covered> zones, Summaries summaries)
+    long instantUs,
+    long rosterVersion,
+    boolean first,
+    int zonesInAll,
+    List<Covered> zones,
+    Summaries summaries)
     implements Frame {
   /** Makes one that describes all its zones. */
-  public Partial(long instantUs, long rosterVersion, boolean first, List<Covered> zones, Summaries summaries) {
+  public Partial(
+      long instantUs, long rosterVersion, boolean first, List<Covered> zones, Summaries summaries) {
     this(instantUs, rosterVersion, first, zones.size(), zones, summaries);
   }
-
 
   /**
    * A zone, the positions of its silent and its late sources, its outliers for each metric that has
@@ -71,6 +77,11 @@ public record Partial(
 
   public static Partial read(WireReader in) {
     return new Partial(
-        in.signed(), in.unsigned(), in.flag(), in.index(), in.list(Covered::read), Summaries.read(in));
+        in.signed(),
+        in.unsigned(),
+        in.flag(),
+        in.index(),
+        in.list(Covered::read),
+        Summaries.read(in));
   }
 }

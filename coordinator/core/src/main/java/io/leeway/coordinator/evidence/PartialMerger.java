@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import static io.leeway.coordinator.evidence.SummariesByTerm.END;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

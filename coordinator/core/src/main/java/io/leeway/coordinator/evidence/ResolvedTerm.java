@@ -1,12 +1,12 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.keyed.Combination;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Assumption;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.UnknownSources;
+import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.ExpressionRange;
 import io.leeway.model.keyed.Question;
@@ -117,7 +117,10 @@ public class ResolvedTerm {
     return key;
   }
 
-  /** Returns a number that is greater for a term that was registered later, and greatest if it is not registered. */
+  /**
+   * Returns a number that is greater for a term that was registered later, and greatest if it is
+   * not registered.
+   */
   public final long serial() {
     return serial;
   }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.coordinator.answer.Absence;
@@ -13,6 +12,7 @@ import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

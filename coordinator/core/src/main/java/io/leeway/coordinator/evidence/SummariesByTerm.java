@@ -1,10 +1,10 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.coordinator.answer.TermSummary;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
-import io.leeway.coordinator.answer.TermSummary;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

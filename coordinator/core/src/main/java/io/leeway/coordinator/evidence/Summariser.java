@@ -15,8 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Adds up what is known of different members of a term. One serves term after term and instant after
- * instant, so a key is looked up once, and stays the same object from beat to beat.
+ * Adds up what is known of different members of a term. One serves term after term and instant
+ * after instant, so a key is looked up once, and stays the same object from beat to beat.
  */
 public final class Summariser {
   /** Its table may grow by this much, and by what the first beat needed, before it is replaced. */
@@ -88,7 +88,13 @@ public final class Summariser {
     Remarks remarks = parts.remarks(row);
     addAbsent(remarks.absences());
     if (parts.reporting(row) > 0) {
-      add(parts.values(), row, parts.reporting(row), parts.isSharp(row), remarks.sharpWidth(), remarks.peak());
+      add(
+          parts.values(),
+          row,
+          parts.reporting(row),
+          parts.isSharp(row),
+          remarks.sharpWidth(),
+          remarks.peak());
       extraSeries += remarks.extraSeries();
     }
   }
@@ -136,7 +142,8 @@ public final class Summariser {
     return combiner.summary(Listing.ALL);
   }
 
-  private void add(Rows values, int row, int members, boolean isPartSharp, double sharpPart, double partPeak) {
+  private void add(
+      Rows values, int row, int members, boolean isPartSharp, double sharpPart, double partPeak) {
     combiner.add(values, row);
     cellsAdded += values.size(row);
     double sharp = isPartSharp && combination.adds() ? widthOf(values, row) : sharpPart;

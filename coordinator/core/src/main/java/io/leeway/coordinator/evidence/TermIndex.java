@@ -1,18 +1,18 @@
 package io.leeway.coordinator.evidence;
 
 import io.leeway.model.roster.MemberSetCache;
-import java.util.BitSet;
-import io.leeway.model.roster.Zone;
-import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Roster;
-import java.util.Collection;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
-import java.util.IdentityHashMap;
+import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.Zone;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The standing terms. It gives each a small number, and finds those that a change of a zone touches

@@ -1,15 +1,14 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.keyed.Combination;
-import java.util.BitSet;
-import java.util.Arrays;
-import io.leeway.link.evidence.Tallies;
-import io.leeway.model.roster.Roster;
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.protocol.keyed.KeyedValue;
-import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import io.leeway.link.evidence.Subject;
-import java.util.List;
+import io.leeway.link.evidence.Tallies;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * One beat's tallies, by the numbers of their terms. A <i>part</i> is one term's subject in one
@@ -116,7 +115,8 @@ final class TermParts {
     }
     int at = TERM_FIELDS * term;
     sum.addCell(terms[at + LO], terms[at + HI], holders(at + SURELY), holders(at + POSSIBLY));
-    sum.count((int) terms[at + REPORTING], !blunt.get(term), terms[at + SHARP_WIDTH], terms[at + PEAK]);
+    sum.count(
+        (int) terms[at + REPORTING], !blunt.get(term), terms[at + SHARP_WIDTH], terms[at + PEAK]);
     return true;
   }
 

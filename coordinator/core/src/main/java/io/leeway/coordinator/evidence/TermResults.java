@@ -141,7 +141,8 @@ final class TermResults {
         assumedByKind.computeIfAbsent(
             new Kind(term.declaredIn(roster), !term.term().isOfGauge()), this::assume);
     boolean isAllCovered = summary.accountedFor() == scope.members();
-    MissingMembers inSilentZones = isAllCovered ? MissingMembers.NONE : addSilentZones(term, assumed, values);
+    MissingMembers inSilentZones =
+        isAllCovered ? MissingMembers.NONE : addSilentZones(term, assumed, values);
     BitSet otherZones = isAllCovered ? new BitSet() : assumed.otherUncoveredZones();
     int elsewhere = missing - inSilentZones.count();
     int unlisted = elsewhere - pending.size() - guests.count();

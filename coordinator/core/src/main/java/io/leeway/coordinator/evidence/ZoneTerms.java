@@ -1,15 +1,15 @@
 package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
+
 import io.leeway.link.evidence.Subject;
 import io.leeway.model.keyed.Combination;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import io.leeway.model.roster.Zone;
-import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.MemberSet;
-import java.util.List;
 
 /**
  * The terms that have members in one session's zone, each with its subject there and the number

@@ -38,7 +38,7 @@ public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, L
     void write(WireWriter out) {
       out.float32(othersDemand).flag(fitted).float32(shareOfAllowed);
       out.octet(untold.beats()).float32(untold.widest());
- out.list(untold.pivots(), (pivot, to) -> to.range(pivot)).texts(tooWide);
+      out.list(untold.pivots(), (pivot, to) -> to.range(pivot)).texts(tooWide);
     }
 
     static Merged read(Summaries summaries, int row, WireReader in) {

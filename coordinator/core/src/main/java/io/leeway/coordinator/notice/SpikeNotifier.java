@@ -70,7 +70,8 @@ public final class SpikeNotifier {
       // Its latest answer may have fallen back since, and those that have it will know.
       edge = Math.min(edge, term.statistics().leastLately(direction));
     }
-    return direction * value > edge && (last == null || direction * value > direction * last.value());
+    return direction * value > edge
+        && (last == null || direction * value > direction * last.value());
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.round;
 
-import io.leeway.coordinator.evidence.LocalEvidence;
-import io.leeway.coordinator.evidence.Summariser;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.RosterHistory;
@@ -12,9 +10,11 @@ import io.leeway.coordinator.evaluation.QueryEvaluator;
 import io.leeway.coordinator.evaluation.RoundQueries;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.HeardBeyondRoster;
+import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Summariser;
 import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.DarkZones;
@@ -82,7 +82,8 @@ final class Round {
     this.deadline = new AnswerDeadline(instantUs);
     this.times = context.answerTimes();
     this.merger = new PartialMerger(summariser);
-    LocalEvidence evidence = new LocalEvidence(instantUs, roster, isBeat() ? registry.index() : null, summariser);
+    LocalEvidence evidence =
+        new LocalEvidence(instantUs, roster, isBeat() ? registry.index() : null, summariser);
     this.own = new LocalAggregator(evidence, context.outliers(), context, context.progress());
     this.evaluator =
         new QueryEvaluator(queries, own, merger, deadline, context, registry, latestAnswers);

@@ -1,13 +1,14 @@
 package io.leeway.coordinator.share;
 
 import static java.util.Objects.requireNonNull;
-import it.unimi.dsi.fastutil.HashCommon;
-import io.leeway.model.roster.MemberSet;
+
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -53,7 +54,10 @@ final class Homes {
     Anchor(LiveQuery query) {
       this.query = query;
       this.terms = query.terms();
-      this.picks = query.standing().query().expression().picks().values().stream().mapToInt(pick -> pick.key().hashCode()).sum();
+      this.picks =
+          query.standing().query().expression().picks().values().stream()
+              .mapToInt(pick -> pick.key().hashCode())
+              .sum();
       this.followsRoster = query.followsRoster();
       this.least = terms.stream().min(Comparator.comparingLong(LiveTerm::key)).orElse(null);
       this.isAlert = query.standing().query().alert() != null;
@@ -63,7 +67,8 @@ final class Homes {
       MemberSet members = least == null ? MemberSet.NONE : least.resolveMembers(roster);
       if (members.edition() != edition) {
         edition = members.members() > 0 ? members.edition() : null;
-        zone = zoneOf(query, edition == null ? terms : List.of(requireNonNull(least)), picks, roster);
+        zone =
+            zoneOf(query, edition == null ? terms : List.of(requireNonNull(least)), picks, roster);
       }
     }
   }
@@ -153,8 +158,9 @@ final class Homes {
   }
 
   /**
-   * Returns a zone of the term with the least key that has members. It depends only on the terms and
-   * on the keys that are picked from them, so queries that differ only in their bounds share a home.
+   * Returns a zone of the term with the least key that has members. It depends only on the terms
+   * and on the keys that are picked from them, so queries that differ only in their bounds share a
+   * home.
    */
   private static int zoneOf(LiveQuery query, List<LiveTerm> terms, int picks, Roster roster) {
     long key = 0;

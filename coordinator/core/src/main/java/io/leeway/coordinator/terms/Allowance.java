@@ -1,6 +1,7 @@
 package io.leeway.coordinator.terms;
 
 import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
@@ -49,7 +50,9 @@ public record Allowance(Map<Key, HalfWidth> byKey) {
     for (HalfWidth width : byKey.values()) {
       boolean isStricter =
           least == null
-              || (least.relative() == width.relative() ? width.amount() < least.amount() : least.relative());
+              || (least.relative() == width.relative()
+                  ? width.amount() < least.amount()
+                  : least.relative());
       least = isStricter ? width : least;
     }
     return requireNonNullElse(least, HalfWidth.NONE);

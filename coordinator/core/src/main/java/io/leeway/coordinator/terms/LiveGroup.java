@@ -21,7 +21,6 @@ import io.leeway.model.reduction.Reduction;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -160,7 +159,11 @@ public final class LiveGroup implements Certifier.Group {
     Query asked = query.standing().query();
     TermResult latest = requireNonNull(term.statistics().latest());
     Range only = latest.reportedValue();
-    if (terms.size() == 1 && expression.formula() instanceof Formula.Leaf && !term.hasKeys() && only != null && !only.isOpen()) {
+    if (terms.size() == 1
+        && expression.formula() instanceof Formula.Leaf
+        && !term.hasKeys()
+        && only != null
+        && !only.isOpen()) {
       return Map.of(Key.NONE, allowanceOfAggregate(only.middle(), latest.summary().reporting()));
     } else if (isSharing || !Sensitivity.isCheap(expression.formula())) {
       return Map.of();
@@ -194,7 +197,8 @@ public final class LiveGroup implements Certifier.Group {
     int divisor = expression.uses().get(0).aggregate() == Aggregate.AVG ? members : 1;
     Range shown = Range.exactly(value / divisor);
     double width = divisor * allowedWidth(asked, shown);
-    return HalfWidth.of(Double.isFinite(width) ? width / 2 : 0, value, asked.bound().isRelativeAt(shown));
+    return HalfWidth.of(
+        Double.isFinite(width) ? width / 2 : 0, value, asked.bound().isRelativeAt(shown));
   }
 
   /**
@@ -250,7 +254,9 @@ public final class LiveGroup implements Certifier.Group {
       allowances.put(
           values.key(cell),
           HalfWidth.of(
-              strictest / 2, values.range(cell).middle(), isRelative && !values.range(cell).isOpen()));
+              strictest / 2,
+              values.range(cell).middle(),
+              isRelative && !values.range(cell).isOpen()));
     }
     return allowances;
   }

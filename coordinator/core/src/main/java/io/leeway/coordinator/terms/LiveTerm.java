@@ -1,11 +1,7 @@
 package io.leeway.coordinator.terms;
 
 import static java.util.Objects.requireNonNull;
-import io.leeway.model.keyed.Foremost;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntToDoubleFunction;
-import java.util.BitSet;
-import java.util.HashSet;
+
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.ResolvedTerm;
@@ -13,6 +9,7 @@ import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Ranking;
 import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Foremost;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.query.Pick;
@@ -26,16 +23,19 @@ import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -161,7 +161,10 @@ public final class LiveTerm extends ResolvedTerm {
     boolean isSum = combination() == Combination.SUM;
     Range pivot = isSum && !hasOneCell() ? null : pivotOf(result.overReported());
     statistics.remember(result, pivot);
-    if (!isSum && (hadMoved != statistics.hasMoved() || statistics.isNewsOutOfDate() || hasStrayed(pivot))) {
+    if (!isSum
+        && (hadMoved != statistics.hasMoved()
+            || statistics.isNewsOutOfDate()
+            || hasStrayed(pivot))) {
       statistics.onNews();
     }
   }
@@ -170,8 +173,11 @@ public final class LiveTerm extends ResolvedTerm {
   private boolean hasStrayed(@Nullable Range pivot) {
     double beyond = pivot == null || pivot.isOpen() ? 0 : statistics.beyondKnown(pivot.middle());
     return beyond != 0
-        && (combination().direction() * beyond < 0 || reduction() instanceof Quantile || hasAlerts())
-        && Math.abs(beyond) > NEWSWORTHY * allowance().strictest().at(requireNonNull(pivot).middle());
+        && (combination().direction() * beyond < 0
+            || reduction() instanceof Quantile
+            || hasAlerts())
+        && Math.abs(beyond)
+            > NEWSWORTHY * allowance().strictest().at(requireNonNull(pivot).middle());
   }
 
   /** Leaves only the keys that a plan needs in the latest result, and returns that. */
@@ -179,7 +185,8 @@ public final class LiveTerm extends ResolvedTerm {
     TermResult latest = statistics.latest();
     if (latest != null && hasKeys()) {
       TermSummary kept = trim(latest.summary());
-      statistics.onTrimmed(kept.values() == latest.summary().values() ? latest : latest.withOnly(kept));
+      statistics.onTrimmed(
+          kept.values() == latest.summary().values() ? latest : latest.withOnly(kept));
     }
     return statistics.latest();
   }
@@ -196,7 +203,8 @@ public final class LiveTerm extends ResolvedTerm {
     Set<Key> watched = listing().wanted();
     KeyedSummary values = latest.overReported();
     return !watched.isEmpty()
-        && Arrays.stream(foremostFirst(values)).anyMatch(leader -> !watched.contains(values.key(leader)));
+        && Arrays.stream(foremostFirst(values))
+            .anyMatch(leader -> !watched.contains(values.key(leader)));
   }
 
   /** Returns whether the true values behind two lists of ranges are certain to differ. */
@@ -248,17 +256,15 @@ public final class LiveTerm extends ResolvedTerm {
       return null;
     }
     if (values.size() == 1) {
- return values.surely(0) > 0 ? values.range(0) : null;
-}
+      return values.surely(0) > 0 ? values.range(0) : null;
+    }
     int[] cells = foremostFirst(values);
     return cells.length < k ? null : values.range(cells[k - 1]);
   }
 
   /** Returns where the values are that its answers show: a ranking's leaders, or else all. */
   public List<Range> leadersOf(KeyedSummary values) {
-    return Arrays.stream(foremostFirst(values))
-        .mapToObj(values::range)
-        .toList();
+    return Arrays.stream(foremostFirst(values)).mapToObj(values::range).toList();
   }
 
   /** Returns the cells of its {@linkplain #leadersOf leaders}, which certainly exist, in order. */
@@ -269,7 +275,8 @@ public final class LiveTerm extends ResolvedTerm {
         cells.add(cell);
       }
     }
-    IntComparator order = byPlace(combination().direction() > 0 ? cell -> -values.lo(cell) : values::hi);
+    IntComparator order =
+        byPlace(combination().direction() > 0 ? cell -> -values.lo(cell) : values::hi);
     int k = leadersNeeded();
     cells.size(Foremost.moveToFront(cells, k == 0 ? KEYS_PLANNED : k, order));
     cells.unstableSort(order);
@@ -277,7 +284,8 @@ public final class LiveTerm extends ResolvedTerm {
   }
 
   private static IntComparator byPlace(IntToDoubleFunction place) {
-    return (one, other) -> Foremost.compare(place.applyAsDouble(one), one, place.applyAsDouble(other), other);
+    return (one, other) ->
+        Foremost.compare(place.applyAsDouble(one), one, place.applyAsDouble(other), other);
   }
 
   /** The greatest k among its queries, or 0 if any of them needs more than its leading keys. */

@@ -1,9 +1,5 @@
 package io.leeway.coordinator.terms;
 
-import java.util.List;
-import java.util.ArrayList;
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Target;
@@ -11,8 +7,9 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.PlanningTimes;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +144,10 @@ public final class TermStatistics {
     ends[2 * slot + 1] = pivot.hi();
   }
 
-  /** Returns the least that any recent pivot may have been, with signs turned if the direction is -1. */
+  /**
+   * Returns the least that any recent pivot may have been, with signs turned if the direction is
+   * -1.
+   */
   public double leastLately(int direction) {
     double least = Double.POSITIVE_INFINITY;
     for (int end = 0; end < 2 * Math.min(beats, BEATS_KEPT); end++) {
@@ -161,13 +161,17 @@ public final class TermStatistics {
     return value - Math.max(lowestKnown, Math.min(highestKnown, value));
   }
 
-  /** Returns whether the last news is old, or had a pivot where there is none now or the reverse. */
+  /**
+   * Returns whether the last news is old, or had a pivot where there is none now or the reverse.
+   */
   boolean isNewsOutOfDate() {
     return beatsSinceNews >= PlanningTimes.BEATS_PER_FULL_PLAN
         || (beats == 0) != (lowestKnown > highestKnown);
   }
 
-  /** Notes that the latest result is <i>news</i>, for which a term that is no sum is planned again. */
+  /**
+   * Notes that the latest result is <i>news</i>, for which a term that is no sum is planned again.
+   */
   public void onNews() {
     newsUs = latest == null ? newsUs : latest.instantUs();
     beatsSinceNews = 0;
@@ -196,7 +200,9 @@ public final class TermStatistics {
     return had;
   }
 
-  /** Returns whether only its home tells of its results, so that the latest may be some beats old. */
+  /**
+   * Returns whether only its home tells of its results, so that the latest may be some beats old.
+   */
   public boolean isOnlyTold() {
     return isOnlyTold;
   }
@@ -344,7 +350,8 @@ public final class TermStatistics {
   }
 
   /**
-   * Returns whether feedback has gone to the peers that have this hash, and was of an earlier beat than this.
+   * Returns whether feedback has gone to the peers that have this hash, and was of an earlier beat
+   * than this.
    */
   public boolean hasToldBefore(long beatUs, int peers) {
     return toldUs < beatUs && toldPeers == peers;

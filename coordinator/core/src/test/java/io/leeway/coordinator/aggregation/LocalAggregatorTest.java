@@ -1,11 +1,10 @@
 package io.leeway.coordinator.aggregation;
 
-import io.leeway.coordinator.evidence.Summariser;
-import static org.assertj.core.api.Assertions.fail;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.leeway.coordinator.Fixtures;
 import io.leeway.coordinator.ScriptedRelay;
@@ -13,6 +12,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.OutlierRegistry;
+import io.leeway.coordinator.evidence.Summariser;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -40,7 +40,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LocalAggregatorTest {
@@ -150,7 +149,7 @@ class LocalAggregatorTest {
     evidence.add(relay.session.apply(late));
 
     assertThat(List.of(sum, max)).filteredOn(evidence::isSharpened).containsExactly(max);
- evidence.takeRecounted(term -> fail("no member has changed"));
+    evidence.takeRecounted(term -> fail("no member has changed"));
   }
 
   @Test

@@ -97,7 +97,8 @@ class ZoneLimitTest {
     long usableBytes = heapMegabytes == 64 ? 64 << 20 : (heapMegabytes << 20) * 9 / 10;
     ZonePlan plan =
         new ZonePlan(
-            new RelaySession(1, roster.zones().get(0), roster.metrics(), () -> usableBytes), ofTerms);
+            new RelaySession(1, roster.zones().get(0), roster.metrics(), () -> usableBytes),
+            ofTerms);
     BitSet selected = new BitSet();
     selected.set(0, servers);
     Positions members = Positions.of(selected);

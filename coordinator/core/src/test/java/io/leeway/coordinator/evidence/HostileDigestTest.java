@@ -189,7 +189,8 @@ class HostileDigestTest {
   }
 
   private TermSummary summaryOf(LiveTerm term, Claims claims) {
-    LocalEvidence evidence = new LocalEvidence(claims.digest().instantUs(), roster, registry.index(), new Summariser());
+    LocalEvidence evidence =
+        new LocalEvidence(claims.digest().instantUs(), roster, registry.index(), new Summariser());
     evidence.add(claims);
     evidence.amend(
         List.of(new LocalEvidence.Request(term, Listing.ALL, false, 0)),

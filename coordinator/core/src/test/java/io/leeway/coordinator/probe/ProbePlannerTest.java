@@ -1,7 +1,5 @@
 package io.leeway.coordinator.probe;
 
-import io.leeway.coordinator.evidence.Summariser;
-import io.leeway.coordinator.evidence.LocalEvidence;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,8 +8,10 @@ import io.leeway.coordinator.Fixtures;
 import io.leeway.coordinator.ScriptedRelay;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.allocation.ZonePlans;
+import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Summariser;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.ProbeTarget;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -62,7 +62,10 @@ class ProbePlannerTest {
   private final ZonePlans plans = new ZonePlans(registry, new Sessions());
   private final LocalAggregator own =
       new LocalAggregator(
-          new LocalEvidence(BEAT_US, roster, registry.index(), new Summariser()), new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+          new LocalEvidence(BEAT_US, roster, registry.index(), new Summariser()),
+          new OutlierRegistry(),
+          FailureListener.RETHROW,
+          Progress.IGNORED);
   private final ProbePlanner planner = new ProbePlanner(own, plans, (term, pass, nowUs) -> {});
   private final Map<Integer, Probe> probes = new TreeMap<>();
 

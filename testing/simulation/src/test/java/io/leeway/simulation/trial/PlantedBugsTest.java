@@ -166,7 +166,10 @@ class PlantedBugsTest {
     /** A term goes on reading the number that its subject had at an earlier instant. */
     A_REMEMBERED_NUMBER_IS_NOT_CHECKED(
         "AnyProposal",
-        new Patch("coordinator.evidence.ZoneEvidence", "subject(number) == subject", "subject(number) != null")),
+        new Patch(
+            "coordinator.evidence.ZoneEvidence",
+            "subject(number) == subject",
+            "subject(number) != null")),
     /** A relay goes on combining the old subject's readings, until its layout next grows. */
     A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_COLUMN(
         "Containment|Membership",
