@@ -132,6 +132,7 @@ class Result:
     members: int = 0
     missing: int = 0
     excluded: int = 0
+    partial: int = 0
     reason: str | None = None
     missing_sources: tuple[str, ...] = ()
     reported: Interval | None = None
@@ -178,6 +179,7 @@ class Answer(Result):
     timestamp_us: int
     expires_us: int
     groups: tuple[Group, ...] = ()
+    filling_until_us: int | None = None
 
     def expired(self) -> Answer:
         return replace(
@@ -206,6 +208,7 @@ class Answer(Result):
             timestamp_us=body.get("timestamp_us", 0),
             expires_us=body.get("expires_us", 0),
             groups=tuple(Group(labels=each["labels"], **_estimate_in(each)) for each in groups),
+            filling_until_us=body.get("filling_until_us"),
             **_estimate_in(body),
         )
 
@@ -220,6 +223,7 @@ def _estimate_in(body: Json) -> Json:
         "members": body.get("members", 0),
         "missing": body.get("missing", 0),
         "excluded": body.get("excluded", 0),
+        "partial": body.get("partial", 0),
         "reason": body.get("reason"),
         "missing_sources": tuple(body.get("missing_sources", ())),
         "reported": _interval_in(body.get("reported", {})),

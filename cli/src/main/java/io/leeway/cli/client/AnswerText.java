@@ -92,6 +92,10 @@ final class AnswerText {
     return words(
         reason,
         answer.missing() == 0 ? "" : "(missing " + missing(answer) + ")",
+        answer instanceof Answer whole && whole.fillingUntilUs() > 0
+            ? "(until " + instant(whole.fillingUntilUs()) + " at the latest)"
+            : "",
+        answer.partial() == 0 ? "" : "(" + answer.partial() + " with partial windows)",
         answer.excluded() == 0
             ? ""
             : "(" + answer.excluded() + " in maintenance or without the metric)");

@@ -165,6 +165,12 @@ public final class QueryCommand {
     if (answer.excluded() > 0) {
       table.row("excluded", answer.excluded() + " in maintenance or without the metric");
     }
+    if (answer.partial() > 0) {
+      table.row("partial", answer.partial() + " new, with windows that have not filled");
+    }
+    if (answer.fillingUntilUs() > 0) {
+      table.row("filling until", AnswerText.instant(answer.fillingUntilUs()) + " at the latest");
+    }
     if (answer.alert() != null) {
       table.row("alert", AnswerText.alert(answer));
     }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param members how many sources count in it
  * @param missing how many of them gave no evidence for this instant
  * @param excluded how many more it selects that are in maintenance
+ * @param partial how many of the members are new, and count with windows that have not filled
+ * @param fillingUntilUs if the missing members only wait for their windows, by when those will have
+ *     filled; otherwise 0
  * @param reason why the answer is not bounded
  * @param missingSources the ids of up to 100 missing members
  * @param reported the interval over the members that did report, if some are missing
@@ -43,6 +46,8 @@ public record Answer(
     int members,
     int missing,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int excluded,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int partial,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long fillingUntilUs,
     @Nullable String reason,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingSources,
     @Nullable Interval reported,
@@ -112,6 +117,8 @@ public record Answer(
         members,
         missing,
         excluded,
+        partial,
+        0,
         EXPIRED,
         missingSources,
         null,

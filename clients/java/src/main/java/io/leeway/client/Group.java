@@ -20,6 +20,7 @@ public record Group(
     int members,
     int missing,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int excluded,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int partial,
     @Nullable String reason,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingSources,
     @Nullable Interval reported,

@@ -22,6 +22,8 @@ public sealed interface Result permits Answer, Group {
 
   int excluded();
 
+  int partial();
+
   @Nullable String reason();
 
   List<String> missingSources();

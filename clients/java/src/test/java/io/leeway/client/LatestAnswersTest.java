@@ -81,7 +81,7 @@ class LatestAnswersTest {
             false,
             null,
             3,
-            0,
+            0, 0, 0,
             0,
             null,
             List.of(),

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.RangeFunctions;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.number.Range;
 import org.jspecify.annotations.Nullable;
@@ -67,18 +68,11 @@ final class Arithmetic {
         : atTheEnds(Operator.DIVIDE, left, right);
   }
 
-  /** The remainder of two doubles is exact, and rises with the dividend until it wraps round. */
   static Range modulo(Range left, Range right) {
     if (isSingle(left) && isSingle(right)) {
       return Range.exactly(left.lo() % right.lo());
     }
-    Range ends = new Range(left.lo() % right.lo(), left.hi() % right.lo());
-    boolean isOneStretch =
-        right.isExact()
-            && left.smallestMagnitude() > 0
-            && left.width() < Math.abs(right.lo())
-            && ends.lo() <= ends.hi();
-    return isOneStretch ? ends : UNKNOWN;
+    return finiteOrUnknown(RangeFunctions.modulo(left, right));
   }
 
   /** A power is monotone in each operand unless the base may be zero or negative. */

@@ -25,6 +25,9 @@ final class Evaluator {
   /** An expression that took too much memory is tried again after this long. */
   private static final long RETRY_US = 10_000_000;
 
+  /** A suspended expression repays its work as if there were at least this many. */
+  private static final int FEWEST_SHARES = 256;
+
   /** The expressions to evaluate from the next scrape on, and the metrics that they name. */
   private static final class Request {
     final List<Demand> demands;
@@ -218,7 +221,7 @@ final class Evaluator {
         root.logResult(graph);
       } catch (WorkBudget.Overrun e) {
         // At half an equal share each, suspended expressions cannot keep the budget empty.
-        long waitUs = budget.repaymentUs(2 * EncodedReadings.MAX_EXPRESSIONS);
+        long waitUs = budget.repaymentUs(2 * Math.max(FEWEST_SHARES, roots.size()));
         suspend(root, Unknown.TOO_MUCH_WORK, nowUs + waitUs, budget.isCutToAllowance());
       }
     }

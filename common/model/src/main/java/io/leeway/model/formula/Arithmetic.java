@@ -1,5 +1,6 @@
 package io.leeway.model.formula;
 
+import io.leeway.protocol.expression.RangeFunctions;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.number.Range;
 import java.util.HashMap;
@@ -9,7 +10,7 @@ import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of {@code + - * /}, or a comparison, between the groups that match. The labels of one operand
+ * One of {@code + - * / %}, or a comparison, between the groups that match. The labels of one operand
  * must include those of the other, and the groups match in those.
  */
 public record Arithmetic(Operator operator, Formula left, Formula right, List<String> labels)
@@ -103,6 +104,7 @@ public record Arithmetic(Operator operator, Formula left, Formula right, List<St
       case MULTIPLY -> isOpenTimesZero(a, b) || isOpenTimesZero(b, a) ? Range.ALL : a.times(b);
       case DIVIDE ->
           a.isOpen() && b.isOpen() && b.smallestMagnitude() > 0 ? Range.ALL : a.dividedBy(b);
+      case MODULO -> RangeFunctions.modulo(a, b);
       default -> throw new IllegalStateException(operator + " cannot be applied to aggregates");
     };
   }

@@ -236,6 +236,7 @@ public final class Sensitivity {
   private static Pair widthsOfOperands(Operator operator, double width, Pair parts, Pair sizes) {
     return switch (operator) {
       case ADD, SUBTRACT -> parts;
+      case MODULO -> new Pair(0, 0);
       case MULTIPLY ->
           new Pair(
               ofFactor(parts.left(), sizes.right(), sizes.left()),

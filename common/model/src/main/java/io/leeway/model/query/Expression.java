@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.formula.Ranking;
@@ -33,6 +34,7 @@ public final class Expression {
   private final List<Formula> parts;
   private final List<String> labelsOfSeries;
   private final boolean hasHistogram;
+  private final long reachUs;
 
   /** The expression as it is split for the members that lack some labels, by those labels. */
   private final Map<List<String>, Expression> byLacked = new HashMap<>(0);
@@ -61,6 +63,11 @@ public final class Expression {
     this.parts = formula.parts().toList();
     this.labelsOfSeries = formula.labels();
     this.hasHistogram = parts.stream().anyMatch(HistogramQuantile.class::isInstance);
+    this.reachUs =
+        partsOfKind(Syntax.Series.class)
+            .mapToLong(series -> MICROSECONDS.convert(series.window().plus(series.offset())))
+            .max()
+            .orElse(0);
   }
 
   private Expression(Expression whole, List<Term> narrowed) {
@@ -75,6 +82,7 @@ public final class Expression {
     this.parts = whole.parts;
     this.labelsOfSeries = whole.labelsOfSeries;
     this.hasHistogram = whole.hasHistogram;
+    this.reachUs = whole.reachUs;
   }
 
   /** Returns the expression as it was written. */
@@ -103,6 +111,11 @@ public final class Expression {
 
   public boolean hasHistogram() {
     return hasHistogram;
+  }
+
+  /** Returns how far back its longest window looks, with its offset. */
+  public long reachUs() {
+    return reachUs;
   }
 
   /** Returns the terms, which apart from guards are all of gauges or all of series. */

@@ -18,7 +18,6 @@ final class Functions {
 
   private static final Map<String, String> ADVICE =
       Map.ofEntries(
-          Map.entry("count_values", "write count by (label) (...), or count(m == VALUE)"),
           Map.entry("quantile_over_time", "use histogram_quantile, or max_over_time"),
           Map.entry("timestamp", "a server whose values are old is reported as missing"),
           Map.entry("holt_winters", "use predict_linear or avg_over_time"),

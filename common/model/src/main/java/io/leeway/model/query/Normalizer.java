@@ -41,7 +41,7 @@ final class Normalizer {
   }
 
   Syntax normalizeWhole(Syntax syntax) {
-    if (Shapes.isCallOf(syntax, "sort") || Shapes.isCallOf(syntax, "sort_desc")) {
+    if (Shapes.sorts(syntax)) {
       return normalizeWhole(Functions.argumentsOf((Apply) syntax).get(0));
     }
     List<String> labels = Shapes.labelsOf(syntax);

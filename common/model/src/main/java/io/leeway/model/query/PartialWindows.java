@@ -60,7 +60,8 @@ final class PartialWindows {
 
   /**
    * The count has the term's own expression in it, made empty. A member is then missing from both
-   * or from neither, which a value over the members that reported needs.
+   * or from neither, which a value over the members that reported needs. If that is too much for
+   * an agent, the count has only the one selector, and such a value is given less often.
    */
   private static Term countFor(Longest longest) {
     ServerExpression own = longest.term.expression().operands().get(0);
@@ -69,7 +70,16 @@ final class PartialWindows {
     ServerExpression partial = longest.selector.whilePartial(longest.reach);
     ServerExpression count =
         Aggregation.of(Aggregation.Function.GROUP, Binary.of(Operator.OR, partial, nothing));
-    QuerySyntaxException.at(1, () -> ServerExpressionCodec.encode(count));
-    return new Term(Reduction.SUM, count, longest.term.selector());
+    try {
+      ServerExpressionCodec.encode(count);
+      return new Term(Reduction.SUM, count, longest.term.selector());
+    } catch (IllegalArgumentException tooLarge) {
+      List<Matcher> tests =
+          longest.term.selector().matchers().stream()
+              .filter(test -> !test.passesAbsent() || Specialiser.hasTest(partial, test))
+              .toList();
+      return new Term(
+          Reduction.SUM, Aggregation.of(Aggregation.Function.GROUP, partial), new Selector(tests));
+    }
   }
 }

@@ -190,6 +190,8 @@ final class ServerPart {
       }
       double horizonS = arguments.size() > 1 ? Constants.valueOf(arguments.get(1)) : 0;
       return new WindowCall(overWindow, selector(series), series.window(), horizonS);
+    } else if (Shapes.sorts(call)) {
+      return of(arguments.get(0));
     } else if (Shapes.isCallOf(call, "label_replace")) {
       List<String> texts = Functions.textsOf(call);
       return new LabelReplace(

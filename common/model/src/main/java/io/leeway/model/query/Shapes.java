@@ -35,6 +35,10 @@ final class Shapes {
     return syntax instanceof Apply call && call.function().equals(function);
   }
 
+  static boolean sorts(Syntax syntax) {
+    return isCallOf(syntax, "sort") || isCallOf(syntax, "sort_desc");
+  }
+
   /** Whether each of its series depends on one server only, so that agents can evaluate it. */
   static boolean isPerServer(Syntax syntax, Schema schema) {
     return syntax.parts().allMatch(part -> staysOnServer(part, schema));
@@ -89,7 +93,7 @@ final class Shapes {
             .allMatch(
                 part ->
                     !(part instanceof Series series)
-                        || series.metric().endsWith(Normalizer.BUCKETS));
+                        || series.metric().contains(Normalizer.BUCKETS));
   }
 
   /** Whether it asks if something holds, which makes a query an alert. */

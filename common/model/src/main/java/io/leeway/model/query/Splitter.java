@@ -94,7 +94,7 @@ final class Splitter {
 
   private static void checkNames(Syntax syntax, Schema schema) {
     String text = syntax.toString();
-    if (!hasMetric(syntax) && (Shapes.isScalar(syntax) || schema.manner().equals(Manner.PLAIN))) {
+    if (!hasMetric(syntax) && schema.manner().equals(Manner.PLAIN)) {
       throw syntax.refusal("a query must name a metric");
     } else if (text.contains("__name__")) {
       throw syntax.refusal("__name__ is not a label here: write one query for each metric");
@@ -125,6 +125,7 @@ final class Splitter {
   /** Whether it is a condition that agents judge, each for its own server. */
   static boolean isAlertOnEachServer(Syntax syntax, Schema schema) {
     return schema.manner().isAlert()
+        && hasMetric(syntax)
         && Shapes.isPerServer(syntax, schema)
         && (schema.listsOffenders() || gaugeLabelsOf(syntax, schema) == null);
   }
@@ -147,8 +148,7 @@ final class Splitter {
   }
 
   private static Syntax unsorted(Syntax syntax) {
-    boolean sorts = Shapes.isCallOf(syntax, "sort") || Shapes.isCallOf(syntax, "sort_desc");
-    return sorts ? Functions.argumentsOf((Apply) syntax).get(0) : syntax;
+    return Shapes.sorts(syntax) ? Functions.argumentsOf((Apply) syntax).get(0) : syntax;
   }
 
   private Formula formula(Syntax syntax, Need need) {
@@ -208,7 +208,7 @@ final class Splitter {
 
   private Formula arithmetic(Infix infix, Need need) {
     Operator operator = infix.operator();
-    if (operator == Operator.MODULO || operator == Operator.POWER) {
+    if (operator == Operator.POWER) {
       throw infix.refusal(operator.symbol() + " can be used on numbers, or inside an aggregate");
     }
     Formula left = formula(infix.left(), need);

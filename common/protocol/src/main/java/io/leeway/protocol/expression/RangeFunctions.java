@@ -40,6 +40,20 @@ public final class RangeFunctions {
   }
 
   /** Rounds by PromQL's definition, which is in floating point. */
+  /**
+   * Returns a remainder, or null if it may wrap round. That of two doubles is exact, and rises with
+   * the dividend until then.
+   */
+  public static @Nullable Range modulo(Range left, Range right) {
+    Range ends = new Range(left.lo() % right.lo(), left.hi() % right.lo());
+    boolean isOneStretch =
+        right.isExact()
+            && (left.isExact() || left.smallestMagnitude() > 0)
+            && left.width() < Math.abs(right.lo())
+            && ends.lo() <= ends.hi();
+    return isOneStretch ? ends : null;
+  }
+
   private static @Nullable Range round(Range range, Range step) {
     double inverse = 1 / step.lo();
     if (!step.isExact() || inverse == 0 || !Double.isFinite(inverse)) {

@@ -16,7 +16,7 @@ import java.util.List;
 public record EncodedReadings(
     int edition, NewNames<Long> expressions, NewNames<Key> keys, Bytes body) {
   /** The most expressions that an agent evaluates. */
-  public static final int MAX_EXPRESSIONS = 256;
+  public static final int MAX_EXPRESSIONS = 4_096;
 
   /** An agent that would need more shares these among tokens, and drops the largest expressions. */
   public static final int MAX_BYTES = 20_000;

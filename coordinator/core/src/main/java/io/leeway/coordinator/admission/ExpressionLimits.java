@@ -1,5 +1,6 @@
 package io.leeway.coordinator.admission;
 
+import io.leeway.model.query.Matcher;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
@@ -30,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExpressionLimits {
   static final int MAX_IN_ALL = 10_000;
+
+  /** Unlike rules, questions are mostly about metrics that servers have, so fewer fit on one. */
+  private static final int OF_QUESTIONS = 128;
+
   private static final int SERVERS_CHECKED = 8;
 
   /** The check runs other queries' selectors, and is given up if they take longer than this. */
@@ -70,7 +75,7 @@ final class ExpressionLimits {
         someMembersOf(term, roster).forEach(member -> checked.put(member.id(), member));
       }
       for (Member member : checked.values()) {
-        long held = counts.keySet().stream().filter(one -> isHeld(one, member, meter)).count();
+        long held = counts.values().stream().filter(one -> anySelects(one.keySet(), member, meter)).count();
         List<Term> ofMember =
             added.stream().filter(term -> selects(term.selector(), member, meter)).toList();
         long more = countExpressions(ofMember, one -> !isHeld(one, member, meter));
@@ -91,8 +96,7 @@ final class ExpressionLimits {
     }
 
     private boolean isHeld(ServerExpression expression, Member member, WorkMeter meter) {
-      return counts.getOrDefault(expression, Map.of()).keySet().stream()
-          .anyMatch(selector -> selects(selector, member, meter));
+      return anySelects(counts.getOrDefault(expression, Map.of()).keySet(), member, meter);
     }
   }
 
@@ -101,7 +105,9 @@ final class ExpressionLimits {
     static final Share WHOLE = new Share("", MAX_IN_ALL, EncodedReadings.MAX_EXPRESSIONS);
 
     static Share ofToken(String token) {
-      return new Share(" of the token " + token, WHOLE.inAll / 2, WHOLE.onAServer / 2);
+      int onAServer =
+          token.equals(StandingQuery.QUESTION_OWNER) ? OF_QUESTIONS : WHOLE.onAServer / 2;
+      return new Share(" of the token " + token, WHOLE.inAll / 2, onAServer);
     }
   }
 
@@ -220,9 +226,22 @@ final class ExpressionLimits {
     return terms.stream().map(Term::expression).distinct().filter(test).count();
   }
 
+  private static boolean anySelects(Set<Selector> selectors, Member member, WorkMeter meter) {
+    for (Selector selector : selectors) {
+      if (selects(selector, member, meter)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static boolean selects(Selector selector, Member member, WorkMeter meter) {
-    return selector.matchers().stream()
-        .allMatch(matcher -> matcher.accepts(member.label(matcher.label()), meter));
+    for (Matcher matcher : selector.matchers()) {
+      if (!matcher.accepts(member.label(matcher.label()), meter)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void follow(Set<String> labels) {

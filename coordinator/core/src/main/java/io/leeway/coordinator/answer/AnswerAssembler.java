@@ -88,7 +88,7 @@ public final class AnswerAssembler {
     Coverage once = coverageOf(disjoint);
     boolean tolerated = answer.result().coverage().tolerated();
     Coverage coverage =
-        new Coverage(once.members(), once.missing(), tolerated, once.excluded(), once.partial());
+        new Coverage(once.members(), once.missing(), tolerated, once.excluded(), once.partial(), 0);
     return answer(answer.result().withCoverage(coverage), answer.groups(), answer.unlisted());
   }
 

@@ -16,13 +16,14 @@ import java.util.List;
  *     not have the metric. For a formula it is the greatest of its terms'
  * @param partial how many new members count with partial windows. It too is the greatest of a
  *     formula's terms'
+ * @param fillingUntilUs by when the missing members' windows will have filled, or 0 if that is not
+ *     all that they lack
  */
-public record Coverage(
-    int members, MissingMembers missing, boolean tolerated, int excluded, int partial) {
+public record Coverage(int members, MissingMembers missing, boolean tolerated, int excluded, int partial, long fillingUntilUs) {
   static final Coverage NONE = new Coverage(0, MissingMembers.NONE, true, 0);
 
   public Coverage(int members, MissingMembers missing, boolean tolerated, int excluded) {
-    this(members, missing, tolerated, excluded, 0);
+    this(members, missing, tolerated, excluded, 0, 0);
   }
 
   static Coverage of(int members, MissingMembers missing, Tolerance tolerance) {
@@ -46,7 +47,7 @@ public record Coverage(
       excluded += group.excluded;
       partial += group.partial;
     }
-    return new Coverage(members, MissingMembers.ofDisjoint(missing), tolerated, excluded, partial);
+    return new Coverage(members, MissingMembers.ofDisjoint(missing), tolerated, excluded, partial, 0);
   }
 
   /**
@@ -70,14 +71,18 @@ public record Coverage(
       }
       tolerated &= tolerance.allows(term.missingMembers().count(), term.members());
     }
-    return new Coverage(inAny, missing, tolerated, 0, partial);
+    return new Coverage(inAny, missing, tolerated, 0, partial, 0);
   }
 
   /**
    * Marks some missing members of one zone as counted elsewhere. What is tolerated stays as it is.
    */
   Coverage notCounting(Zone zone, BitSet positions) {
-    return new Coverage(members, missing.notCounting(zone, positions), tolerated, excluded);
+    return new Coverage(members, missing.notCounting(zone, positions), tolerated, excluded, partial, 0);
+  }
+
+  Coverage fillingUntil(long untilUs) {
+    return new Coverage(members, missing, tolerated, excluded, partial, untilUs);
   }
 
   /** Returns how many members it has, but for the missing ones that are counted elsewhere. */

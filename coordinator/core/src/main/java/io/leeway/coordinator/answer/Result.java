@@ -139,7 +139,7 @@ public record Result(
         ? this
         : withCoverage(
             new Coverage(
-                members(), coverage.missing(), coverage.tolerated(), excluded, coverage.partial()));
+                members(), coverage.missing(), coverage.tolerated(), excluded, coverage.partial(), 0));
   }
 
   public Result withCoverage(Coverage other) {

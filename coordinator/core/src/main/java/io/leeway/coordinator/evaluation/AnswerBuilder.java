@@ -41,6 +41,10 @@ final class AnswerBuilder {
 
   Draft of(StandingQuery standing, List<LiveGroup> groups, WorkMeter meter) {
     Answer answer = batch.answer(standing, groups, meter);
+    if (!groups.isEmpty()) {
+      long reachUs = standing.query().expression().reachUs();
+      answer = groups.get(0).query().fillingWindows().dated(answer, reachUs);
+    }
     boolean settled = true;
     boolean narrowable = false;
     for (LiveGroup group : groups) {

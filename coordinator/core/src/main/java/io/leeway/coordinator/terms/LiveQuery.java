@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.coordinator.answer.FillingWindows;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -30,6 +31,7 @@ public final class LiveQuery {
   private final TermRegistry registry;
   private final int number;
   private final PinnedOutZones pinnedOut;
+  private final FillingWindows fillingWindows = new FillingWindows();
   private Grouping grouping;
   private final Map<GroupId, LiveGroup> groups = new LinkedHashMap<>();
 
@@ -57,6 +59,10 @@ public final class LiveQuery {
 
   public PinnedOutZones pinnedOut() {
     return pinnedOut;
+  }
+
+  public FillingWindows fillingWindows() {
+    return fillingWindows;
   }
 
   public StandingQuery standing() {

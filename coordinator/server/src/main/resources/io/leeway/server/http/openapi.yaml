@@ -986,6 +986,11 @@ components:
         members: {type: integer}
         missing: {type: integer, description: The members of which there is no evidence.}
         excluded: {$ref: "#/components/schemas/Excluded"}
+        partial: {$ref: "#/components/schemas/Partial"}
+        filling_until_us:
+          type: integer
+          format: int64
+          description: If the missing members only wait for their windows, by when those will have filled.
         reason: {$ref: "#/components/schemas/Reason"}
         within_bound: {$ref: "#/components/schemas/WithinBound"}
         act_on: {$ref: "#/components/schemas/ActOn"}
@@ -1013,6 +1018,7 @@ components:
         members: {type: integer}
         missing: {type: integer}
         excluded: {$ref: "#/components/schemas/Excluded"}
+        partial: {$ref: "#/components/schemas/Partial"}
         reason: {$ref: "#/components/schemas/Reason"}
         within_bound: {$ref: "#/components/schemas/WithinBound"}
         act_on: {$ref: "#/components/schemas/ActOn"}
@@ -1044,6 +1050,10 @@ components:
       properties:
         lo: {$ref: "#/components/schemas/End"}
         hi: {$ref: "#/components/schemas/End"}
+
+    Partial:
+      type: integer
+      description: The new members that count with windows that have not filled. Absent if none.
 
     Excluded:
       type: integer

@@ -419,7 +419,7 @@ class SeriesPathTest {
                     outcomes::add));
     scene.run(SECOND_US / 2);
 
-    assertThat(outcomes).singleElement().asString().contains("a1 already evaluates 256");
+    assertThat(outcomes).singleElement().asString().contains("a1 already evaluates 4096");
   }
 
   @Test
@@ -427,7 +427,7 @@ class SeriesPathTest {
     List<String> ofNobody = sumsOver("{site=\"none\"}");
     assertThat(putAtOnce("idle", "greedy", ofNobody)).hasSameSizeAs(ofNobody);
 
-    assertThat(putAtOnce("wide", "greedy", sumsOver(""))).hasSize(128);
+    assertThat(putAtOnce("wide", "greedy", sumsOver(""))).hasSize(2048);
     assertThat(putAtOnce("top", "modest", List.of(TOP))).hasSize(1);
     assertThat(last("top0", scene.run(3 * BEAT_US)).status()).isEqualTo(Status.BOUNDED);
   }

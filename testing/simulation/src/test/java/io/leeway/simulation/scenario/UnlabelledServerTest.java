@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.relay.evidence.Columns;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One server lacks a label or a gauge that more queries name than it can have expressions. */
 class UnlabelledServerTest {
-  private static final int QUERIES = EncodedReadings.MAX_EXPRESSIONS + 44;
+  private static final int QUERIES = Columns.MAX_DEFERRED + 44;
 
   private final ExporterFleet fleet = new ExporterFleet(2);
 
@@ -71,7 +72,7 @@ class UnlabelledServerTest {
         IntStream.range(0, QUERIES)
             .filter(rack -> fleet.latest("q" + rack).reason() != Reason.OVER_LIMIT)
             .toArray();
-    assertThat(counted).hasSize(EncodedReadings.MAX_EXPRESSIONS - 1);
+    assertThat(counted).hasSize(Columns.MAX_DEFERRED - 1);
     IntStream.of(counted).forEach(rack -> assertBounded("q" + rack, 1000 + rack));
 
     fleet.show(unlabelled, Scrape.EMPTY);

@@ -1,5 +1,6 @@
 package io.leeway.simulation.script;
 
+import io.leeway.simulation.world.World;
 import static java.lang.Double.parseDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +61,7 @@ final class Facts {
       case "members" -> result.members() == Integer.parseInt(words[1]);
       case "excluded" -> result.coverage().excluded() == Integer.parseInt(words[1]);
       case "partial" -> result.coverage().partial() == Integer.parseInt(words[1]);
+      case "filled" -> (result.coverage().fillingUntilUs() - World.START_US) / 1_000_000 == Long.parseLong(words[2]);
       case "missing" ->
           result.missing() == rest.size() && result.missingSources().containsAll(rest);
       case "groups" -> answer.groups().size() == Integer.parseInt(words[1]);

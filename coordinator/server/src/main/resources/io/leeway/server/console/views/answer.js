@@ -40,13 +40,17 @@ export function statusOf(answer) {
 }
 
 /** Such as "599 of 600 (99.8%)". The share is rounded down, so only all of them make 100%. */
-export function coverageOf({ members, missing, excluded }) {
+export function coverageOf({ members, missing, excluded, partial }) {
   const count = `${fixed(members - missing)} of ${fixed(members)}`;
   const share = Math.floor((1000 * (members - missing)) / members) / 10;
   const coverage = missing === 0 ? count : `${count} (${fixed(share, 1)}%)`;
-  return excluded
-    ? `${coverage}; ${fixed(excluded)} in maintenance or without the metric`
-    : coverage;
+  return [
+    coverage,
+    partial && `${fixed(partial)} with partial windows`,
+    excluded && `${fixed(excluded)} in maintenance or without the metric`,
+  ]
+    .filter(Boolean)
+    .join("; ");
 }
 
 /** The middle of a widened interval is not an estimate of anything, so only its ends are given. */
