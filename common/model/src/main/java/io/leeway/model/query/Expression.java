@@ -1,6 +1,5 @@
 package io.leeway.model.query;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.formula.Ranking;
@@ -65,7 +64,7 @@ public final class Expression {
     this.hasHistogram = parts.stream().anyMatch(HistogramQuantile.class::isInstance);
     this.reachUs =
         partsOfKind(Syntax.Series.class)
-            .mapToLong(series -> MICROSECONDS.convert(series.window().plus(series.offset())))
+            .mapToLong(series -> 1_000 * series.window().plus(series.offset()).toMillis())
             .max()
             .orElse(0);
   }
