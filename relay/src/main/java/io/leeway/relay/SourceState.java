@@ -46,12 +46,12 @@ final class SourceState {
           member,
           member.fingerprint(),
           gauges,
-          new AgentExpressions(hello.version() < Versions.OLDEST_AGENT_WITH_SERIES));
+          new AgentExpressions(hello.version()));
     }
 
     Incarnation withoutExpressions() {
       return new Incarnation(
-          id, member, fingerprint, gauges, new AgentExpressions(expressions.isOldAgent()));
+          id, member, fingerprint, gauges, new AgentExpressions(expressions.version()));
     }
   }
 

@@ -6,6 +6,7 @@ import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the values of different servers, key by key. Relays, coordinators and the merge all use
@@ -17,7 +18,6 @@ public final class Combiner {
   private final Totals totals = new Totals();
   private final Bins bins = new Bins();
   private final Contenders contenders = new Contenders(totals);
-  private final PlainSums sums = new PlainSums(totals);
   private final Lister lister = new Lister(totals);
   private final Rows scratch = new Rows(totals.keys());
   private Combination combination = Combination.SUM;
@@ -42,7 +42,6 @@ public final class Combiner {
     served = listing;
     totals.clear(keys, how);
     contenders.clear();
-    sums.clear();
   }
 
   /**
@@ -57,8 +56,6 @@ public final class Combiner {
       for (int cell = rows.start(row); cell < rows.end(row); cell++) {
         count(rows.lo(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
       }
-    } else if (combination == Combination.SUM) {
-      sums.add(rows, row);
     } else {
       totals.addListed(rows, row);
     }
@@ -98,7 +95,6 @@ public final class Combiner {
   /** Returns how many keys it has. */
   public int size() {
     contenders.settle(served);
-    sums.settle();
     return totals.size();
   }
 
@@ -124,12 +120,17 @@ public final class Combiner {
   /** Writes a row with every key, which may be more than one on the wire can hold. */
   public void writeAll(Rows into, int row) {
     contenders.settle(served);
-    sums.settle();
     totals.writeAll(into, row);
   }
 
   /** Writes a row with a listing's keys, or fewer if they have more than this {@link #weight}. */
   public void write(Listing listing, int mostWeight, Rows into, int row) {
+    write(listing, null, mostWeight, into, row);
+  }
+
+  /** Does the same, given the numbers of the keys that the listing wants, if they are known. */
+  public void write(
+      Listing listing, int @Nullable [] wantedKeys, int mostWeight, Rows into, int row) {
     fitBins(mostWeight);
     int room = Math.min(mostWeight, KeyedSummary.MAX_WEIGHT);
     boolean leavesOut =
@@ -138,7 +139,7 @@ public final class Combiner {
             || !listing.window().contains(Range.ALL)
             || totals.weight() > room;
     if (leavesOut) {
-      lister.write(listing, room, into, row);
+      lister.write(listing, wantedKeys, room, into, row);
     } else {
       totals.writeAll(into, row);
     }

@@ -11,6 +11,9 @@ public final class Versions {
   /** An agent of an earlier version gave server expressions another meaning. */
   public static final int OLDEST_AGENT_WITH_SERIES = 7;
 
+  /** An agent of an earlier version cannot read some expressions, and holds at most 256. */
+  public static final int OLDEST_AGENT_WITH_ALL_EXPRESSIONS = 9;
+
   /**
    * The version that datagrams and join packets are marked with. They have since only gained fields
    * at their ends, so one reader serves every agent from this version on.

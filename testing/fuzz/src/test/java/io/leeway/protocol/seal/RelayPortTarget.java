@@ -1,5 +1,6 @@
 package io.leeway.protocol.seal;
 
+import io.leeway.protocol.wire.Versions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.fuzz.Target;
@@ -135,7 +136,7 @@ public final class RelayPortTarget implements Target {
   /** Does with a report's series what a relay does. */
   private static final class SeriesReader {
     private final Reassembler pieces = new Reassembler();
-    private final AgentExpressions expressions = new AgentExpressions(false);
+    private final AgentExpressions expressions = new AgentExpressions(Versions.CURRENT);
 
     void read(Datagram datagram) {
       Datagram whole = datagram instanceof Fragment piece ? pieces.add(piece, 0) : datagram;
