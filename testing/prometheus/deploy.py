@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Takes real daemons through a rolling restart, and a bad deploy beside a real Prometheus.
+"""Takes real daemons through their start, a rolling restart and a bad deploy, beside Prometheus.
 
-Every other daemon is killed, and the rest are stopped. The test passes if a tolerant rate is 99%
-usable meanwhile and always holds the true rate, and if the deploy's alert fires within 10 s of
+Every other daemon is killed, and the rest are stopped. The test passes if the new servers' partial
+windows come to Prometheus's rate, if a tolerant rate is 99% usable through the restarts
+and always holds the true rate, and if the deploy's alert fires within 10 s of
 Prometheus's. It uses only loopback, takes about two windows, and leaves nothing running.
 """
 
@@ -24,6 +25,7 @@ from processes import LEEWAY, Cluster, Processes, run_in_temporary_folder
 REQUESTS_PER_S = 100
 BAD_SHARE = 0.2
 STEP_S = 0.5
+STARTS_APART_S = 15
 
 
 class Application:
@@ -84,6 +86,17 @@ def await_usable(client: Client, query: str, patience_s: float) -> float:
     return time.monotonic() - began_s
 
 
+def compare_partial(client: Client, servers: int, query_url: str, window_s: int) -> None:
+    """The two systems begin to read the pages at different times, for which there is a margin."""
+    answer = client.answer("partial")
+    with urlopen(query_url, timeout=30) as reply:
+        theirs = float(json.load(reply)["data"]["result"][0]["value"][1])
+    print(f"With {answer.partial} partial windows, the rate was {answer.usable}. "
+          f"Prometheus had {theirs:.1f}.")
+    assert answer.partial == servers and answer.usable is not None, answer
+    assert abs(answer.usable.lo - theirs) <= REQUESTS_PER_S * servers * STARTS_APART_S / window_s
+
+
 def restart_in_turn(client: Client, servers: list[Server], pause_s: float) -> float:
     """Returns the share of the time for which the rate was usable."""
     answers: list[Answer] = []
@@ -126,6 +139,10 @@ def run(processes: Processes, options: argparse.Namespace) -> None:
     rate = f"sum(rate(requests_total[{options.window}s]))"
     errors = f'sum(rate(requests_total{{code="500"}}[{options.window}s])) / {rate} > 0.05'
     client.put_query("rate", f"{rate} within 2% tolerate 2 missing")
+    client.put_query("partial", f"{rate} within 2% allow partial windows")
+    time.sleep(options.window / 4)
+    compare_partial(client, len(servers), f"{prometheus}/api/v1/query?{urlencode({'query': rate})}",
+                    options.window)
     await_usable(client, "rate", options.window + 120)
     time.sleep(30)
 

@@ -38,7 +38,7 @@ final class ReportCollectors implements ReportCollector.Requester {
    * A source's readings keep their own edition of its dictionaries, and each report may begin a new
    * one.
    */
-  private static final int MAX_BYTES_OF_NAMES = 4 * EncodedReadings.MAX_BYTES_OF_NAMES;
+  private static final int MAX_BYTES_OF_NAMES = 2 * EncodedReadings.MAX_BYTES_OF_NAMES;
 
   private final Clock clock;
   private final BiFunction<Report, TimeFix, Begun> begun;

@@ -25,7 +25,7 @@ public record EncodedReadings(
   public static final int MAX_BYTES_OF_IDS = Long.BYTES * MAX_EXPRESSIONS;
 
   /** The most bytes that an agent spends on names before it empties its dictionaries. */
-  public static final int MAX_BYTES_OF_NAMES = 3 * (MAX_BYTES + MAX_BYTES_OF_IDS);
+  public static final int MAX_BYTES_OF_NAMES = 3 * MAX_BYTES + 2 * MAX_BYTES_OF_IDS;
 
   /** This state is followed by how many expressions have the last reading, which has no values. */
   static final int REPEATS = 255;

@@ -94,7 +94,7 @@ class OldAgentTest {
     fleet.put("last", "max(queue) within 1");
     fleet.runBeats(4);
 
-    assertThat(fleet.latest("series").status()).isEqualTo(Status.BOUNDED);
+    assertThat(fleet.latest("series").reason()).isNull();
     assertThat(fleet.latest("last").reason()).isEqualTo(Reason.AGENT_OUTDATED);
   }
 
@@ -123,8 +123,8 @@ class OldAgentTest {
         hello.labels(),
         hello.gauges(),
         hello.limits(),
-        0,
+        version,
         true,
-        version);
+        0);
   }
 }
