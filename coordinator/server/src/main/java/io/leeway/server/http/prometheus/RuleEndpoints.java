@@ -100,7 +100,7 @@ record RuleEndpoints(PrometheusRoutes routes, AlertOnsets onsets) {
         Objects.requireNonNullElse(entry.answer().result().alert(), AlertState.UNKNOWN);
     Map<String, Object> rule = new LinkedHashMap<>();
     rule.put("type", "alerting");
-    rule.put("name", standing.id());
+    rule.put("name", standing.metadata().labels().getOrDefault("alertname", standing.id()));
     rule.put("query", standing.query().toString());
     rule.put("duration", requireNonNull(standing.query().alert()).forUs() / 1e6);
     rule.put("labels", standing.metadata().labels());
