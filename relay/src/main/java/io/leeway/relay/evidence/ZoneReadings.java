@@ -289,7 +289,10 @@ final class ZoneReadings {
 
     @Override
     public void end(@Nullable Unknown given, int offset, int size, boolean isPlain) {
-      Unknown reason = given == Unknown.NOT_EVALUATED ? inputs().reports.readingsOf(source).whyNotEvaluated() : given;
+      Unknown reason =
+          given == Unknown.NOT_EVALUATED
+              ? inputs().reports.readingsOf(source).whyNotEvaluated()
+              : given;
       if (requireNonNull(column).namesLostGauge(enrolled)) {
         // The agent would say that it has no such series, and so shrink a sum.
         reason = Unknown.INPUT_FAILED;

@@ -44,7 +44,9 @@ final class ExpressionOrders {
     }
     Set<Long> ids = new HashSet<>(held);
     for (EncodedExpression expression : plan.orderedOf(agent.position())) {
-      if (room > 0 && !ids.contains(expression.id()) && !withheld.contains(plan.tokenOf(expression.id()))) {
+      if (room > 0
+          && !ids.contains(expression.id())
+          && !withheld.contains(plan.tokenOf(expression.id()))) {
         room--;
         batch
             .withRoomFor(BYTES_BESIDE_AN_EXPRESSION + expression.length())

@@ -1,7 +1,7 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.expression.RangeFunctions;
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.RangeFunctions;
 import io.leeway.protocol.number.Range;
 import org.jspecify.annotations.Nullable;
 

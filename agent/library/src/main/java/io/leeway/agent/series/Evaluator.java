@@ -1,7 +1,6 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Unknown;
-import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.leeway.model.formula;
 
-import io.leeway.protocol.expression.RangeFunctions;
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.RangeFunctions;
 import io.leeway.protocol.number.Range;
 import java.util.HashMap;
 import java.util.List;
@@ -10,8 +10,8 @@ import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of {@code + - * / %}, or a comparison, between the groups that match. The labels of one operand
- * must include those of the other, and the groups match in those.
+ * One of {@code + - * / %}, or a comparison, between the groups that match. The labels of one
+ * operand must include those of the other, and the groups match in those.
  */
 public record Arithmetic(Operator operator, Formula left, Formula right, List<String> labels)
     implements Formula {

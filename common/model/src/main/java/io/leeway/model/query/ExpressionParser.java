@@ -142,7 +142,9 @@ final class ExpressionParser {
       return refuseSubquery(keepsZero ? reduce.with(Syntax.Zero.KEPT) : reduce);
     }
     if (name.equals("count_values")) {
-      throw new QuerySyntaxException(column, "count_values is not supported: write count by (label) (...), or count(m == VALUE)");
+      throw new QuerySyntaxException(
+          column,
+          "count_values is not supported: write count by (label) (...), or count(m == VALUE)");
     }
     return cursor.seesSymbol("(")
         ? refuseSubquery(call(column, name))

@@ -60,8 +60,8 @@ final class PartialWindows {
 
   /**
    * The count has the term's own expression in it, made empty. A member is then missing from both
-   * or from neither, which a value over the members that reported needs. If that is too much for
-   * an agent, the count has only the one selector, and such a value is given less often.
+   * or from neither, which a value over the members that reported needs. If that is too much for an
+   * agent, the count has only the one selector, and such a value is given less often.
    */
   private static Term countFor(Longest longest) {
     ServerExpression own = longest.term.expression().operands().get(0);

@@ -1,7 +1,7 @@
 package io.leeway.coordinator.admission;
 
-import io.leeway.model.query.Matcher;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Specialiser;
@@ -75,7 +75,8 @@ final class ExpressionLimits {
         someMembersOf(term, roster).forEach(member -> checked.put(member.id(), member));
       }
       for (Member member : checked.values()) {
-        long held = counts.values().stream().filter(one -> anySelects(one.keySet(), member, meter)).count();
+        long held =
+            counts.values().stream().filter(one -> anySelects(one.keySet(), member, meter)).count();
         List<Term> ofMember =
             added.stream().filter(term -> selects(term.selector(), member, meter)).toList();
         long more = countExpressions(ofMember, one -> !isHeld(one, member, meter));

@@ -19,7 +19,13 @@ import java.util.List;
  * @param fillingUntilUs by when the missing members' windows will have filled, or 0 if that is not
  *     all that they lack
  */
-public record Coverage(int members, MissingMembers missing, boolean tolerated, int excluded, int partial, long fillingUntilUs) {
+public record Coverage(
+    int members,
+    MissingMembers missing,
+    boolean tolerated,
+    int excluded,
+    int partial,
+    long fillingUntilUs) {
   static final Coverage NONE = new Coverage(0, MissingMembers.NONE, true, 0);
 
   public Coverage(int members, MissingMembers missing, boolean tolerated, int excluded) {
@@ -47,7 +53,8 @@ public record Coverage(int members, MissingMembers missing, boolean tolerated, i
       excluded += group.excluded;
       partial += group.partial;
     }
-    return new Coverage(members, MissingMembers.ofDisjoint(missing), tolerated, excluded, partial, 0);
+    return new Coverage(
+        members, MissingMembers.ofDisjoint(missing), tolerated, excluded, partial, 0);
   }
 
   /**
@@ -78,7 +85,8 @@ public record Coverage(int members, MissingMembers missing, boolean tolerated, i
    * Marks some missing members of one zone as counted elsewhere. What is tolerated stays as it is.
    */
   Coverage notCounting(Zone zone, BitSet positions) {
-    return new Coverage(members, missing.notCounting(zone, positions), tolerated, excluded, partial, 0);
+    return new Coverage(
+        members, missing.notCounting(zone, positions), tolerated, excluded, partial, 0);
   }
 
   Coverage fillingUntil(long untilUs) {

@@ -1,8 +1,8 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.roster.Positions;
 import java.util.BitSet;
-import io.leeway.coordinator.answer.MissingMembers.Part;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

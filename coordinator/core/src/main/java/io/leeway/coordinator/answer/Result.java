@@ -139,7 +139,12 @@ public record Result(
         ? this
         : withCoverage(
             new Coverage(
-                members(), coverage.missing(), coverage.tolerated(), excluded, coverage.partial(), 0));
+                members(),
+                coverage.missing(),
+                coverage.tolerated(),
+                excluded,
+                coverage.partial(),
+                0));
   }
 
   public Result withCoverage(Coverage other) {

@@ -1,9 +1,9 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.coordinator.answer.FillingWindows;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.FillingWindows;
 import io.leeway.coordinator.membership.PinnedOutZones;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Grouping;

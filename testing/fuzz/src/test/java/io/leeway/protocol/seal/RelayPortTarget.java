@@ -1,6 +1,5 @@
 package io.leeway.protocol.seal;
 
-import io.leeway.protocol.wire.Versions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.fuzz.Target;
@@ -15,6 +14,7 @@ import io.leeway.protocol.keyed.Decoded;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import io.leeway.relay.expression.AgentExpressions;

@@ -82,7 +82,10 @@ final class RandomPromql {
     String operand = random.of(0.5) ? ofEachServer(depth - 1) : withOpenLabels(depth - 1);
     List<String> on = labels();
     return switch (random.count(0, 9)) {
-      case 0 -> random.of(0.7) ? ofEachValue(withOpenLabels(depth - 1)) : join(anything(depth - 1), " %", number());
+      case 0 ->
+          random.of(0.7)
+              ? ofEachValue(withOpenLabels(depth - 1))
+              : join(anything(depth - 1), " %", number());
       case 1 -> aggregate(pick(without, list(" by", on)), withOpenLabels(depth - 1));
       case 2, 3 -> manyToOne(operand, on, overServers(depth - 1, on));
       case 4 -> join(operand, setOperator() + anyMatching(on), anything(depth - 1));

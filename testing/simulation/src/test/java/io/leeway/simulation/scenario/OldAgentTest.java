@@ -85,7 +85,10 @@ class OldAgentTest {
   @Test
   void oneOfVersion8CountsInWhatItCanHoldAndIsOutdatedInTheRest() {
     old.kill();
-    fleet.world.network().corrupt(old, sent -> List.of(sent instanceof Hello hello ? ofVersion(8, hello) : sent));
+    fleet
+        .world
+        .network()
+        .corrupt(old, sent -> List.of(sent instanceof Hello hello ? ofVersion(8, hello) : sent));
     old.start();
     for (int n = 0; n < 256; n++) {
       fleet.put("q" + n, "sum(queue * %d) within 1".formatted(n));

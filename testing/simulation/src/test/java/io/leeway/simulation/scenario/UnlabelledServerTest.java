@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.relay.evidence.Columns;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,8 +11,8 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
-import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.number.Range;
+import io.leeway.relay.evidence.Columns;
 import io.leeway.simulation.world.SourceHost;
 import java.util.HashMap;
 import java.util.Map;

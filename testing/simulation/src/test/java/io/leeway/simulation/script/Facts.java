@@ -1,6 +1,5 @@
 package io.leeway.simulation.script;
 
-import io.leeway.simulation.world.World;
 import static java.lang.Double.parseDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.protocol.number.Range;
+import io.leeway.simulation.world.World;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,7 +61,9 @@ final class Facts {
       case "members" -> result.members() == Integer.parseInt(words[1]);
       case "excluded" -> result.coverage().excluded() == Integer.parseInt(words[1]);
       case "partial" -> result.coverage().partial() == Integer.parseInt(words[1]);
-      case "filled" -> (result.coverage().fillingUntilUs() - World.START_US) / 1_000_000 == Long.parseLong(words[2]);
+      case "filled" ->
+          (result.coverage().fillingUntilUs() - World.START_US) / 1_000_000
+              == Long.parseLong(words[2]);
       case "missing" ->
           result.missing() == rest.size() && result.missingSources().containsAll(rest);
       case "groups" -> answer.groups().size() == Integer.parseInt(words[1]);
