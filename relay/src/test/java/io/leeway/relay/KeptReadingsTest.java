@@ -22,6 +22,7 @@ import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.SourceReport;
 import io.leeway.relay.expression.AgentExpressions;
@@ -48,7 +49,7 @@ class KeptReadingsTest {
   private final SourceTable sourceTable = new SourceTable();
   private final ReadingsEncoder encoder = new ReadingsEncoder();
   private final List<Readings> kept = new ArrayList<>();
-  private AgentExpressions agent = new AgentExpressions(false);
+  private AgentExpressions agent = new AgentExpressions(Versions.CURRENT);
 
   KeptReadingsTest() {
     Assignment assignment =
@@ -76,7 +77,7 @@ class KeptReadingsTest {
   @ValueSource(booleans = {false, true})
   void anAgentCannotHaveAnEditionOfItsDictionariesKeptForEveryInstant(boolean restarts) {
     for (int instantUs = 1; instantUs <= INSTANTS; instantUs++) {
-      agent = restarts ? new AgentExpressions(false) : agent;
+      agent = restarts ? new AgentExpressions(Versions.CURRENT) : agent;
       encoder.startAgain();
       pollAndReport(instantUs);
     }
