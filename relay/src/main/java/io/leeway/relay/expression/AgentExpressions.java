@@ -5,6 +5,7 @@ import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.time.ReportTimes;
+import io.leeway.protocol.wire.Versions;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -13,10 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What one run of an agent has reported of its server expressions. It outlasts sessions. */
 public final class AgentExpressions {
+  private static final int MOST_OF_EARLIER_VERSIONS = 256;
 
   private final ReadingsDecoder decoder = new ReadingsDecoder();
 
-  private final boolean isOldAgent;
+  private final int version;
   private Readings latest = Readings.NONE;
   private long nextOrderAtUs = Long.MIN_VALUE;
 
@@ -28,13 +30,27 @@ public final class AgentExpressions {
 
   private long restoreAtUs;
 
-  /** An agent of an earlier protocol version is given no expressions, and believed in none. */
-  public AgentExpressions(boolean isOldAgent) {
-    this.isOldAgent = isOldAgent;
+  /** Takes the protocol version of the agent. */
+  public AgentExpressions(int version) {
+    this.version = version;
   }
 
-  public boolean isOldAgent() {
-    return isOldAgent;
+  public int version() {
+    return version;
+  }
+
+  /** Such an agent is given no expressions, and believed in none. */
+  boolean isOldAgent() {
+    return version < Versions.OLDEST_AGENT_WITH_SERIES;
+  }
+
+  /** Returns how many expressions the agent can hold. */
+  int capacity() {
+    return lacksSomeExpressions() ? MOST_OF_EARLIER_VERSIONS : EncodedReadings.MAX_EXPRESSIONS;
+  }
+
+  private boolean lacksSomeExpressions() {
+    return version < Versions.OLDEST_AGENT_WITH_ALL_EXPRESSIONS;
   }
 
   /** Whether a later report has made this one unreadable. */
@@ -45,13 +61,16 @@ public final class AgentExpressions {
 
   /** Returns a report's readings, or null if they use names from a report that was lost. */
   public @Nullable Readings accept(Report report) {
-    if (isOldAgent) {
+    if (isOldAgent()) {
       return Readings.OF_OLD_AGENT;
     }
     EncodedReadings encoded = report.expressions();
     Readings readings = encoded == null ? Readings.NONE : decoder.accept(encoded);
     if (encoded != null && readings != null && !withheldTokens.isEmpty()) {
       readings.markCutShort();
+    }
+    if (encoded != null && readings != null && lacksSomeExpressions()) {
+      readings.markOutdated();
     }
     latest = readings == null ? latest : readings;
     return readings;

@@ -89,6 +89,7 @@ public final class ReadingsDecoder {
     private char[] ends = NO_ENDS;
 
     private boolean isCutShort;
+    private boolean isOutdated;
 
     private Readings(Bytes body, Edition edition) {
       this.body = body;
@@ -125,6 +126,16 @@ public final class ReadingsDecoder {
     /** Notes that the agent was not asked for some expressions, for lack of room. */
     public void markCutShort() {
       isCutShort = true;
+    }
+
+    /** Notes that the agent is of a version that will never evaluate some expressions. */
+    public void markOutdated() {
+      isOutdated = true;
+    }
+
+    /** Returns the reason to give for an expression that the agent has not evaluated. */
+    public Unknown whyNotEvaluated() {
+      return isOutdated ? Unknown.AGENT_OUTDATED : Unknown.NOT_EVALUATED;
     }
 
     /** Returns whether lack of room is why they may lack an expression. */
