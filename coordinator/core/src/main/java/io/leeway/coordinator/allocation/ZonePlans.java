@@ -18,7 +18,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.PlanningTimes;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,11 +53,13 @@ public final class ZonePlans implements SubjectNumbers {
   private final TermRegistry registry;
   private final Context context;
   private final Map<Integer, ZonePlan> byZone = new TreeMap<>();
+  private final TermSubjects ofTerms = new TermSubjects();
   private final BitSet zones = new BitSet();
   private boolean hasNewSessions;
+  private boolean hasEndedSessions;
   private long zonesGained;
-  private long additions;
   private long addedVersion;
+  private long addedSerial;
   private Set<Expression> lookingBack = Set.of();
   private long lookingBackVersion;
   private long addAtUs = Long.MIN_VALUE;
@@ -122,6 +124,7 @@ public final class ZonePlans implements SubjectNumbers {
   void noteEndedSessions() {
     Map<Integer, RelaySession> sessions = context.relaySessions();
     byZone.forEach((number, zone) -> zones.set(number, sessions.get(number) == zone.session()));
+    hasEndedSessions = zones.cardinality() < byZone.size();
   }
 
   public List<ZonePlan> all() {
@@ -133,25 +136,16 @@ public final class ZonePlans implements SubjectNumbers {
     return zonesGained;
   }
 
-  /** Returns how many times terms have been added to sessions. */
-  long additions() {
-    return additions;
+  TermSubjects ofTerms() {
+    return ofTerms;
   }
 
-  boolean hasSubjectsOf(LiveTerm term, Roster roster) {
+  /** Returns a term's subjects in the sessions that have not ended. */
+  List<PlannedSubject> subjectsOf(LiveTerm term) {
     context.progress().onStep();
-    return term.resolveMembers(roster).slicesIn(zones).stream()
-        .anyMatch(slice -> subjectOf(term, slice) != null);
-  }
-
-  /** Returns a term's subjects in this coordinator's zones. */
-  List<PlannedSubject> subjectsOf(LiveTerm term, Roster roster) {
-    List<PlannedSubject> subjects = new ArrayList<>();
-    for (Slice slice : term.resolveMembers(roster).slicesIn(zones)) {
-      PlannedSubject subject = subjectOf(term, slice);
-      if (subject != null) {
-        subjects.add(subject);
-      }
+    List<PlannedSubject> subjects = new ArrayList<>(ofTerms.of(term));
+    if (hasEndedSessions) {
+      subjects.removeIf(subject -> !zones.get(subject.zone().zone().number()));
     }
     return subjects;
   }
@@ -176,61 +170,81 @@ public final class ZonePlans implements SubjectNumbers {
     return lookingBack;
   }
 
-  private @Nullable PlannedSubject subjectOf(LiveTerm term, Slice slice) {
-    return requireNonNull(byZone.get(slice.zone().number())).subjectOf(term);
-  }
-
   /** Follows the zones that have changed, and adds the terms that any session lacks. */
   private void catchUp() {
-    Map<Integer, ZonePlan> earlier = new HashMap<>(byZone);
-    BitSet newZones = adoptSessions();
+    Map<Integer, RelaySession> sessions = context.relaySessions();
     Roster roster = context.rosterInFocus();
-    for (ZonePlan zone : byZone.values()) {
-      if (zone.zone() != zone.session().zone()) {
-        reassign(zone, roster);
+    hasNewSessions = false;
+    for (int number : List.copyOf(byZone.keySet())) {
+      if (!sessions.containsKey(number)) {
+        requireNonNull(byZone.remove(number)).end();
       }
     }
-    if (!newZones.isEmpty() || registry.version() != addedVersion) {
-      earlier.keySet().removeIf(number -> !newZones.get(number));
-      addTerms(roster, newZones, earlier);
-    }
+    zones.clear();
+    sessions.forEach(
+        (number, session) -> {
+          zones.set(number);
+          ZonePlan zone = planOf(session);
+          if (zone == null) {
+            adopt(session, roster);
+          } else if (zone.zone() != session.zone()) {
+            reassign(zone, roster);
+          }
+        });
+    addNewTerms(roster);
     // A warmup ends only now, when the subjects that take over its expression have been added.
     byZone.values().forEach(zone -> zone.planWarmups(this::queriesLookingBack));
   }
 
-  /** Takes, for each new zone that has one, the plan of its last session. */
-  private void addTerms(Roster roster, BitSet newZones, Map<Integer, ZonePlan> earlier) {
-    for (LiveTerm term : registry.terms()) {
-      BitSet toAdd = term.serial() > addedVersion ? zones : newZones;
-      if (!toAdd.isEmpty() && term.existsIn(roster)) {
-        for (Slice slice : term.resolveMembers(roster).slicesIn(toAdd)) {
+  /** Gives a new session the terms that the others have, with the rules of its zone's last one. */
+  private void adopt(RelaySession session, Roster roster) {
+    ZonePlan zone = new ZonePlan(session, ofTerms);
+    Zone next = session.zone();
+    ZonePlan last = byZone.put(next.number(), zone);
+    membersChangedBetween(Zone.empty(next.number(), next.name()), next, roster)
+        .forEach(
+            (term, sources) -> zone.add(term, sources, last == null ? null : last.subjectOf(term)));
+    if (last == null) {
+      zonesGained++;
+    } else {
+      last.end();
+    }
+  }
+
+  private void addNewTerms(Roster roster) {
+    for (LiveTerm term : registry.index().addedSince(addedSerial)) {
+      if (term.existsIn(roster)) {
+        for (Slice slice : term.resolveMembers(roster).slicesIn(zones)) {
           ZonePlan zone = requireNonNull(byZone.get(slice.zone().number()));
-          ZonePlan last = earlier.get(slice.zone().number());
-          zone.add(
-              term,
-              membersOf(term, zone.zone(), roster),
-              last == null ? null : last.subjectOf(term));
+          zone.add(term, membersOf(term, zone.zone(), roster), null);
         }
         context.progress().onStep();
       }
     }
+    addedSerial = registry.index().lastSerial();
     addedVersion = registry.version();
-    additions++;
   }
 
   /** Looks only at the terms that select a server which has come, gone or changed. */
-  private void reassign(ZonePlan zone, Roster roster) {
-    Zone next = zone.session().zone();
+  private Map<LiveTerm, Positions> membersChangedBetween(Zone before, Zone next, Roster roster) {
+    List<LiveTerm> changed = registry.index().changedBetween(before, next, roster);
+    changed.sort(Comparator.comparingLong(LiveTerm::serial));
     Map<LiveTerm, Positions> members = new LinkedHashMap<>();
-    for (LiveTerm term : registry.termsChangedBetween(zone.zone(), next)) {
-      if (term.existsIn(roster)) {
+    for (LiveTerm term : changed) {
+      if (term.serial() <= addedSerial && term.existsIn(roster)) {
         members.put(term, membersOf(term, next, roster));
+        context.progress().onStep();
       }
     }
+    return members;
+  }
+
+  private void reassign(ZonePlan zone, Roster roster) {
+    Map<LiveTerm, Positions> members =
+        membersChangedBetween(zone.zone(), zone.session().zone(), roster);
     send(zone);
     zone.reassign(members);
     send(zone);
-    additions++;
   }
 
   private static Positions membersOf(LiveTerm term, Zone zone, Roster roster) {
@@ -239,23 +253,5 @@ public final class ZonePlans implements SubjectNumbers {
     }
     Slice slice = term.resolveMembers(roster).slice(zone.number());
     return slice == null ? Positions.NONE : slice.positions();
-  }
-
-  /** Returns the zones whose sessions are new. */
-  private BitSet adoptSessions() {
-    Map<Integer, RelaySession> sessions = context.relaySessions();
-    BitSet newZones = new BitSet();
-    byZone.keySet().retainAll(sessions.keySet());
-    zones.clear();
-    sessions.forEach(
-        (number, session) -> {
-          zones.set(number);
-          if (planOf(session) == null) {
-            zonesGained += byZone.put(number, new ZonePlan(session)) == null ? 1 : 0;
-            newZones.set(number);
-          }
-        });
-    hasNewSessions = false;
-    return newZones;
   }
 }

@@ -5,21 +5,19 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.admission.TimeBudget;
+import io.leeway.coordinator.evidence.TermIndex;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
-import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
-import io.leeway.model.roster.Zone;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,7 +37,7 @@ public final class TermRegistry {
   private final Map<String, LiveQuery> queries = new LinkedHashMap<>();
   private final List<@Nullable LiveQuery> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
-  private final Map<MemberSetCache, List<LiveTerm>> byMembership = new IdentityHashMap<>();
+  private final TermIndex<LiveTerm> index;
   private final Set<LiveQuery> grouped = new LinkedHashSet<>();
   private final SortedMap<String, StandingQuery> frequent = new TreeMap<>();
 
@@ -49,6 +47,7 @@ public final class TermRegistry {
   private final QueryBudget budget;
   private final RosterScanner scanner;
   private long version;
+  private long groupChanges;
   private boolean isShared;
 
   /** Those that are too slow to answer here, and keep their terms for the peers' sake. */
@@ -57,6 +56,7 @@ public final class TermRegistry {
   public TermRegistry(QueryBudget budget, RosterScanner scanner) {
     this.scanner = scanner;
     this.budget = budget;
+    this.index = new TermIndex<>(scanner);
   }
 
   public RosterScanner scanner() {
@@ -72,12 +72,8 @@ public final class TermRegistry {
     return byKey.get(key);
   }
 
-  /** Returns the terms whose members may differ between two versions of a zone. */
-  public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) {
-    return scanner.touchedBetween(before, after).stream()
-        .flatMap(membership -> byMembership.getOrDefault(membership, List.of()).stream())
-        .sorted(Comparator.comparingLong(LiveTerm::serial))
-        .toList();
+  public TermIndex<LiveTerm> index() {
+    return index;
   }
 
   /** Those of all the queries. Not to be changed. */
@@ -129,6 +125,11 @@ public final class TermRegistry {
   /** Rises with every change. */
   public long version() {
     return version;
+  }
+
+  /** Returns a number that rises whenever a query takes up a term or gives one up. */
+  public long groupChanges() {
+    return groupChanges;
   }
 
   /** Makes sure that there is a term for each group that has members in this roster. */
@@ -213,16 +214,17 @@ public final class TermRegistry {
   }
 
   LiveTerm open(Term term) {
+    groupChanges++;
     return terms.computeIfAbsent(term, this::create);
   }
 
   void release(LiveTerm term, LiveGroup user) {
+    groupChanges++;
     term.leave(user);
     if (term.groups().isEmpty()) {
       terms.remove(term.term());
       byKey.remove(term.key());
-      byMembership.computeIfPresent(
-          term.membership(), (same, users) -> users.remove(term) && users.isEmpty() ? null : users);
+      index.remove(term);
       scanner.release(term.membership());
       version++;
     }
@@ -265,10 +267,10 @@ public final class TermRegistry {
   }
 
   private LiveTerm create(Term term) {
-    MemberSetCache membership = scanner.retain(term.selector());
-    LiveTerm live = new LiveTerm(term, ++version, membership);
+    LiveTerm live = new LiveTerm(term, scanner.retain(term.selector()));
     byKey.put(live.key(), live);
-    byMembership.computeIfAbsent(membership, first -> new ArrayList<>(1)).add(live);
+    index.add(live);
+    version++;
     return live;
   }
 }
