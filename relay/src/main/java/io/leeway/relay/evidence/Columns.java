@@ -43,9 +43,6 @@ public final class Columns {
   /** Stands for a column that there is not. */
   static final int NONE = -1;
 
-  /** A server is given at most so many expressions because it lacks a gauge or a label. */
-  public static final int MAX_DEFERRED = 256;
-
   /** The columns that some sources of a subject are read from, as in a {@link Variant}. */
   record Choice(Positions sources, int column, boolean standsForGauge, int countColumn) {}
 
@@ -378,8 +375,7 @@ public final class Columns {
    * then gets the expressions with the rarest screens, since a crowd is likely to be screened out.
    */
   private void orderDeferred(int source, BitSet deferred, @Nullable Columns earlier) {
-    int most = Math.min(countOrderedOf(source) + MAX_DEFERRED, mostPerSource);
-    if (countOrderedOf(source) + deferred.cardinality() <= most) {
+    if (countOrderedOf(source) + deferred.cardinality() <= mostPerSource) {
       deferred.stream().forEach(index -> order(source, index));
       return;
     }
@@ -393,7 +389,6 @@ public final class Columns {
     deferred.stream()
         .boxed()
         .sorted(Comparator.comparing(index -> sharers.getOrDefault(columns.get(index).screen(), 1)))
-        .takeWhile(index -> countOrderedOf(source) < most)
         .forEach(index -> order(source, index));
   }
 

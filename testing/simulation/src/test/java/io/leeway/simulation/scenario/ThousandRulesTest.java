@@ -17,8 +17,8 @@ class ThousandRulesTest {
 
   private static final List<String> FORMS =
       List.of(
-          "m# / size# > 0.9",
-          "rate(m#[5m]) > 1",
+          "m#{job='db'} / size#{job='db'} > 0.9",
+          "rate(m#{job=~'web.*'}[5m]) > 1",
           "sum by (job) (rate(m#{code='500'}[5m])) / sum by (job) (rate(m#[5m])) > 0.1",
           "histogram_quantile(0.99, sum by (le) (rate(m#_bucket[5m]))) > 1",
           "max_over_time(m#[1h]) == 0");

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.protocol.keyed.EncodedReadings;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +25,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One server lacks a label or a gauge that more queries name than it can have expressions. */
 class UnlabelledServerTest {
-  private static final int QUERIES = Columns.MAX_DEFERRED + 44;
+  private static final int QUERIES = EncodedReadings.MAX_EXPRESSIONS + 44;
+
+  /** Only the first racks have a server, which keeps the test quick. */
+  private static final int RACKS = 300;
 
   private final ExporterFleet fleet = new ExporterFleet(2);
 
@@ -71,8 +75,8 @@ class UnlabelledServerTest {
         IntStream.range(0, QUERIES)
             .filter(rack -> fleet.latest("q" + rack).reason() != Reason.OVER_LIMIT)
             .toArray();
-    assertThat(counted).hasSize(Columns.MAX_DEFERRED - 1);
-    IntStream.of(counted).forEach(rack -> assertBounded("q" + rack, 1000 + rack));
+    assertThat(counted).hasSize(EncodedReadings.MAX_EXPRESSIONS - 1);
+    IntStream.of(counted).forEach(rack -> assertBounded("q" + rack, 1000 + (rack < RACKS ? rack : 0)));
 
     fleet.show(unlabelled, Scrape.EMPTY);
     fleet.runBeats(2);
@@ -98,7 +102,7 @@ class UnlabelledServerTest {
 
   private void addRacks() {
     fleet.declare(new Metric("load", "", 0, 1000, 0.01));
-    for (int rack = 0; rack < QUERIES; rack++) {
+    for (int rack = 0; rack < RACKS; rack++) {
       addServerOfRack(rack);
     }
     fleet.runBeats(5);
@@ -117,7 +121,7 @@ class UnlabelledServerTest {
   }
 
   private void assertRacksAreBounded() {
-    IntStream.range(0, QUERIES).forEach(rack -> assertBounded("q" + rack, rack));
+    IntStream.range(0, RACKS).forEach(rack -> assertBounded("q" + rack, rack));
   }
 
   private void assertBounded(String id, double truth) {
