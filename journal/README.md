@@ -83,6 +83,8 @@ These explain today's design.
 | [two-readings](two-readings.md) | A window's interval holds both readings of a counter that appears or slips, and of the scaling of `increase`. Samples keep their own timestamps. |
 | [one-doubt-for-a-page](one-doubt-for-a-page.md) | Agents cancel the doubt about a reading's time, and report the differences that ties and high quantiles need. |
 | [empty-and-nan](empty-and-nan.md) | A count of none decides no comparison, and a NaN travels beyond all numbers. |
+| [open-labels](open-labels.md) | Labels that a query does not name are packed into one key, so `without` and matching across servers need nothing of relays. |
+| [partial-windows](partial-windows.md) | A relay tells an agent that its id is new, and one more term counts the partial members. |
 | [promql-fuzzer](promql-fuzzer.md) | Random queries are compared with a real Prometheus, and what differed was mended, refused or listed. |
 
 ## Time and long links

@@ -224,7 +224,8 @@ final class ExpressionParser {
     Duration window = Duration.ZERO;
     if (cursor.takeSymbol("[")) {
       window = cursor.duration();
-      if (cursor.seesSymbol(":")) {
+      // A subquery of a selector that gives no step reads each sample, as its window does.
+      if (cursor.takeSymbol(":") && !cursor.seesSymbol("]")) {
         throw subqueryRefusal();
       }
       cursor.expectSymbol("]");

@@ -53,6 +53,7 @@ class QueryTest {
       count(m > 5) > 2 for 1.5s within 1       | count(m > 5) > 2 for 1500ms within 1
           sum(m) within 1 tolerate 3 every 1s      | sum(m) within 1 tolerate 3 missing every 1000ms
           max(m) > 0 tolerate 2 or 0.50% missing   | max(m) > 0 within 5% tolerate 0.5% or 2 missing
+      rate(a[5m:]) > 0                         | rate(a[5m]) > 0 within 5%
       a unless b for 0m                        | a unless b for 0s within 5%
       a > 0 for 0m keep_firing_for 1m          | a > 0 keep_firing_for 60s within 5%
       a > 0 allow no series, partial windows   | a > 0 within 5% allow partial windows, no series

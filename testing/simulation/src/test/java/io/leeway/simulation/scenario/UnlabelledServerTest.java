@@ -27,16 +27,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UnlabelledServerTest {
   private static final int QUERIES = EncodedReadings.MAX_EXPRESSIONS + 44;
 
-  /** Only the first racks have a server, which keeps the test quick. */
+  /** Only the first racks have a server. The queries list two values, so that they share no term. */
   private static final int RACKS = 300;
 
-  private final ExporterFleet fleet = new ExporterFleet(2);
+  /** Several coordinators would share out so many queries, and each answer only some. */
+  private final ExporterFleet fleet = new ExporterFleet(1);
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "sum(load{rack='r%d'})",
-        "sum(requests{rack='r%d'})",
+        "sum(requests{rack=~'r%d|none'})",
         "max(avg_over_time(requests{rack=~'r%d|none'}[4s]))"
       })
   void itWidensNoQueryOfOtherServers(String text) {
@@ -61,15 +62,13 @@ class UnlabelledServerTest {
   void itCountsOrIsMissingWhileItsSeriesHaveTheLabel() {
     addRacks();
     for (int rack = 0; rack < QUERIES; rack++) {
-      put("q" + rack, "sum(requests{rack='r%d'}) within 0.1".formatted(rack));
+      put("q" + rack, "sum(requests{rack=~'r%d|none'}) within 0.1".formatted(rack));
     }
     SourceHost unlabelled = fleet.addServer("new", "a");
     fleet.runBeats(6);
     assertRacksAreBounded();
 
-    Map<String, Double> byRack = new HashMap<>();
-    IntStream.range(0, QUERIES).forEach(rack -> byRack.put("r" + rack, 1000.0));
-    fleet.show(unlabelled, "requests", "rack", byRack);
+    fleet.show(unlabelled, "requests", "rack", Map.of("none", 1000.0));
     fleet.runBeats(1);
     int[] counted =
         IntStream.range(0, QUERIES)
