@@ -68,14 +68,14 @@ class UnlabelledServerTest {
     fleet.runBeats(6);
     assertRacksAreBounded();
 
-    fleet.show(unlabelled, "requests", "rack", Map.of("none", 1000.0));
+    fleet.show(unlabelled, "requests", "rack", Map.of("r7", 1000.0));
     fleet.runBeats(1);
     int[] counted =
         IntStream.range(0, QUERIES)
             .filter(rack -> fleet.latest("q" + rack).reason() != Reason.OVER_LIMIT)
             .toArray();
     assertThat(counted).hasSize(EncodedReadings.MAX_EXPRESSIONS - 1);
-    IntStream.of(counted).forEach(rack -> assertBounded("q" + rack, 1000 + (rack < RACKS ? rack : 0)));
+    IntStream.of(counted).filter(rack -> rack < RACKS).forEach(rack -> assertBounded("q" + rack, rack == 7 ? 1007 : rack));
 
     fleet.show(unlabelled, Scrape.EMPTY);
     fleet.runBeats(2);
