@@ -1,5 +1,6 @@
 package io.leeway.network;
 
+import java.util.function.LongSupplier;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.time.Clock;
@@ -13,12 +14,12 @@ import java.util.function.Consumer;
  * Reads a socket whose datagrams come in bursts, as a zone's reports do.
  *
  * <p>A lone datagram is handled at once. In a burst the socket is read by a timer instead, since
- * waking for a datagram costs more than handling it. All that are waiting are stamped before any is
- * handled, so the work on one does not make the others seem late.
+ * waking for a datagram costs more than handling it. A datagram is timed by the kernel where that is possible.
+ * Elsewhere all that are waiting are timed before any is handled, so that fewer seem late.
  */
 final class DatagramInbox {
   /** In a burst, this long passes between two reads of the socket. */
-  private static final long REST_US = 2_000;
+  private static final long REST_US = 4_000;
 
   /** After this much work the loop reads its sockets again. */
   private static final long TURN_US = 1_000;
@@ -26,18 +27,21 @@ final class DatagramInbox {
   /** Beyond this, datagrams are left in the socket. */
   private static final int MAX_WAITING = 512;
 
-  /** A datagram, and the monotonic time at which it was read. */
+  /** A datagram, and the monotonic time by which it had arrived. */
   record Arrival(InetSocketAddress from, ByteBuffer bytes, long atUs) {}
 
   private final UdpSocket socket;
   private final MachineRunner runner;
   private final Consumer<Arrival> receiver;
   private final Queue<Arrival> waiting = new ArrayDeque<>();
+  private final LongSupplier stamps;
+  private final ArrivalTimes times = new ArrivalTimes(Clock.SYSTEM);
   private long lastTurnAtUs = Long.MIN_VALUE / 2;
   private boolean isWatched = true;
 
   DatagramInbox(UdpSocket socket, MachineRunner runner, Consumer<Arrival> receiver) {
     this.socket = socket;
+    this.stamps = socket.kernelStamps();
     this.runner = runner;
     this.receiver = receiver;
   }
@@ -57,7 +61,7 @@ final class DatagramInbox {
   private void takeTurn() {
     long nowUs = Clock.SYSTEM.monotonicUs();
     int count = read();
-    boolean isBurst = count > 1 || (count == 1 && nowUs - lastTurnAtUs < REST_US);
+    boolean isBurst = count > 1 || (count == 1 && nowUs - lastTurnAtUs < REST_US / 2);
     lastTurnAtUs = nowUs;
     handleSome();
     boolean awaitsNext = waiting.isEmpty() && !(isBurst && socket.hasLargeBuffer());
@@ -73,14 +77,17 @@ final class DatagramInbox {
 
   /** Returns how many are now waiting. */
   private int read() {
-    socket.read(MAX_WAITING - waiting.size());
+    long nowUs = Clock.SYSTEM.monotonicUs();
+    if (socket.read(MAX_WAITING - waiting.size())) {
+      times.onEmptied(nowUs);
+    }
     return waiting.size();
   }
 
   private void keep(InetSocketAddress from, ByteBuffer reused) {
     byte[] copy = new byte[reused.remaining()];
     reused.get(copy);
-    waiting.add(new Arrival(from, ByteBuffer.wrap(copy), Clock.SYSTEM.monotonicUs()));
+    waiting.add(new Arrival(from, ByteBuffer.wrap(copy), times.arrivalUs(stamps.getAsLong())));
   }
 
   /** Returns how many it handled. */

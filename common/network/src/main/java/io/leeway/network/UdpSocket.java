@@ -1,5 +1,6 @@
 package io.leeway.network;
 
+import java.util.function.LongSupplier;
 import io.leeway.protocol.datagram.Datagram;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.nio.NioIoOps;
@@ -60,6 +61,10 @@ final class UdpSocket {
     return hasLargeBuffer;
   }
 
+  LongSupplier kernelStamps() {
+    return KernelStamps.of(channel);
+  }
+
   int port() {
     return channel.socket().getLocalPort();
   }
@@ -97,15 +102,16 @@ final class UdpSocket {
     }
   }
 
-  /** Delivers up to so many of the datagrams that have arrived. */
-  void read(int most) {
+  /** Delivers up to so many of the datagrams that have arrived, and returns whether those were all. */
+  boolean read(int most) {
     try {
       for (int left = most; left > 0 && channel.isOpen(); left--) {
         if (!(channel.receive(received.clear()) instanceof InetSocketAddress from)) {
-          return;
+          return true;
         }
         receiver.accept(from, received.flip());
       }
+      return false;
     } catch (IOException e) {
       throw new UncheckedIOException("the socket on UDP port " + port() + " has failed", e);
     }

@@ -1,5 +1,8 @@
 package io.leeway.network;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.util.concurrent.Semaphore;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +75,38 @@ class UdpPortTest {
       send(sender, port, "later");
       assertThat(outcomes.poll(30, SECONDS)).isEqualTo("later");
       assertThat(arrivedAtUs.get(BURST)).isGreaterThanOrEqualTo(sentAtUs);
+      runner.stop(port::close);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aDatagramThatWaitsForABusyLoopIsTimedFromItsArrival() throws Exception {
+    try (EventLoops loops = new EventLoops("test", 1, outcomes::add);
+        DatagramSocket sender = new DatagramSocket()) {
+      MachineRunner runner = loops.newRunner();
+      UdpPort port =
+          new UdpPort(new InetSocketAddress("127.0.0.1", 0), null, loops, runner, new Counts());
+      runner.execute(() -> port.start((from, datagram, salt, atUs) -> outcomes.add(atUs), id -> 0));
+      for (int i = 0; i < 10; i++) {
+        send(sender, port, "prompt");
+        assertThat(outcomes.poll(30, SECONDS)).isInstanceOf(Long.class);
+      }
+      Semaphore work = new Semaphore(0);
+      runner.execute(
+          () -> {
+            outcomes.add("busy");
+            work.acquireUninterruptibly();
+          });
+      assertThat(outcomes.poll(30, SECONDS)).isEqualTo("busy");
+
+      long sentAtUs = Clock.SYSTEM.monotonicUs();
+      send(sender, port, "waiting");
+      Thread.sleep(300);
+      long freedAtUs = Clock.SYSTEM.monotonicUs();
+      work.release();
+
+      assertThat((Long) outcomes.poll(30, SECONDS)).isBetween(sentAtUs, freedAtUs - 100_000);
       runner.stop(port::close);
     }
   }

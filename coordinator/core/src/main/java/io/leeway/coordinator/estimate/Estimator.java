@@ -51,9 +51,9 @@ public final class Estimator implements AnswerListener {
   private final Map<String, Answer> putOff = new LinkedHashMap<>();
 
   /** The terms whose own parts may have changed, and those of which any part has. */
-  private final Set<TermEstimate> moved = new LinkedHashSet<>();
+  private Set<TermEstimate> moved = new LinkedHashSet<>();
 
-  private final Set<TermEstimate> changed = new LinkedHashSet<>();
+  private Set<TermEstimate> changed = new LinkedHashSet<>();
 
   /** Whether answers were given since the last poll, so that more are probably about to be. */
   private boolean isAnswering;
@@ -69,7 +69,7 @@ public final class Estimator implements AnswerListener {
 
   public void onMoves(ZonePlan zone, Moves moves, long nowUs) {
     zones
-        .computeIfAbsent(zone, first -> new ZoneMoves(zone, this::estimateOf, moved::add, nowUs))
+        .computeIfAbsent(zone, first -> new ZoneMoves(zone, this::estimateOf, term -> moved.add(term), nowUs))
         .apply(moves, nowUs);
   }
 
@@ -138,8 +138,9 @@ public final class Estimator implements AnswerListener {
     } finally {
       isAnswering = false;
       newAnswers.clear();
-      moved.clear();
-      changed.clear();
+      // To clear a set takes as long as it has ever been large.
+      moved = moved.isEmpty() ? moved : new LinkedHashSet<>();
+      changed = changed.isEmpty() ? changed : new LinkedHashSet<>();
     }
   }
 

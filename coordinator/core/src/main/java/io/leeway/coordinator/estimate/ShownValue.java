@@ -18,6 +18,7 @@ final class ShownValue {
   private final Result result;
   private final Range range;
   private final long beatUs;
+  private final TermEstimate term;
 
   /** An answer for an instant between beats includes a sum's change up to then. */
   private final double changeIncluded;
@@ -31,13 +32,18 @@ final class ShownValue {
     this.result = result;
     this.range = range;
     this.beatUs = beatUs;
+    this.term = term;
     this.changeIncluded = answer.timestampUs() == beatUs ? 0 : term.changeSince(beatUs);
     this.shown = range.middle();
   }
 
+  TermEstimate term() {
+    return term;
+  }
+
   /** Null if what clients have is near enough, or the answer no longer stands. */
-  @Nullable Estimate update(TermEstimate term, long nowUs) {
-    double value = term.isSum() ? sum(term) : term.extremeAfter(range, answer.timestampUs());
+  @Nullable Estimate update(long nowUs) {
+    double value = term.isSum() ? sum() : term.extremeAfter(range, answer.timestampUs());
     boolean isNews = Math.abs(value - shown) > WORTH_TELLING * result.allowedWidth() / 2;
     boolean stands =
         nowUs < answer.expiresUs() && group.query().standing().revision() == answer.revision();
@@ -49,7 +55,7 @@ final class ShownValue {
         answer.query(), group.labels(), nowUs, answer.timestampUs(), answer.expiresUs(), value);
   }
 
-  private double sum(TermEstimate term) {
+  private double sum() {
     boolean isAverage = group.query().standing().query().aggregate() == Aggregate.AVG;
     double change = term.changeSince(beatUs) - changeIncluded;
     return range.middle() + change / (isAverage ? result.members() : 1);

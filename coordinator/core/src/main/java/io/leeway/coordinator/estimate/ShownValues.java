@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * missing, a bare number would hide that.
  */
 final class ShownValues {
-  private final Map<String, Map<LiveGroup, ShownValue>> byQuery = new HashMap<>();
+  private final Map<String, List<ShownValue>> byQuery = new HashMap<>();
   private List<Estimate> news = new ArrayList<>();
 
   /** An answer is some way behind by the time it is given, so an estimate may follow at once. */
@@ -33,7 +33,8 @@ final class ShownValues {
       long nowUs) {
     Map<SortedMap<String, String>, Result> results = new HashMap<>();
     answer.groups().forEach(group -> results.put(group.labels(), group.result()));
-    Map<LiveGroup, ShownValue> values = new HashMap<>(2);
+    forget(answer.query());
+    List<ShownValue> values = new ArrayList<>(1);
     byQuery.put(answer.query(), values);
     for (LiveGroup group : query.groups()) {
       Result result = group.labels().isEmpty() ? answer.result() : results.get(group.labels());
@@ -41,28 +42,26 @@ final class ShownValues {
       TermEstimate term = terms.apply(group.terms().get(0));
       if (result != null && range != null && term != null) {
         ShownValue value = new ShownValue(group, answer, result, range, beatUs, term);
-        values.put(group, value);
-        update(value, term, nowUs);
+        values.add(value);
+        term.shown().add(value);
+        update(value, nowUs);
       }
     }
   }
 
   void onChanged(TermEstimate estimate, long nowUs) {
-    LiveTerm term = estimate.term();
-    for (LiveGroup group : term.groups()) {
-      ShownValue value = byQuery.getOrDefault(group.query().standing().id(), Map.of()).get(group);
-      if (value != null) {
-        update(value, estimate, nowUs);
-      }
-    }
+    estimate.shown().forEach(value -> update(value, nowUs));
   }
 
   void forget(String query) {
-    byQuery.remove(query);
+    List<ShownValue> values = byQuery.remove(query);
+    if (values != null) {
+      values.forEach(value -> value.term().shown().remove(value));
+    }
   }
 
   void forgetAll() {
-    byQuery.clear();
+    List.copyOf(byQuery.keySet()).forEach(this::forget);
   }
 
   List<Estimate> takeNews() {
@@ -71,8 +70,8 @@ final class ShownValues {
     return taken;
   }
 
-  private void update(ShownValue value, TermEstimate term, long nowUs) {
-    Estimate estimate = value.update(term, nowUs);
+  private void update(ShownValue value, long nowUs) {
+    Estimate estimate = value.update(nowUs);
     if (estimate != null) {
       news.add(estimate);
     }

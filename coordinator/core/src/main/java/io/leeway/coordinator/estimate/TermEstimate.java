@@ -1,5 +1,6 @@
 package io.leeway.coordinator.estimate;
 
+import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.frame.PeerMoves.Part;
@@ -31,6 +32,7 @@ final class TermEstimate {
   /** The zone whose extreme is the own part. */
   private @Nullable ZoneMoves leader;
 
+  private final Set<ShownValue> shown = new LinkedHashSet<>(2);
   private @Nullable Target target;
   private Part own;
   private Part shared;
@@ -49,6 +51,11 @@ final class TermEstimate {
   /** A term that is not estimated only keeps what peers send, in case it is estimated soon. */
   boolean isEstimated() {
     return target != null;
+  }
+
+  /** Returns the values of answers that follow it, which {@link ShownValues} keeps. */
+  Set<ShownValue> shown() {
+    return shown;
   }
 
   boolean isSum() {

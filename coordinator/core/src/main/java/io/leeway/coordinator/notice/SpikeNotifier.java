@@ -17,7 +17,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.NoticeTimes;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -29,7 +29,7 @@ public final class SpikeNotifier {
   private final AnswerListener answerListener;
 
   /** The latest notice of each term that has just had one. */
-  private final Map<LiveTerm, Told> told = new HashMap<>();
+  private final Map<LiveTerm, Told> told = new LinkedHashMap<>();
 
   public SpikeNotifier(TermRegistry registry, AnswerListener answerListener) {
     this.registry = registry;

@@ -109,7 +109,7 @@ public final class HttpApi implements AutoCloseable {
   private final Context context = vertx.getOrCreateContext();
   private final Executor loop = task -> context.runOnContext(ignored -> task.run());
   private final ApiClock clock = new ApiClock(Clock.SYSTEM);
-  private final WatchStreams streams = new WatchStreams();
+  private final WatchStreams streams = new WatchStreams(loop);
   private final FreshReads freshReads = new FreshReads(vertx);
   private final History history = new History(HISTORY_BYTES);
   private final QuestionHistory questionHistory = new QuestionHistory(HISTORY_BYTES / 2);

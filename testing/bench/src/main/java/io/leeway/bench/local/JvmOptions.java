@@ -82,6 +82,9 @@ record JvmOptions(int cores) {
     } else if (duty == ProcessRole.RELAYS || duty == ProcessRole.LONE_RELAYS) {
       options.addAll(OF_A_RELAY);
     }
+    if (duty != ProcessRole.CATALOG) {
+      options.add("--add-exports=java.base/sun.nio.ch=ALL-UNNAMED");
+    }
     return options;
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.server.http.watch;
 
+import java.util.concurrent.Executor;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Estimate;
@@ -45,6 +46,12 @@ public final class WatchStreams implements AnswerListener {
   private final Set<WatchStream> unflushed = new HashSet<>();
   private int namedQueries;
   private int queryCount;
+  private final Executor loop;
+  private boolean isFlushQueued;
+
+  public WatchStreams(Executor loop) {
+    this.loop = loop;
+  }
 
   /** Adds a stream. No queries means all. If there is no room, an owner with more may lose some. */
   void add(String owner, WatchStream stream, Set<String> queries) {
@@ -207,7 +214,16 @@ public final class WatchStreams implements AnswerListener {
     unflushed.addAll(watchers);
   }
 
+  /** Writes after the news that is already queued, since a write costs more than its events. */
   private void flush() {
+    if (!isFlushQueued && !unflushed.isEmpty()) {
+      isFlushQueued = true;
+      loop.execute(this::flushNow);
+    }
+  }
+
+  private void flushNow() {
+    isFlushQueued = false;
     unflushed.forEach(WatchStream::flush);
     unflushed.clear();
   }

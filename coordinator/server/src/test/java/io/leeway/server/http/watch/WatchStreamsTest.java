@@ -29,7 +29,7 @@ class WatchStreamsTest {
 
   private final ManualClock time = new ManualClock();
   private final ApiClock clock = new ApiClock(time);
-  private final WatchStreams streams = new WatchStreams();
+  private final WatchStreams streams = new WatchStreams(Runnable::run);
 
   @Test
   void writesABatchOnceWithOnlyWhatIsWatched() {
