@@ -16,7 +16,6 @@ import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.relay.estimate.TrackedSource;
 import io.leeway.relay.evidence.LastHeard;
 import io.leeway.relay.evidence.Lease;
@@ -46,12 +45,12 @@ final class SourceState {
           member,
           member.fingerprint(),
           gauges,
-          new AgentExpressions(hello.version() < Versions.OLDEST_AGENT_WITH_SERIES));
+          new AgentExpressions(hello.version()));
     }
 
     Incarnation withoutExpressions() {
       return new Incarnation(
-          id, member, fingerprint, gauges, new AgentExpressions(expressions.isOldAgent()));
+          id, member, fingerprint, gauges, new AgentExpressions(expressions.version()));
     }
   }
 

@@ -32,9 +32,11 @@ final class ExpressionOrders {
   static List<ExpressionOrder> of(RunningAgent agent, List<Long> held, Columns plan) {
     ExpressionOrders batch = new ExpressionOrders(agent.source(), agent.incarnation());
     IntSet withheld = agent.expressions().withheldTokens();
+    int room = agent.expressions().capacity() - held.size();
     for (Long id : held) {
       if (!plan.isOrderedOf(agent.position(), id) || withheld.contains(plan.tokenOf(id))) {
         batch.withRoomFor(Long.BYTES).dropped().add(id);
+        room++;
       }
     }
     if (batch.orders.isEmpty() && held.size() == plan.countOrderedOf(agent.position())) {
@@ -42,7 +44,10 @@ final class ExpressionOrders {
     }
     Set<Long> ids = new HashSet<>(held);
     for (EncodedExpression expression : plan.orderedOf(agent.position())) {
-      if (!ids.contains(expression.id()) && !withheld.contains(plan.tokenOf(expression.id()))) {
+      if (room > 0
+          && !ids.contains(expression.id())
+          && !withheld.contains(plan.tokenOf(expression.id()))) {
+        room--;
         batch
             .withRoomFor(BYTES_BESIDE_AN_EXPRESSION + expression.length())
             .added()

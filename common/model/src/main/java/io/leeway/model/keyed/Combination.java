@@ -35,12 +35,12 @@ public enum Combination {
   }
 
   /** Returns a number that is lower for a value that is more worth listing. */
-  double placeOf(double lo, double hi) {
+  public double placeOf(double lo, double hi) {
     return direction() < 0 ? lo : -hi;
   }
 
   /** The least that the combination of two values can be, given the least of each. */
-  double lower(double one, double other) {
+  public double lower(double one, double other) {
     if (adds()) {
       return Range.sumAtMost(one, other);
     }
@@ -48,7 +48,7 @@ public enum Combination {
   }
 
   /** The greatest that it can be, given the greatest of each. */
-  double upper(double one, double other) {
+  public double upper(double one, double other) {
     return adds() ? -Range.sumAtMost(-one, -other) : lower(one, other);
   }
 }

@@ -14,6 +14,7 @@ import io.leeway.protocol.keyed.Decoded;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import io.leeway.relay.expression.AgentExpressions;
@@ -135,7 +136,7 @@ public final class RelayPortTarget implements Target {
   /** Does with a report's series what a relay does. */
   private static final class SeriesReader {
     private final Reassembler pieces = new Reassembler();
-    private final AgentExpressions expressions = new AgentExpressions(false);
+    private final AgentExpressions expressions = new AgentExpressions(Versions.CURRENT);
 
     void read(Datagram datagram) {
       Datagram whole = datagram instanceof Fragment piece ? pieces.add(piece, 0) : datagram;

@@ -28,7 +28,7 @@ class OldAgentTest {
     fleet
         .world
         .network()
-        .corrupt(old, sent -> List.of(sent instanceof Hello hello ? ofOldAgent(hello) : sent));
+        .corrupt(old, sent -> List.of(sent instanceof Hello hello ? ofVersion(0, hello) : sent));
     for (SourceHost server : List.of(old, current)) {
       server.set(0, 10);
       fleet.show(server, "queue", "pool", Map.of("a", 3.0));
@@ -83,6 +83,25 @@ class OldAgentTest {
   }
 
   @Test
+  void oneOfVersion8CountsInWhatItCanHoldAndIsOutdatedInTheRest() {
+    old.kill();
+    fleet
+        .world
+        .network()
+        .corrupt(old, sent -> List.of(sent instanceof Hello hello ? ofVersion(8, hello) : sent));
+    old.start();
+    for (int n = 0; n < 256; n++) {
+      fleet.put("q" + n, "sum(queue * %d) within 1".formatted(n));
+    }
+    fleet.runBeats(6);
+    fleet.put("last", "max(queue) within 1");
+    fleet.runBeats(4);
+
+    assertThat(fleet.latest("series").reason()).isNull();
+    assertThat(fleet.latest("last").reason()).isEqualTo(Reason.AGENT_OUTDATED);
+  }
+
+  @Test
   void itsSeriesCountOnceItIsUpgraded() {
     old.kill();
     fleet.world.network().corrupt(old, sent -> List.of(sent));
@@ -98,7 +117,7 @@ class OldAgentTest {
     assertThat(truth).isBetween(range.lo(), range.hi());
   }
 
-  private static Hello ofOldAgent(Hello hello) {
+  private static Hello ofVersion(int version, Hello hello) {
     return new Hello(
         hello.source(),
         hello.incarnation(),
@@ -107,7 +126,7 @@ class OldAgentTest {
         hello.labels(),
         hello.gauges(),
         hello.limits(),
-        0,
+        version,
         true,
         0);
   }
