@@ -42,6 +42,14 @@ That run has not been repeated since, and none has been made at full size.
 
 A replay of `storm` (6,000 sources, seed 12) settled within 1.24 s of each single fault. With a cut of a tenth of the racks added to its surge and crash, it settled 1.64 s after the cut's end.
 
+## A dead server delays only who needs it
+
+In a living fleet of 60,000, six servers die at each beat. While every digest waited 525 ms for them, so did every answer about the whole fleet, which left under 0.3 s of an age of 0.8 s for all the work.
+
+- **Waiting only in zones that lately had a late report,** or only for two or more servers, was not built. Among 4,000 zones one always qualifies, and the slowest zone sets the age.
+- **The wait moved to the answer.** A relay now gives up on a few silent servers when their leases end, at 250 ms, and goes on asking. A coordinator holds an answer until 525 ms only if their absence would make it unusable. A query that tolerates them is answered at once (`BusyRelayTest`).
+- **Many servers that are late together** are still awaited by the relay, as are the last of a zone whose reports are still coming. Otherwise a stall would send each of its groups twice.
+
 ## A region that is cut off
 
 A coordinator that heard neither the catalog, a peer nor half the fleet gave nothing, so as not to contradict the others. But `reported` of an unconfirmed answer promises nothing of the true value, and contradicts nobody.

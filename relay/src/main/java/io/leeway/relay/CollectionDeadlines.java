@@ -1,14 +1,16 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.ReportTimes;
 
 /**
  * The deadlines for collecting one instant's reports, on the monotonic clock.
  *
  * @param firstDigestAtUs a digest is sent by then, even if reports are still arriving
+ * @param leasesEndAtUs a few sources that have not reported by then are probably dead
  * @param giveUpAtUs sources that have not reported by then are no longer waited for
  */
-record CollectionDeadlines(long firstDigestAtUs, long giveUpAtUs) {
+record CollectionDeadlines(long firstDigestAtUs, long leasesEndAtUs, long giveUpAtUs) {
   /**
    * Works out the deadlines.
    *
@@ -25,6 +27,7 @@ record CollectionDeadlines(long firstDigestAtUs, long giveUpAtUs) {
             slotsEndAtUs + ReportTimes.SHORTEST_ASKING_US);
     long firstDigestAtUs = Math.max(startAtUs, expectedAtUs) + ReportTimes.FIRST_DIGEST_US;
     return new CollectionDeadlines(
-        Math.min(firstDigestAtUs, giveUpAtUs - ReportTimes.RETRY_US), giveUpAtUs);
+        Math.min(firstDigestAtUs, giveUpAtUs - ReportTimes.RETRY_US),
+ Math.max(startAtUs + ReportTimes.SPREAD_US, slotsEndAtUs) + Timetable.GRACE_US, giveUpAtUs);
   }
 }

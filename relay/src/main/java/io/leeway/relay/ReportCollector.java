@@ -94,13 +94,14 @@ final class ReportCollector {
   private @Nullable Session session;
   private InstantReports filed;
   private @Nullable InstantDigests digests;
-  private CollectionDeadlines deadlines = new CollectionDeadlines(NEVER, NEVER);
+  private CollectionDeadlines deadlines = new CollectionDeadlines(NEVER, NEVER, NEVER);
   private RetryLimiter retryLimiter = new RetryLimiter();
   private long slotsEndAtUs;
   private OptionalLong mostArrivedAtUs = OptionalLong.empty();
   private long askAtUs = NEVER;
   private long digestAtUs = NEVER;
   private long nextBatchAtUs;
+  private long lastReportAtUs = Long.MIN_VALUE;
   private long giveUpDatingAtUs;
   private @Nullable Begun begun;
 
@@ -195,6 +196,7 @@ final class ReportCollector {
   /** Takes a source's first report for this instant, and whether its lease had run out. */
   void onReport(SourceState source, SourceReport report, boolean isLate, long nowUs) {
     reports.put(source, report);
+    lastReportAtUs = nowUs;
     if (isLate) {
       late.add(source);
     }
@@ -338,8 +340,8 @@ final class ReportCollector {
     state = State.ASKING;
     long nextAtUs = askedAtUs + ReportTimes.retryUs(askedAtUs - slotsEndAtUs);
     if (!awaited.isEmpty()) {
-      boolean isLast = askedAtUs < deadlines.giveUpAtUs() && deadlines.giveUpAtUs() < nextAtUs;
-      askAtUs = isLast ? deadlines.giveUpAtUs() : nextAtUs;
+      boolean isLast = askedAtUs < giveUpAtUs() && giveUpAtUs() < nextAtUs;
+      askAtUs = isLast ? giveUpAtUs() : nextAtUs;
     } else {
       long lastAtUs =
           slotsEndAtUs
@@ -350,9 +352,20 @@ final class ReportCollector {
     }
   }
 
+  /**
+   * Many sources that are late together have probably stalled, and so may one that follows others.
+   * A few that stay silent by themselves must not delay the answers that can do without them.
+   */
+  private long giveUpAtUs() {
+    long quietAtUs = lastReportAtUs + ReportTimes.SHORTEST_ASKING_US;
+    return areManyOverdue()
+        ? deadlines.giveUpAtUs()
+        : Math.min(deadlines.giveUpAtUs(), Math.max(deadlines.leasesEndAtUs(), quietAtUs));
+  }
+
   /** Stops waiting once it is time to give up, but for reports that are being dated again. */
   private void dropExpired(long nowUs) {
-    if (nowUs >= deadlines.giveUpAtUs()) {
+    if (nowUs >= giveUpAtUs()) {
       givenUp.or(awaited);
       awaited.and(nowUs < giveUpDatingAtUs ? setAside : new BitSet());
     }
@@ -402,7 +415,7 @@ final class ReportCollector {
     if (!awaited.isEmpty() || isAnyLeftToAsk()) {
       return Math.max(nextBatchAtUs, deadlines.firstDigestAtUs());
     }
-    return nowUs < deadlines.giveUpAtUs() ? nowUs : Math.max(nextBatchAtUs, nowUs);
+    return nowUs < deadlines.giveUpAtUs() && givenUp.isEmpty() ? nowUs : Math.max(nextBatchAtUs, nowUs);
   }
 
   private void file(int position, long nowUs) {

@@ -101,6 +101,11 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
     return Math.min(LOCAL_DUE_US + slowestPathUs, deadlineUs());
   }
 
+  /** Returns how long after an instant a late report is awaited by an answer that needs it. */
+  public long lateReportUs() {
+    return dueUs() - ReportTimes.RETRY_US;
+  }
+
   /**
    * How long after a beat every query must be answered, for clients to hear before the previous
    * answers expire. Clients are taken to be no farther than the farthest relay or peer.

@@ -261,11 +261,15 @@ public final class ClockSync {
     return doubted;
   }
 
-  /** Whether the latest round trip took much longer on its way out than an earlier one. */
+  /**
+   * Returns whether the latest round trip took much longer on its way out than an earlier one. That
+   * widens no reading that rests on the wall clock, so more is tolerated then.
+   */
   public boolean wasLatestEchoSlow() {
+    long toleratedUs = believesWall() ? ClockTimes.UNSEEN_LAG_US : ClockTimes.SLIGHT_LAG_US;
     return measured != null
         && latestEcho != null
-        && latestEcho.time().latestUs() - measured.time().latestUs() > ClockTimes.SLIGHT_LAG_US;
+        && latestEcho.time().latestUs() - measured.time().latestUs() > toleratedUs;
   }
 
   /** Widens a fix for use on an instant, to allow for each correction that may have followed it. */

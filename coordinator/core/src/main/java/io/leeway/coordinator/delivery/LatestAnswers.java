@@ -119,6 +119,11 @@ public final class LatestAnswers {
     return hasInterval(query) && requireNonNull(latest.get(query.id())).missing() == 0;
   }
 
+  /** Returns whether there is such an answer, and it could be acted on. */
+  public boolean wasUsable(StandingQuery query) {
+    return hasInterval(query) && requireNonNull(latest.get(query.id())).result().actOn() != null;
+  }
+
   /** Returns the latest timestamp of any answer that has been given. */
   public long latestTimestampUs() {
     return latestTimestampUs;
@@ -180,7 +185,9 @@ public final class LatestAnswers {
     }
     // An alert may skip a beat that lacks evidence, so clients are told who was missing then.
     boolean namesTheMissing = last.members() == 0 && answer.missing() > 0;
+    boolean hasFoundAll = last.missing() > 0 && answer.missing() == 0 && answer.members() > 0;
     return answer.revision() > last.revision()
+        || (hasFoundAll && answer.doubts() == last.doubts())
         || answer.doubts() < last.doubts()
         || namesTheMissing;
   }

@@ -62,6 +62,7 @@ public final class QueryEvaluator {
   private Roster roster;
 
   private long narrowAgainAtUs = Long.MAX_VALUE;
+  private long lateReportsAtUs;
   private boolean hasBacklog;
 
   public QueryEvaluator(
@@ -213,6 +214,7 @@ public final class QueryEvaluator {
     }
 
     long dueUs = instantUs + times.dueUs();
+    lateReportsAtUs = now.monotonicAfter(instantUs + times.lateReportUs());
     reconsider(lists.takeReleased(now, dueUs));
     boolean mayAnswer =
         context.trustsClock()
@@ -361,6 +363,9 @@ public final class QueryEvaluator {
       if (!bounded && draft.narrowable() && awaitsARetry(query, pacing)) {
         // The beat may close meanwhile, since the retry has a round of its own.
         narrowAgainAtUs = Math.min(narrowAgainAtUs, pacing.deadlineAtUs());
+      } else if (pacing.nowUs() < lateReportsAtUs && lacksALateReport(standing, draft.answer())) {
+        narrowAgainAtUs = Math.min(narrowAgainAtUs, lateReportsAtUs);
+        queue.markTooWide(query.number());
       } else if (mayWait && !bounded && awaitsAProbe(query, builder, pacing.nowUs())) {
         queue.markHeld(query.number());
       } else if (mayGive(query, draft)) {
@@ -420,6 +425,11 @@ public final class QueryEvaluator {
   private boolean isBadNews(LiveQuery query) {
     return members.isAnyDark(query, roster)
         || (latestAnswers.hadAllMembers(query.standing()) && members.isAnyMissing(query));
+  }
+
+  /** An answer that its missing members make unusable waits a little, in case they are only late. */
+  private boolean lacksALateReport(StandingQuery standing, Answer answer) {
+    return answer.missing() > 0 && answer.result().actOn() == null && latestAnswers.wasUsable(standing);
   }
 
   /** Only a first loss is told unconfirmed. A zone that stays dark is no reason for open ends. */

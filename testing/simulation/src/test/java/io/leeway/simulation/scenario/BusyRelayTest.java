@@ -89,6 +89,23 @@ class BusyRelayTest {
   }
 
   @Test
+  void aDeadServerDelaysOnlyTheAnswersThatCannotDoWithoutIt() {
+    scene.put("tolerant", "sum(load) within 1% tolerate 1 missing");
+    scene.run(4 * BEAT_US);
+
+    scene.scrap("a1");
+
+    List<Told> early = scene.runPastBeat(300_000);
+    assertThat(answersTo("tolerant", early))
+        .isNotEmpty()
+        .allMatch(answer -> answer.missing() == 1 && answer.result().actOn() != null);
+    assertThat(answersTo("all", early)).isEmpty();
+    assertThat(answersTo("all", scene.run(250_000)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.missing() == 1);
+  }
+
+  @Test
   void aReportThatWasHeldUpPastTheLeaseIsNotExcusedByALaterPause() {
     scene.runPastBeat(BEAT_US - 10_000);
     Runnable lift =
