@@ -146,7 +146,9 @@ final class SourceState {
   /** Returns whether the address has changed. */
   boolean locate(InetSocketAddress newAddress) {
     boolean moved = !newAddress.equals(address);
-    address = newAddress;
+    if (moved) {
+      address = newAddress;
+    }
     return moved;
   }
 
@@ -365,13 +367,14 @@ final class SourceState {
 
   /** Names an order's terms. A report that names others shows that the last order was lost. */
   long orderId(Assignment assignment) {
-    return Integer.toUnsignedLong(
+    int terms =
         Objects.hash(
             tracked.rulesHash(),
             assignment.timetable().leaseUs(),
             assignment.spreadUs(),
             counts(),
-            twins.isTwinned(heardAtUs)));
+            twins.isTwinned(heardAtUs));
+    return Integer.toUnsignedLong(terms) | (position < 0 ? Order.SOURCE_IS_NEW : 0);
   }
 
   /**

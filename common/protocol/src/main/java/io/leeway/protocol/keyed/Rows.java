@@ -114,6 +114,15 @@ public final class Rows {
     return counts[3 * cell + 2];
   }
 
+  /** Returns the sum of the {@linkplain Key#length lengths} of a row's keys. */
+  public long lengthOfKeys(int row) {
+    long length = 0;
+    for (int cell = start(row), end = end(row); cell < end; cell++) {
+      length += keys.lengthOf(key(cell));
+    }
+    return length;
+  }
+
   /** Searches a row for a key's cell, and returns the rest if the key is not listed. */
   public int find(int row, int key) {
     for (int cell = start(row); cell < end(row); cell++) {
@@ -151,15 +160,29 @@ public final class Rows {
     nextCell++;
   }
 
-  /** Adds a cell whose value is about to be {@linkplain #set set}. */
-  void addKey(int key) {
-    makeRoom(1);
-    counts[3 * nextCell++] = key;
+  /** Adds so many cells, whose keys and values are about to be set, and returns the first. */
+  int addUnset(int count) {
+    makeRoom(count);
+    nextCell += count;
+    return nextCell - count;
+  }
+
+  void setKey(int cell, int key) {
+    counts[3 * cell] = key;
+  }
+
+  /** Sets a value that {@link #set} would neither refuse nor change. */
+  void setValid(int cell, double lo, double hi, int surely, int possibly) {
+    ends[2 * cell] = lo;
+    ends[2 * cell + 1] = hi;
+    counts[3 * cell + 1] = surely;
+    counts[3 * cell + 2] = possibly;
   }
 
   public void add(Rows from, int cell) {
-    int key = keys.numberOf(from.keys, from.key(cell));
-    add(key, from.lo(cell), from.hi(cell), from.surely(cell), from.possibly(cell));
+    int added = addUnset(1);
+    setKey(added, from.keys == keys ? from.key(cell) : keys.numberOf(from.keys, from.key(cell)));
+    setValid(added, from.lo(cell), from.hi(cell), from.surely(cell), from.possibly(cell));
   }
 
   /**
@@ -172,10 +195,26 @@ public final class Rows {
     }
     KeyedValue.check(lo, hi, surely, possibly);
     // Adding zero turns -0.0 into 0.0.
-    ends[2 * cell] = lo > Double.MAX_VALUE ? Double.MAX_VALUE : lo + 0.0;
-    ends[2 * cell + 1] = hi < -Double.MAX_VALUE ? -Double.MAX_VALUE : hi + 0.0;
-    counts[3 * cell + 1] = surely;
-    counts[3 * cell + 2] = possibly;
+    setValid(
+        cell,
+        lo > Double.MAX_VALUE ? Double.MAX_VALUE : lo + 0.0,
+        hi < -Double.MAX_VALUE ? -Double.MAX_VALUE : hi + 0.0,
+        surely,
+        possibly);
+  }
+
+  /** Gives a cell the value of another, and leaves its key. */
+  public void set(int cell, Rows from, int fromCell) {
+    setValid(
+        cell, from.lo(fromCell), from.hi(fromCell), from.surely(fromCell), from.possibly(fromCell));
+  }
+
+  /**
+   * Drops one of the cells that have been added since the last row. The last of them takes its
+   * place.
+   */
+  public void drop(int cell) {
+    move(this, --nextCell, cell, 1);
   }
 
   /** Makes a row of the cells that were added since the last one. No server has any other key. */
@@ -192,16 +231,18 @@ public final class Rows {
     place(row, listed);
   }
 
-  /** Adds the cells of another row, and closes a row that has the same rest. */
-  public void copy(Rows from, int fromRow, int row) {
-    int first = nextCell;
-    int size = from.size(fromRow);
-    makeRoom(size);
-    move(from, from.start(fromRow), first, size);
-    nextCell += size;
+  /** Adds the listed cells of another row. */
+  public void addAll(Rows from, int fromRow) {
+    int first = addUnset(from.size(fromRow));
+    move(from, from.start(fromRow), first, nextCell - first);
     for (int cell = first; from.keys != keys && cell < nextCell; cell++) {
       counts[3 * cell] = keys.numberOf(from.keys, key(cell));
     }
+  }
+
+  /** Adds the cells of another row, and closes a row that has the same rest. */
+  public void copy(Rows from, int fromRow, int row) {
+    addAll(from, fromRow);
     int rest = from.rest(fromRow);
     close(row, from.lo(rest), from.hi(rest), from.possibly(rest));
   }
@@ -275,8 +316,13 @@ public final class Rows {
   }
 
   private void move(Rows from, int fromCell, int cell, int length) {
-    System.arraycopy(from.ends, 2 * fromCell, ends, 2 * cell, 2 * length);
-    System.arraycopy(from.counts, 3 * fromCell, counts, 3 * cell, 3 * length);
+    if (length == 1) {
+      setKey(cell, from.key(fromCell));
+      set(cell, from, fromCell);
+    } else if (length > 1) {
+      System.arraycopy(from.ends, 2 * fromCell, ends, 2 * cell, 2 * length);
+      System.arraycopy(from.counts, 3 * fromCell, counts, 3 * cell, 3 * length);
+    }
   }
 
   private void makeRoom(int more) {
