@@ -20,5 +20,5 @@ The answer rightly left it out, but the check took any readiness after a retirem
 Seed 3100379 with `--series` failed `WhoCounts` at the same commit, and was a wrong answer. A relay heard a new server 24 ms before a beat, and then slept for 105 ms. Its monotonic clock put the beat before that hello, so the server was left out.
 A digest now lists every run that was heard before the relay knew that the instant had passed (`ShortSleepTest`).
 
-Seed 3100516 with `--large` failed `WhoCounts` at `0ebf0a57`, and the check was wrong. A coordinator that had just started had no link yet to a peer, and gave that peer's zones as silent. One of them had only a joining server, and so no member to be named by.
-No relay of it was reachable from there. The check now takes a zone with no members to be silent in an answer that has other silent zones.
+Seeds 3100516 with `--large` at `0ebf0a57`, and 3101052 with `--series` at `12ef2693`, failed `WhoCounts` alike. A coordinator that had just started had no link to the peer that heard a zone, and left out a server that was joining there. The second answer was bounded.
+We first took the check to be wrong, since no relay of that zone was reachable from there. But the coordinator's other peers knew of the server. They now hand on the lists in force when they greet a peer, and an owner does so for a zone that has no relay.

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import java.util.stream.Stream;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -294,7 +295,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
   }
 
   private List<Frame> greeting(String peer) {
-    return sharing.greeting(peer, rounds.ownPartials(term -> true));
+    List<Frame> published = sharing.greeting(peer, rounds.ownPartials(term -> true));
+    return Stream.concat(rounds.listsInForce(), published.stream()).toList();
   }
 
   private void updateSubscription(TimeFix now) {

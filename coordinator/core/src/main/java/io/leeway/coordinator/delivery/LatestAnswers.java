@@ -124,6 +124,11 @@ public final class LatestAnswers {
     return hasInterval(query) && requireNonNull(latest.get(query.id())).result().actOn() != null;
   }
 
+  /** Returns whether the query has been answered for an instant, or for a later one. */
+  public boolean hasAnswered(StandingQuery query, long instantUs) {
+    return hasInterval(query) && requireNonNull(latest.get(query.id())).timestampUs() >= instantUs;
+  }
+
   /** Returns the latest timestamp of any answer that has been given. */
   public long latestTimestampUs() {
     return latestTimestampUs;
@@ -185,9 +190,7 @@ public final class LatestAnswers {
     }
     // An alert may skip a beat that lacks evidence, so clients are told who was missing then.
     boolean namesTheMissing = last.members() == 0 && answer.missing() > 0;
-    boolean hasFoundAll = last.missing() > 0 && answer.missing() == 0 && answer.members() > 0;
     return answer.revision() > last.revision()
-        || (hasFoundAll && answer.doubts() == last.doubts())
         || answer.doubts() < last.doubts()
         || namesTheMissing;
   }

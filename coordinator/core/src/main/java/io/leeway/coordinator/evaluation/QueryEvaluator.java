@@ -368,7 +368,7 @@ public final class QueryEvaluator {
       } else if (pacing.nowUs() < lateReportsAtUs && lacksALateReport(standing, draft.answer())) {
         narrowAgainAtUs = Math.min(narrowAgainAtUs, lateReportsAtUs);
         queue.markTooWide(query.number());
-      } else if (mayWait && !bounded && awaitsAProbe(query, builder, pacing.nowUs())) {
+      } else if (mayWait && !bounded && !latestAnswers.hasAnswered(standing, instantUs) && awaitsAProbe(query, builder, pacing.nowUs())) {
         queue.markHeld(query.number());
       } else if (mayGive(query, draft)) {
         latestAnswers.offer(draft.answer());

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.membership;
 
+import java.util.BitSet;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
@@ -25,10 +26,14 @@ public final class ZoneLists {
   /** By the zone's number, the latest instant of which it has given a list. */
   private final Map<Integer, Long> latestUs = new HashMap<>();
 
+  /** The zones that were forgotten, and have given no list since. */
+  private final BitSet forgotten = new BitSet();
+
   private long changes;
 
   /** Takes a zone's list for an instant. */
   public void learn(int zone, long instantUs, UndescribedRuns list, Timetable timetable) {
+    forgotten.clear(zone);
     long emptyAtUs = latestUs.getOrDefault(zone, Long.MIN_VALUE);
     latestUs.put(
         zone,
@@ -94,6 +99,11 @@ public final class ZoneLists {
   /** Forgets the lists of a zone that will give no more. */
   public void forget(int zone) {
     changes += byZone.remove(zone) == null ? 0 : 1;
+    forgotten.set(zone);
+  }
+
+  public boolean isForgotten(int zone) {
+    return forgotten.get(zone);
   }
 
   /** Returns a count that grows whenever a list changes. */

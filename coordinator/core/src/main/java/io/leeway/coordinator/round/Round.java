@@ -2,6 +2,7 @@ package io.leeway.coordinator.round;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.stream.Stream;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -211,9 +212,15 @@ final class Round {
   }
 
   void onListOfRuns(ListOfRuns list) {
-    if (!merger.covers(list.zone())) {
+    if (!merger.covers(list.zone()) && !context.zoneLists().isForgotten(list.zone())) {
       learnList(list.zone(), list.runs(), /* isRosterCertain= */ false);
     }
+  }
+
+  /** Returns the lists that are in force, for peers that may not have heard them. */
+  Stream<ListOfRuns> listsInForce() {
+    return context.zoneLists().at(instantUs).entrySet().stream()
+        .map(list -> new ListOfRuns(instantUs, list.getKey(), list.getValue()));
   }
 
   private void shareList(int zone, UndescribedRuns runs) {
@@ -329,6 +336,7 @@ final class Round {
               && !context.relaySessions().containsKey(zone.number()));
     }
     if (!unserved.isEmpty()) {
+      listsInForce().filter(list -> unserved.get(list.zone())).forEach(context::sendToPeers);
       context.sendToPeers(new UnservedZones(instantUs, unserved));
       onUnserved(unserved);
     }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.round;
 
+import java.util.stream.Stream;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -158,6 +159,11 @@ public final class Rounds {
         .map(round -> round.ownPartial(terms))
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** Returns the zones' lists at the open beats, for a peer that may not hear those zones. */
+  public Stream<ListOfRuns> listsInForce() {
+    return rounds.values().stream().filter(Round::isBeat).flatMap(Round::listsInForce);
   }
 
   /** The roster that relays should have: the present beat's until its deadline, then the next's. */

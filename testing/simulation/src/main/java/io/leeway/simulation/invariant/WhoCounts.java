@@ -1,6 +1,5 @@
 package io.leeway.simulation.invariant;
 
-import java.util.HashSet;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
@@ -76,7 +75,7 @@ final class WhoCounts {
       List<Member> members = TrueValue.withMetric(term, roster).toList();
       List<Member> counted =
           members.stream().filter(member -> listsAll && !missing.contains(member.id())).toList();
-      fleet.requiredAt(instantUs, beatUs, zonesOf(counted, roster), silentZonesOf(answer, roster)).stream()
+      fleet.requiredAt(instantUs, beatUs, zonesOf(counted, roster), silentZonesOf(answer)).stream()
           .filter(
               runs ->
                   runs.stream()
@@ -141,16 +140,11 @@ final class WhoCounts {
         .collect(Collectors.toSet());
   }
 
-  /** An answer that lacks some zones has no way to name one that has no members yet. */
-  private static Set<String> silentZonesOf(Answer answer, Roster roster) {
-    Set<String> silent = answer.result().coverage().missing().parts().stream()
+  private static Set<String> silentZonesOf(Answer answer) {
+    return answer.result().coverage().missing().parts().stream()
         .filter(part -> part.reason() == Reason.ZONE_SILENT)
         .map(part -> part.zone().name())
-        .collect(Collectors.toCollection(HashSet::new));
-    if (!silent.isEmpty()) {
-      roster.zones().stream().filter(zone -> zone.size() == 0).map(Zone::name).forEach(silent::add);
-    }
-    return silent;
+        .collect(Collectors.toSet());
   }
 
   private String describe(Member member) {

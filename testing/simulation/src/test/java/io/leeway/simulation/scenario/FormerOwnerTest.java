@@ -4,6 +4,9 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.roster.Member;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
@@ -17,6 +20,23 @@ class FormerOwnerTest {
   private static final String ID = "a3";
 
   private final ScenarioCluster scene = new ScenarioCluster();
+
+  @Test
+  void oneThatRestartsIsToldOfAServerThatOnlyItsPeersRemember() {
+    CoordinatorHost owner = scene.ownerOf("a");
+    scene.runPastBeat(-200_000);
+    Runnable mend = scene.world.log().impair((host, way) -> host == owner, Conditions.CUT);
+    scene.startRun(ID, "a", 1);
+    scene.runPastBeat(300_000);
+    scene.world.relaysOf("a").forEach(Host::kill);
+    owner.kill();
+    mend.run();
+    owner.start();
+    scene.run(4 * BEAT_US);
+
+    assertThat(scene.catalog().rosters().member(ID)).isNull();
+    assertThat(scene.read(owner, "all").members()).isEqualTo(9);
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
