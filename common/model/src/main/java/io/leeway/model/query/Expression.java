@@ -33,6 +33,7 @@ public final class Expression {
   private final List<Formula> parts;
   private final List<String> labelsOfSeries;
   private final boolean hasHistogram;
+  private final long reachUs;
 
   /** The expression as it is split for the members that lack some labels, by those labels. */
   private final Map<List<String>, Expression> byLacked = new HashMap<>(0);
@@ -61,6 +62,11 @@ public final class Expression {
     this.parts = formula.parts().toList();
     this.labelsOfSeries = formula.labels();
     this.hasHistogram = parts.stream().anyMatch(HistogramQuantile.class::isInstance);
+    this.reachUs =
+        partsOfKind(Syntax.Series.class)
+            .mapToLong(series -> 1_000 * series.window().plus(series.offset()).toMillis())
+            .max()
+            .orElse(0);
   }
 
   private Expression(Expression whole, List<Term> narrowed) {
@@ -75,6 +81,7 @@ public final class Expression {
     this.parts = whole.parts;
     this.labelsOfSeries = whole.labelsOfSeries;
     this.hasHistogram = whole.hasHistogram;
+    this.reachUs = whole.reachUs;
   }
 
   /** Returns the expression as it was written. */
@@ -103,6 +110,11 @@ public final class Expression {
 
   public boolean hasHistogram() {
     return hasHistogram;
+  }
+
+  /** Returns how far back its longest window looks, with its offset. */
+  public long reachUs() {
+    return reachUs;
   }
 
   /** Returns the terms, which apart from guards are all of gauges or all of series. */

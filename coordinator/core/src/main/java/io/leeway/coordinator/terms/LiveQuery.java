@@ -3,6 +3,7 @@ package io.leeway.coordinator.terms;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.FillingWindows;
 import io.leeway.coordinator.membership.PinnedOutZones;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Grouping;
@@ -30,6 +31,7 @@ public final class LiveQuery {
   private final TermRegistry registry;
   private final int number;
   private final PinnedOutZones pinnedOut;
+  private final FillingWindows fillingWindows = new FillingWindows();
   private Grouping grouping;
   private final Map<GroupId, LiveGroup> groups = new LinkedHashMap<>();
 
@@ -57,6 +59,10 @@ public final class LiveQuery {
 
   public PinnedOutZones pinnedOut() {
     return pinnedOut;
+  }
+
+  public FillingWindows fillingWindows() {
+    return fillingWindows;
   }
 
   public StandingQuery standing() {
@@ -98,7 +104,7 @@ public final class LiveQuery {
   }
 
   /** Returns whether its groups, or their terms, depend on the roster. */
-  boolean followsRoster() {
+  public boolean followsRoster() {
     return expression().isGrouped() || !expression().picks().isEmpty();
   }
 

@@ -11,8 +11,8 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
-import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.number.Range;
+import io.leeway.relay.evidence.Columns;
 import io.leeway.simulation.world.SourceHost;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One server lacks a label or a gauge that more queries name than it can have expressions. */
 class UnlabelledServerTest {
-  private static final int QUERIES = EncodedReadings.MAX_EXPRESSIONS + 44;
+  private static final int QUERIES = Columns.MAX_DEFERRED + 44;
 
   private final ExporterFleet fleet = new ExporterFleet(2);
 
@@ -71,7 +71,7 @@ class UnlabelledServerTest {
         IntStream.range(0, QUERIES)
             .filter(rack -> fleet.latest("q" + rack).reason() != Reason.OVER_LIMIT)
             .toArray();
-    assertThat(counted).hasSize(EncodedReadings.MAX_EXPRESSIONS - 1);
+    assertThat(counted).hasSize(Columns.MAX_DEFERRED - 1);
     IntStream.of(counted).forEach(rack -> assertBounded("q" + rack, 1000 + rack));
 
     fleet.show(unlabelled, Scrape.EMPTY);

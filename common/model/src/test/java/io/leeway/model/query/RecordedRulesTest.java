@@ -1,0 +1,89 @@
+package io.leeway.model.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecordedRulesTest {
+  private final RecordedRules rules = new RecordedRules();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          a + b                       ; r * 2              ; (a + b) * 2
+          sum by (k) (rate(a[5m]))    ; r{k="x"} offset 1h ; sum by (k) (rate(a{k="x"}[5m] offset 1h))
+          sum by (k) (a)              ; r{j!="x"}          ; sum by (k) (a)
+          sum without (k) (a)         ; r{k!="x", j="y"}   ; sum without (k) (a{j="y"})
+          1 - a / b                   ; r{k="x"}           ; 1 - a{k="x"} / b{k="x"}
+          a / scalar(b)               ; r{k="x"}           ; a{k="x"} / scalar(b)
+          a / ignoring (k) b          ; r{k!="x"}          ; a / ignoring (k) b
+          a * on (i) group_left (k) b ; r{k="x", j="y"}    ; a{j="y"} * on (i) group_left (k) b{k="x"}
+          a * on (i) group_right b    ; r{j="y"}           ; a * on (i) group_right b{j="y"}
+          a unless on (i) b           ; r{k="x"}           ; a{k="x"} unless on (i) b
+          a or vector(0)              ; r{k="x"}           ; a{k="x"}
+          a{j="y"}                    ; rate(r{k="x"}[5m]) ; rate(a{j="y", k="x"}[5m])
+          """)
+  void aReadersTestsMoveOntoTheMetricsThatGiveTheirLabels(
+      String recorded, String reader, String expected) {
+    add("r", recorded, Map.of());
+
+    assertThat(writtenOut(reader)).isEqualTo(Syntax.parse(expected).toString());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          sum(a)                              ; rate(r[5m]) ; subquery
+          topk(3, a)                          ; r{k="x"}    ; cannot be moved
+          label_replace(a, "k", "x", "j", "") ; r{k="x"}    ; cannot be moved
+          a or on (i) b                       ; r{k="x"}    ; cannot be moved
+          absent(a{k="x"}) * 1                ; r{k!="x"}   ; cannot be moved
+          sum(a)                              ; r{k="x"}    ; no series can pass
+          time() - a                          ; r offset 1m ; reads the time
+          r + 1                               ; r           ; recorded from itself
+          """)
+  void whatWouldMeanSomethingElseIsRefused(String recorded, String reader, String reason) {
+    add("r", recorded, Map.of());
+
+    assertThatThrownBy(() -> writtenOut(reader)).hasMessageContaining(reason);
+  }
+
+  @Test
+  void aReaderGetsEachRuleWhoseLabelsItSelects() {
+    add("r", "sum(a)", Map.of("verb", "read"));
+    add("r", "sum(b)", Map.of("verb", "write"));
+    String reads = "label_replace(sum(a), \"verb\", \"read\", \"verb\", \".*\")";
+    String writes = "label_replace(sum(b), \"verb\", \"write\", \"verb\", \".*\")";
+
+    assertThat(writtenOut("r{verb=\"write\"}")).isEqualTo(writes);
+    assertThat(writtenOut("r")).isEqualTo(reads + " or " + writes);
+  }
+
+  @Test
+  @Timeout(20)
+  void rulesThatDoubleAtEachStepAreRefused() {
+    for (int level = 0; level < 60; level++) {
+      add("r" + level, "r%d + r%d".formatted(level + 1, level + 1), Map.of());
+    }
+
+    assertThatThrownBy(() -> writtenOut("r0")).hasMessageContaining("too long");
+  }
+
+  private void add(String name, String expression, Map<String, String> labels) {
+    rules.add(name, expression, new TreeMap<>(labels));
+  }
+
+  private String writtenOut(String reader) {
+    return rules.writtenOut(reader, new TreeMap<>()).toString();
+  }
+}
