@@ -1,7 +1,7 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.ReportTimes;
+import io.leeway.protocol.time.Timetable;
 
 /**
  * The deadlines for collecting one instant's reports, on the monotonic clock.
@@ -28,6 +28,7 @@ record CollectionDeadlines(long firstDigestAtUs, long leasesEndAtUs, long giveUp
     long firstDigestAtUs = Math.max(startAtUs, expectedAtUs) + ReportTimes.FIRST_DIGEST_US;
     return new CollectionDeadlines(
         Math.min(firstDigestAtUs, giveUpAtUs - ReportTimes.RETRY_US),
- Math.max(startAtUs + ReportTimes.SPREAD_US, slotsEndAtUs) + Timetable.GRACE_US, giveUpAtUs);
+        Math.max(startAtUs + ReportTimes.SPREAD_US, slotsEndAtUs) + Timetable.GRACE_US,
+        giveUpAtUs);
   }
 }

@@ -415,7 +415,9 @@ final class ReportCollector {
     if (!awaited.isEmpty() || isAnyLeftToAsk()) {
       return Math.max(nextBatchAtUs, deadlines.firstDigestAtUs());
     }
-    return nowUs < deadlines.giveUpAtUs() && givenUp.isEmpty() ? nowUs : Math.max(nextBatchAtUs, nowUs);
+    return nowUs < deadlines.giveUpAtUs() && givenUp.isEmpty()
+        ? nowUs
+        : Math.max(nextBatchAtUs, nowUs);
   }
 
   private void file(int position, long nowUs) {

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import java.util.stream.Stream;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -69,6 +68,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Owns some zones, allocates their filters, and answers queries. It keeps nothing on disk: what

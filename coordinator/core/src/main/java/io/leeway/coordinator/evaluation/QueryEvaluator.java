@@ -368,7 +368,10 @@ public final class QueryEvaluator {
       } else if (pacing.nowUs() < lateReportsAtUs && lacksALateReport(standing, draft.answer())) {
         narrowAgainAtUs = Math.min(narrowAgainAtUs, lateReportsAtUs);
         queue.markTooWide(query.number());
-      } else if (mayWait && !bounded && !latestAnswers.hasAnswered(standing, instantUs) && awaitsAProbe(query, builder, pacing.nowUs())) {
+      } else if (mayWait
+          && !bounded
+          && !latestAnswers.hasAnswered(standing, instantUs)
+          && awaitsAProbe(query, builder, pacing.nowUs())) {
         queue.markHeld(query.number());
       } else if (mayGive(query, draft)) {
         latestAnswers.offer(draft.answer());
@@ -429,9 +432,13 @@ public final class QueryEvaluator {
         || (latestAnswers.hadAllMembers(query.standing()) && members.isAnyMissing(query));
   }
 
-  /** An answer that its missing members make unusable waits a little, in case they are only late. */
+  /**
+   * An answer that its missing members make unusable waits a little, in case they are only late.
+   */
   private boolean lacksALateReport(StandingQuery standing, Answer answer) {
-    return answer.missing() > 0 && answer.result().actOn() == null && latestAnswers.wasUsable(standing);
+    return answer.missing() > 0
+        && answer.result().actOn() == null
+        && latestAnswers.wasUsable(standing);
   }
 
   /** Only a first loss is told unconfirmed. A zone that stays dark is no reason for open ends. */

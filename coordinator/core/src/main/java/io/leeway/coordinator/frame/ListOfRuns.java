@@ -8,7 +8,8 @@ import io.leeway.protocol.wire.WireWriter;
 
 /**
  * The undescribed runs of a digest that no partial can carry, because its relay had another roster
- * than the beat's. The zone is then silent, but those that its relay hears are still missed. A list that stays in force is handed on like this too.
+ * than the beat's. The zone is then silent, but those that its relay hears are still missed. A list
+ * that stays in force is handed on like this too.
  */
 public record ListOfRuns(long instantUs, int zone, UndescribedRuns runs) implements Frame {
   @Override

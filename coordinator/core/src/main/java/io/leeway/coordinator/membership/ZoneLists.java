@@ -1,8 +1,8 @@
 package io.leeway.coordinator.membership;
 
-import java.util.BitSet;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.time.Timetable;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;

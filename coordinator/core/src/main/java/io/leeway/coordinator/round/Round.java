@@ -2,7 +2,6 @@ package io.leeway.coordinator.round;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.stream.Stream;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -45,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.round;
 
-import java.util.stream.Stream;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -32,6 +31,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The instants that a coordinator is working on: each beat, and those that queries ask for. */
