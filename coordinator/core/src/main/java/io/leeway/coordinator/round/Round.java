@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -215,9 +216,15 @@ final class Round {
   }
 
   void onListOfRuns(ListOfRuns list) {
-    if (!merger.covers(list.zone())) {
+    if (!merger.covers(list.zone()) && !context.zoneLists().isForgotten(list.zone())) {
       learnList(list.zone(), list.runs(), /* isRosterCertain= */ false);
     }
+  }
+
+  /** Returns the lists that are in force, for peers that may not have heard them. */
+  Stream<ListOfRuns> listsInForce() {
+    return context.zoneLists().at(instantUs).entrySet().stream()
+        .map(list -> new ListOfRuns(instantUs, list.getKey(), list.getValue()));
   }
 
   private void shareList(int zone, UndescribedRuns runs) {
@@ -332,6 +339,7 @@ final class Round {
               && !context.relaySessions().containsKey(zone.number()));
     }
     if (!unserved.isEmpty()) {
+      listsInForce().filter(list -> unserved.get(list.zone())).forEach(context::sendToPeers);
       context.sendToPeers(new UnservedZones(instantUs, unserved));
       onUnserved(unserved);
     }
