@@ -1,6 +1,5 @@
 package io.leeway.network;
 
-import java.util.function.LongSupplier;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.time.Clock;
@@ -9,13 +8,15 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Reads a socket whose datagrams come in bursts, as a zone's reports do.
  *
  * <p>A lone datagram is handled at once. In a burst the socket is read by a timer instead, since
- * waking for a datagram costs more than handling it. A datagram is timed by the kernel where that is possible.
- * Elsewhere all that are waiting are timed before any is handled, so that fewer seem late.
+ * waking for a datagram costs more than handling it. A datagram is timed by the kernel where that
+ * is possible. Elsewhere all that are waiting are timed before any is handled, so that fewer seem
+ * late.
  */
 final class DatagramInbox {
   /** In a burst, this long passes between two reads of the socket. */

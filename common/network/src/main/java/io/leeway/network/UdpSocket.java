@@ -1,6 +1,5 @@
 package io.leeway.network;
 
-import java.util.function.LongSupplier;
 import io.leeway.protocol.datagram.Datagram;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.nio.NioIoOps;
@@ -15,6 +14,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,7 +102,9 @@ final class UdpSocket {
     }
   }
 
-  /** Delivers up to so many of the datagrams that have arrived, and returns whether those were all. */
+  /**
+   * Delivers up to so many of the datagrams that have arrived, and returns whether those were all.
+   */
   boolean read(int most) {
     try {
       for (int left = most; left > 0 && channel.isOpen(); left--) {

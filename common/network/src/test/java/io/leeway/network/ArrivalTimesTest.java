@@ -45,7 +45,8 @@ class ArrivalTimesTest {
         times.onEmptied(clock.monotonicUs);
       } else {
         Waiting first = socket.remove();
-        assertThat(times.arrivalUs(first.stampUs())).isBetween(first.arrivedAtUs(), clock.monotonicUs);
+        assertThat(times.arrivalUs(first.stampUs()))
+            .isBetween(first.arrivedAtUs(), clock.monotonicUs);
       }
     }
   }

@@ -69,7 +69,8 @@ public final class Estimator implements AnswerListener {
 
   public void onMoves(ZonePlan zone, Moves moves, long nowUs) {
     zones
-        .computeIfAbsent(zone, first -> new ZoneMoves(zone, this::estimateOf, term -> moved.add(term), nowUs))
+        .computeIfAbsent(
+            zone, first -> new ZoneMoves(zone, this::estimateOf, term -> moved.add(term), nowUs))
         .apply(moves, nowUs);
   }
 

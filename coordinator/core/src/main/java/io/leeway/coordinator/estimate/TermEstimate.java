@@ -1,6 +1,5 @@
 package io.leeway.coordinator.estimate;
 
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.frame.PeerMoves.Part;
@@ -12,6 +11,7 @@ import it.unimi.dsi.fastutil.objects.Object2DoubleLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2DoubleMap;
 import it.unimi.dsi.fastutil.objects.Object2DoubleMaps;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
