@@ -94,12 +94,9 @@ record CatalogChangeRouter(
     syncPlacement();
     // In the order in which they were put, since a server at its limit keeps the older expressions.
     Stream<String> queries =
-        replica.catalog().queries().values().stream()
-            .sorted(Comparator.comparingLong(StandingQuery::revision))
-            .map(StandingQuery::id);
+        replica.catalog().queryIdsByAge().stream();
     return Stream.concat(queries, replica.catalog().questions().keySet().stream())
-        .filter(id -> registry.query(id) == null)
-        .<Runnable>map(id -> () -> syncQuery(id))
+        .<Runnable>map(id -> () -> addIfNew(id))
         .iterator();
   }
 
@@ -108,6 +105,12 @@ record CatalogChangeRouter(
     Zone zone = replica.catalog().rosters().zoneNamed(name);
     if (zone != null && replica.catalog().knownRelays().of(name).isEmpty()) {
       rounds.zoneLists().forget(zone.number());
+    }
+  }
+
+  private void addIfNew(String id) {
+    if (registry.query(id) == null) {
+      syncQuery(id);
     }
   }
 

@@ -98,6 +98,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
   private final Deque<Runnable> fromLog = new ArrayDeque<>();
   private long nowUs;
   private long usPerLook;
+  private OptionalLong realStartNs = OptionalLong.empty();
   private long peerSpokeAtUs;
   private long relaySpokeAtUs;
   private final List<byte[]> entries = new ArrayList<>();
@@ -141,9 +142,11 @@ final class CoordinatorFixture implements Clock, CatalogLog {
             (work, failure) -> failures.add(work));
   }
 
-  /** Returns one whose coordinator has not been polled, and has read nothing of its log. */
+  /** Returns one whose coordinator has not been polled yet, and whose clock runs in real time. */
   static CoordinatorFixture unstarted(long heapBytes) {
-    return new CoordinatorFixture(heapBytes);
+    CoordinatorFixture fixture = new CoordinatorFixture(heapBytes);
+    fixture.realStartNs = OptionalLong.of(System.nanoTime());
+    return fixture;
   }
 
   void submit(Command command) {
@@ -211,6 +214,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
 
   @Override
   public long monotonicUs() {
+    realStartNs.ifPresent(startNs -> nowUs = (System.nanoTime() - startNs) / 1_000);
     nowUs += usPerLook;
     return nowUs;
   }

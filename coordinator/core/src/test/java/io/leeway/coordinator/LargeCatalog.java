@@ -50,10 +50,12 @@ final class LargeCatalog implements CatalogLog, CatalogReplica.Observer {
   private final SplittableRandom random = new SplittableRandom(1);
   private final CatalogReplica replica = new CatalogReplica(this, Clock.SYSTEM, random, this);
   private final LongSummaryStatistics entriesUs = new LongSummaryStatistics();
+  private final LongSummaryStatistics snapshotsUs = new LongSummaryStatistics();
   private final int sources;
   private final long startUs;
   private byte[] lastEntry = {};
   private int servers;
+  private boolean compacts;
 
   LargeCatalog(int sources, long startUs) {
     this.sources = sources;
@@ -68,7 +70,12 @@ final class LargeCatalog implements CatalogLog, CatalogReplica.Observer {
     return replica.scanner();
   }
 
-  /** Returns the time that applying each entry took, with any snapshot that it began. */
+  /** Returns the times of the entries that began a snapshot. */
+  LongSummaryStatistics snapshotsUs() {
+    return snapshotsUs;
+  }
+
+  /** Returns the times of the other entries. */
   LongSummaryStatistics entriesUs() {
     return entriesUs;
   }
@@ -150,7 +157,9 @@ final class LargeCatalog implements CatalogLog, CatalogReplica.Observer {
     String key = command instanceof Command.PutQuery put ? "the key of " + put.id() : "";
     replica.submit(key, command, outcome -> assertThat(outcome.problem()).isEmpty());
     replica.poll(stampUs);
-    entriesUs.accept(timeUs(() -> replica.onEntry(catalog().revision() + 1, lastEntry)));
+    compacts = false;
+    long tookUs = timeUs(() -> replica.onEntry(catalog().revision() + 1, lastEntry));
+    (compacts ? snapshotsUs : entriesUs).accept(tookUs);
   }
 
   @Override
@@ -165,7 +174,9 @@ final class LargeCatalog implements CatalogLog, CatalogReplica.Observer {
   public void compact(long index, byte[] snapshot) {}
 
   @Override
-  public void compactLater(long index, Supplier<byte[]> snapshot) {}
+  public void compactLater(long index, Supplier<byte[]> snapshot) {
+    compacts = true;
+  }
 
   @Override
   public void onApplied(Command command) {}

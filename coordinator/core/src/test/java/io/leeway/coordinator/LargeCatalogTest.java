@@ -88,15 +88,16 @@ class LargeCatalogTest {
 
     LongSummaryStatistics entries = writer.entriesUs();
     for (int beat = 1; beat <= 40; beat++) {
+      Roster last = writer.catalog().rosters().latest();
       long beforeUs = entries.getSum();
       writer.replace(SOURCES * 3 / 10_000, START_US + beat * BEAT_US);
       Roster roster = writer.catalog().rosters().latest();
-      long followingUs = timeUs(() -> registry.admit(roster));
+      long followingUs = timeUs(() -> registry.admit(roster)) + timeUs(() -> registry.keepOnly(List.of(last, roster)));
       System.out.printf(
           "beat %d: %d us in the catalog, %d us in the queries%n",
           beat, entries.getSum() - beforeUs, followingUs);
     }
-    System.out.println("entries in us, with the snapshots that they began: " + entries);
+    System.out.println("entries that began a snapshot, in us: " + writer.snapshotsUs());
 
     Roster roster = writer.catalog().rosters().latest();
     assertThat(registry.terms().stream().limit(100))

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.Comparator;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.catalog.state.Command.BeginWrite;
@@ -68,6 +69,7 @@ public final class Catalog {
   private final Pages pages = new Pages();
   private final ReadInstants readInstants = new ReadInstants();
   private List<String> lastCompiled = List.of();
+  private @Nullable List<String> idsByAge;
   private Settings settings;
   private @Nullable LeaseChange leaseChange;
   private long revision;
@@ -116,6 +118,18 @@ public final class Catalog {
   /** By id, each compiled for the metrics that are declared now. */
   public SortedMap<String, StandingQuery> queries() {
     return queries.byId();
+  }
+
+  /** Returns the queries' ids in the order in which they were last put. */
+  public List<String> queryIdsByAge() {
+    if (idsByAge == null) {
+      idsByAge =
+          queries().values().stream()
+              .sorted(Comparator.comparingLong(StandingQuery::revision))
+              .map(StandingQuery::id)
+              .toList();
+    }
+    return idsByAge;
   }
 
   /** The one-off questions, by id. They are answered as queries are, and are not among them. */
@@ -247,6 +261,7 @@ public final class Catalog {
       return refusal;
     }
     revision++;
+    idsByAge = null;
     Outcome outcome = applyOrRefuse(request, stampUs);
     placement.placeNew(rosters.latest().zones(), stampUs);
     if (isOfClient && outcome.kind() == Kind.DONE) {
@@ -471,7 +486,7 @@ public final class Catalog {
         new Catalog(
             in.unsigned(), Settings.read(in), RosterHistory.read(in), Placement.read(in), scanner);
     catalog.queries.follow(catalog.rosters.latest().metrics());
-    in.list(StandingQuery::read).forEach(catalog.queries::put);
+    StandingQuery.readMany(in).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {
       catalog.outcomes.put(in.text(), Outcome.read(in).withoutProblem());
     }

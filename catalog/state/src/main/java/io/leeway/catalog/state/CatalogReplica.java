@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import static java.util.Objects.requireNonNull;
 import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.query.Term;
@@ -354,8 +355,8 @@ public final class CatalogReplica implements CatalogLog.Listener {
     Runnable turnScanner =
         scanner.prepareFor(
             read.rosters().latest(),
-            read.queries().values().stream()
-                .flatMap(standing -> standing.query().expression().terms().stream())
+            read.queryIdsByAge().stream()
+                .flatMap(id -> requireNonNull(read.queries().get(id)).query().expression().terms().stream())
                 .map(Term::selector));
     return () -> {
       turnScanner.run();

@@ -30,8 +30,7 @@ public final class RecordedRuns {
 
   private final RosterHistory rosters;
   private final Map<String, Member> inventory;
-  private final Object2LongLinkedOpenHashMap<String> bySource =
-      new Object2LongLinkedOpenHashMap<>();
+  private final RunNumbers numbers = new RunNumbers();
 
   /** Oldest first. */
   private final Map<RunId, Long> endedAtUs = new LinkedHashMap<>();
@@ -46,7 +45,7 @@ public final class RecordedRuns {
 
   /** Returns the run that a source's record names, which is unknown if it has no record. */
   public RunId of(String source) {
-    return new RunId(source, bySource.getOrDefault(source, RunId.UNKNOWN));
+    return numbers.of(source);
   }
 
   /** Returns the pins by the name of their zone. It is the same object until they change. */
@@ -124,12 +123,11 @@ public final class RecordedRuns {
 
   /** Makes a source's record name a run, or none, and ends the run that it named. */
   void record(RunId run, long atUs) {
-    if (bySource.containsKey(run.source())) {
-      end(new RunId(run.source(), bySource.removeLong(run.source())), atUs);
+    RunId last = numbers.of(run.source());
+    if (last.number() != RunId.UNKNOWN) {
+      end(last, atUs);
     }
-    if (run.number() != RunId.UNKNOWN) {
-      bySource.put(run.source(), run.number());
-    }
+    numbers.put(run);
   }
 
   /** Voids the claims of a run, or of any run of a source, that was last heard before a time. */
@@ -171,12 +169,7 @@ public final class RecordedRuns {
   }
 
   void write(SnapshotDraft draft) {
-    Object2LongMap<String> copy = bySource.clone();
-    draft.later(
-        later ->
-            later.list(
-                copy.object2LongEntrySet(),
-                (run, to) -> new RunId(run.getKey(), run.getLongValue()).write(to)));
+    numbers.write(draft);
     WireWriter out = draft.now();
     out.list(
         endedAtUs.entrySet(),
@@ -188,12 +181,7 @@ public final class RecordedRuns {
   }
 
   void read(WireReader in) {
-    int runs = in.length();
-    bySource.ensureCapacity(runs);
-    for (int left = runs; left > 0; left--) {
-      RunId run = RunId.read(in);
-      bySource.put(run.source(), run.number());
-    }
+    numbers.read(in);
     for (int left = in.length(); left > 0; left--) {
       endedAtUs.put(RunId.read(in), in.signed());
     }

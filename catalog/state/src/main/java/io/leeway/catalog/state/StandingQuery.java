@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import java.util.function.Supplier;
+import java.util.List;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.datagram.Names;
@@ -82,13 +84,22 @@ public record StandingQuery(
   }
 
   static StandingQuery read(WireReader in) {
-    return new StandingQuery(
-        in.text(),
-        Query.parseStored(in.text()),
-        in.unsigned(),
-        in.signed(),
-        in.text(),
-        Metadata.read(in),
-        in.text());
+    return readUnparsed(in).get();
+  }
+
+  /** Reads a list, and parses its queries side by side. */
+  static List<StandingQuery> readMany(WireReader in) {
+    return in.list(StandingQuery::readUnparsed).parallelStream().map(Supplier::get).toList();
+  }
+
+  private static Supplier<StandingQuery> readUnparsed(WireReader in) {
+    String id = in.text();
+    String text = in.text();
+    long revision = in.unsigned();
+    long sinceUs = in.signed();
+    String owner = in.text();
+    Metadata metadata = Metadata.read(in);
+    String changedBy = in.text();
+    return () -> new StandingQuery(id, Query.parseStored(text), revision, sinceUs, owner, metadata, changedBy);
   }
 }

@@ -1,5 +1,7 @@
 package io.leeway.model.roster;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
@@ -33,6 +35,7 @@ final class MemberReader {
     }
   }
 
+  private final Map<String, String> interned = new HashMap<>();
   private final List<Part<String>> labelTexts = new ArrayList<>();
   private final Part<Limits> limits = new Part<>(Limits::read);
   private final Part<MemberMetrics> metrics = new Part<>(MemberMetrics::read);
@@ -46,7 +49,7 @@ final class MemberReader {
     WireReader.require(count <= Names.MAX_LABELS, "a source has too many labels");
     String[] texts = new String[2 * count];
     while (labelTexts.size() < texts.length) {
-      labelTexts.add(new Part<>(next -> next.text().intern()));
+      labelTexts.add(new Part<>(next -> interned.computeIfAbsent(next.text(), String::intern)));
     }
     for (int at = 0; at < texts.length; at += 2) {
       texts[at] = labelTexts.get(at).read(in);

@@ -53,6 +53,7 @@ public final class Roster {
 
   private volatile @Nullable CommonNames commonNames;
   private volatile int sources = -1;
+  private int @Nullable [] sizes;
 
   Roster(long version, List<Metric> metrics, Zone[] byNumber) {
     this.version = version;
@@ -139,6 +140,14 @@ public final class Roster {
       sources = zones.stream().mapToInt(Zone::size).sum();
     }
     return sources;
+  }
+
+  /** Returns a zone's size without the cost of fetching the zone. It is for one thread. */
+  int sizeOf(int number) {
+    if (sizes == null) {
+      sizes = zones.stream().mapToInt(Zone::size).toArray();
+    }
+    return sizes[number];
   }
 
   /** Null if the zone was opened after this version. */

@@ -18,9 +18,10 @@ public final class RosterCodec {
   public static Roster read(WireReader in) {
     long version = in.unsigned();
     List<Metric> metrics = in.list(Metric::read);
+    MemberReader members = new MemberReader();
     Zone[] zones = new Zone[in.length()];
     for (int number = 0; number < zones.length; number++) {
-      zones[number] = Zone.read(in);
+      zones[number] = Zone.read(in, members);
       WireReader.require(zones[number].number() == number, "a zone is out of place");
     }
     return new Roster(version, metrics, zones);
@@ -38,9 +39,10 @@ public final class RosterCodec {
   public static Roster readChanges(Roster earlier, WireReader in) {
     long version = in.unsigned();
     List<Metric> metrics = in.list(Metric::read);
+    MemberReader members = new MemberReader();
     List<Zone> zones = new ArrayList<>(earlier.zones());
     for (int left = in.length(); left > 0; left--) {
-      Zone zone = Zone.read(in);
+      Zone zone = Zone.read(in, members);
       WireReader.require(zone.number() <= zones.size(), "a zone is out of place");
       if (zone.number() == zones.size()) {
         zones.add(zone);

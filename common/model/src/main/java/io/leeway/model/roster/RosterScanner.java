@@ -318,21 +318,22 @@ public final class RosterScanner {
     Census census = new Census(selector, null, zones.length);
     int[] cursors = new int[indexed.size()];
     for (int number : zones) {
-      int all = searched.zones().get(number).size();
+      int all = searched.sizeOf(number);
       int size = all;
-      Positions common = null;
+      int narrowing = 0;
       for (int value = 0; value < cursors.length && size > 0; value++) {
         Holders holders = indexed.get(value);
-        int at = cursors[value] = holders.skipTo(number, cursors[value]);
-        if (at == holders.zones().size() || holders.zones().getInt(at) != number) {
-          size = 0;
-        } else if (holders.sizeAt(at) < all && common == null) {
-          common = holders.membersAt(at);
-          size = holders.sizeAt(at);
-        } else if (common != null && holders.sizeAt(at) < all) {
-          common = common.alsoIn(holders.membersAt(at));
-          size = common.size();
+        cursors[value] = holders.skipTo(number, cursors[value]);
+        int holding = holders.countAt(cursors[value], number);
+        narrowing += holding < all ? 1 : 0;
+        size = Math.min(size, holding);
+      }
+      if (size > 0 && narrowing > 1) {
+        Positions common = indexed.get(0).membersAt(cursors[0]);
+        for (int value = 1; value < cursors.length; value++) {
+          common = common.alsoIn(indexed.get(value).membersAt(cursors[value]));
         }
+        size = common.size();
       }
       census.append(number, size, null);
     }

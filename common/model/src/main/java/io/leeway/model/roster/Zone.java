@@ -577,11 +577,11 @@ public final class Zone {
     out.list(maintenance.entrySet(), (one, o) -> o.text(one.getKey()).signed(one.getValue()));
   }
 
-  static Zone read(WireReader in) {
+  static Zone read(WireReader in, MemberReader reader) {
     int number = in.index();
     String name = in.text();
     long version = in.unsigned();
-    List<Member> members = in.list(Member::read);
+    List<Member> members = in.list(reader::read);
     int slots = in.index();
     int[] slotsById = in.list(WireReader::index).stream().mapToInt(slot -> slot).toArray();
     WireReader.require(

@@ -21,7 +21,7 @@ final class ZoneIndex {
     private static final Holders NONE = new Holders();
 
     private final IntArrayList zones = new IntArrayList(1);
-    private final IntList sizes = new IntArrayList(1);
+    private final IntArrayList sizes = new IntArrayList(1);
     private final List<Positions> members = new ArrayList<>(1);
 
     IntList zones() {
@@ -37,8 +37,9 @@ final class ZoneIndex {
       return index;
     }
 
-    int sizeAt(int index) {
-      return sizes.getInt(index);
+    /** Returns how many a zone has, given the index that {@link #skipTo} gave for it. */
+    int countAt(int index, int zone) {
+      return index < zones.size() && zones.getInt(index) == zone ? sizes.getInt(index) : 0;
     }
 
     Positions membersAt(int index) {
