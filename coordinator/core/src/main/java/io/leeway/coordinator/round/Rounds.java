@@ -31,6 +31,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The instants that a coordinator is working on: each beat, and those that queries ask for. */
@@ -160,6 +161,11 @@ public final class Rounds {
         .map(round -> round.ownPartial(terms))
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** Returns the zones' lists at the open beats, for a peer that may not hear those zones. */
+  public Stream<ListOfRuns> listsInForce() {
+    return rounds.values().stream().filter(Round::isBeat).flatMap(Round::listsInForce);
   }
 
   /** The roster that relays should have: the present beat's until its deadline, then the next's. */
