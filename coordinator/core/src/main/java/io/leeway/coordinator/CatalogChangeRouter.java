@@ -26,7 +26,6 @@ import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Clock;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -93,8 +92,7 @@ record CatalogChangeRouter(
     pages.onReplaced();
     syncPlacement();
     // In the order in which they were put, since a server at its limit keeps the older expressions.
-    Stream<String> queries =
-        replica.catalog().queryIdsByAge().stream();
+    Stream<String> queries = replica.catalog().queryIdsByAge().stream();
     return Stream.concat(queries, replica.catalog().questions().keySet().stream())
         .<Runnable>map(id -> () -> addIfNew(id))
         .iterator();

@@ -92,7 +92,9 @@ class LargeCatalogTest {
       long beforeUs = entries.getSum();
       writer.replace(SOURCES * 3 / 10_000, START_US + beat * BEAT_US);
       Roster roster = writer.catalog().rosters().latest();
-      long followingUs = timeUs(() -> registry.admit(roster)) + timeUs(() -> registry.keepOnly(List.of(last, roster)));
+      long followingUs =
+          timeUs(() -> registry.admit(roster))
+              + timeUs(() -> registry.keepOnly(List.of(last, roster)));
       System.out.printf(
           "beat %d: %d us in the catalog, %d us in the queries%n",
           beat, entries.getSum() - beforeUs, followingUs);

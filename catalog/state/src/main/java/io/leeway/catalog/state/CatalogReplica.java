@@ -1,6 +1,7 @@
 package io.leeway.catalog.state;
 
 import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.query.Term;
@@ -356,7 +357,13 @@ public final class CatalogReplica implements CatalogLog.Listener {
         scanner.prepareFor(
             read.rosters().latest(),
             read.queryIdsByAge().stream()
-                .flatMap(id -> requireNonNull(read.queries().get(id)).query().expression().terms().stream())
+                .flatMap(
+                    id ->
+                        requireNonNull(read.queries().get(id))
+                            .query()
+                            .expression()
+                            .terms()
+                            .stream())
                 .map(Term::selector));
     return () -> {
       turnScanner.run();

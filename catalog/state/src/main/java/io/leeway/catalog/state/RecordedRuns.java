@@ -9,8 +9,6 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package io.leeway.catalog.state;
 
-import java.util.function.Supplier;
-import java.util.List;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -100,6 +100,8 @@ public record StandingQuery(
     String owner = in.text();
     Metadata metadata = Metadata.read(in);
     String changedBy = in.text();
-    return () -> new StandingQuery(id, Query.parseStored(text), revision, sinceUs, owner, metadata, changedBy);
+    return () ->
+        new StandingQuery(
+            id, Query.parseStored(text), revision, sinceUs, owner, metadata, changedBy);
   }
 }

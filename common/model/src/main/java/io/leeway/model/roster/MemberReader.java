@@ -1,12 +1,12 @@
 package io.leeway.model.roster;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
