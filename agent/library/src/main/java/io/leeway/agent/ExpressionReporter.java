@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.agent.series.Sheet;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.protocol.datagram.ExpressionOrder;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the server expressions that relays have ordered, and reads them for reports. */
 final class ExpressionReporter {
-  private record Ordered(long id, int token, Reader reader) {}
 
   /** Agents that share a thread make one report at a time, and so need only one set of rows. */
   private static final ThreadLocal<Readings> READINGS = ThreadLocal.withInitial(Readings::new);
@@ -35,7 +35,7 @@ final class ExpressionReporter {
   /** By id, the number of the token that each is charged to. */
   private final Map<Long, Integer> tokens = new HashMap<>();
 
-  private final List<Ordered> readers = new ArrayList<>();
+  private Sheet sheet = new Sheet(List.of());
 
   private final DroppedWindows droppedWindows = new DroppedWindows();
 
@@ -80,14 +80,15 @@ final class ExpressionReporter {
         expressions.values().stream().flatMap(Optional::stream).toList();
     store.setExpressions(Stream.concat(decoded.stream(), droppedWindows.stream()).toList());
     gauges.atInstant().setExpressions(decoded);
-    readers.clear();
+    List<Sheet.Line> lines = new ArrayList<>();
     expressions.forEach(
         (id, expression) ->
-            readers.add(
-                new Ordered(
+            lines.add(
+                new Sheet.Line(
                     id,
                     tokens.getOrDefault(id, 0),
                     expression.map(gauges::readerOf).orElse(Reader.NOT_EVALUATED))));
+    sheet = new Sheet(lines);
   }
 
   /** The relay lacks names that earlier reports spelt out. */
@@ -107,9 +108,7 @@ final class ExpressionReporter {
     gauges.atInstant().evaluate(fromUs, untilUs);
     Readings readings = READINGS.get();
     readings.clear(encoder.keys());
-    for (Ordered one : readers) {
-      readings.close(one.id(), one.token(), one.reader().read(fromUs, untilUs, readings.values()));
-    }
+    sheet.read(fromUs, untilUs, readings);
     return encoder.encode(readings);
   }
 

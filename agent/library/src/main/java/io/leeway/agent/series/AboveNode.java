@@ -57,4 +57,16 @@ final class AboveNode extends Node {
       }
     }
   }
+
+  @Override
+  int[] trace(Trace trace) {
+    int[] counts = trace.of(operand);
+    int[] symbols = counts.clone();
+    for (int i = 0; i < totals.length; i++) {
+      if (totals[i] != i && counts[i] != Trace.ABSENT) {
+        symbols[i] = trace.apply(Operator.SUBTRACT, counts[totals[i]], counts[i], true);
+      }
+    }
+    return symbols;
+  }
 }

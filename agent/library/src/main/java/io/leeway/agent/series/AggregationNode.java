@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.Operator;
 import static io.leeway.protocol.expression.NumericLabels.EDGE;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -90,6 +91,42 @@ final class AggregationNode extends Node {
     if (keepsEachApart && Arrays.stream(counts).anyMatch(n -> n > 1)) {
       problem = Unknown.AMBIGUOUS;
     }
+  }
+
+  @Override
+  int[] trace(Trace trace) {
+    int[] members = trace.of(operand);
+    int[] ends = new int[series.length + 1];
+    for (int i = 0; i < members.length; i++) {
+      ends[groupOf[i] + 1] += members[i] == Trace.ABSENT ? 0 : 1;
+    }
+    Arrays.setAll(ends, group -> group == 0 ? 0 : ends[group - 1] + ends[group]);
+    int[] byGroup = new int[members.length];
+    for (int i = 0; i < members.length; i++) {
+      if (members[i] != Trace.ABSENT) {
+        byGroup[ends[groupOf[i]]++] = members[i];
+      }
+    }
+    int[] symbols = new int[series.length];
+    Arrays.setAll(symbols, i -> traceGroup(trace, byGroup, i == 0 ? 0 : ends[i - 1], ends[i]));
+    return symbols;
+  }
+
+  private int traceGroup(Trace trace, int[] members, int from, int until) {
+    if (from == until) {
+      return Trace.ABSENT;
+    }
+    Range count = Range.exactly(until - from);
+    return switch (function) {
+      case SUM -> trace.sum(members, from, until);
+      case AVG ->
+          trace.apply(Operator.DIVIDE, trace.sum(members, from, until), trace.constant(count), true);
+      case MIN -> trace.extreme(Program.MIN, members, from, until);
+      case MAX -> trace.extreme(Program.MAX, members, from, until);
+      case COUNT -> trace.constant(count);
+      case GROUP -> trace.constant(Arithmetic.ONE);
+      case STDDEV, STDVAR -> throw new Trace.Refused();
+    };
   }
 
   private void fold(BinaryOperator<Range> combine) {

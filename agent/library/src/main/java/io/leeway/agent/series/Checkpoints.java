@@ -48,24 +48,48 @@ final class Checkpoints {
       return Unknown.WINDOW_FILLING;
     }
     filled |= ageUs(0) >= spanUs - spanUs / STEPS;
-    while (size > 1 && Math.abs(ageUs(1) - spanUs) <= Math.abs(ageUs(0) - spanUs)) {
-      first = slot(1);
-      size--;
-    }
+    int start = startAt(nowUs);
+    first = slot(start);
+    size -= start;
     if (!filled) {
       return Unknown.WINDOW_FILLING;
     }
-    boolean farOff = spanUs > 0 && Math.abs(ageUs(0) - spanUs) > spanUs / 2;
-    return farOff ? Unknown.WINDOW_TOO_SHORT : null;
+    return isFarOff(0, nowUs) ? Unknown.WINDOW_TOO_SHORT : null;
+  }
+
+  /** Returns the row that is nearest to the start of a span which ends at some time. */
+  int startAt(long endUs) {
+    int row = 0;
+    while (row + 1 < size && errorUs(row + 1, endUs) <= errorUs(row, endUs)) {
+      row++;
+    }
+    return row;
+  }
+
+  /** Returns whether a span that has filled can move on to a row and a time, in the same memory. */
+  boolean goesOnFrom(int row, long endUs) {
+    return !isFarOff(row, endUs) && (size - row < capacity() || !isDue(endUs));
   }
 
   /** Adds a copy of the row, as of the end of the span, unless the last is too recent. */
   boolean offer(Values row) {
-    if (size > 0 && ageUs(size - 1) <= Math.floorMod(nowUs, Math.max(1, spacingUs()))) {
-      return false;
+    boolean isDue = isDue(nowUs);
+    if (isDue) {
+      append(row);
     }
-    append(row);
-    return true;
+    return isDue;
+  }
+
+  private boolean isDue(long atUs) {
+    return size == 0 || atUs - timeUs(size - 1) > Math.floorMod(atUs, Math.max(1, spacingUs()));
+  }
+
+  private boolean isFarOff(int row, long endUs) {
+    return spanUs > 0 && errorUs(row, endUs) > spanUs / 2;
+  }
+
+  private long errorUs(int row, long endUs) {
+    return Math.abs(endUs - timeUs(row) - spanUs);
   }
 
   private void append(Values row) {

@@ -1,5 +1,8 @@
 package io.leeway.agent.series;
 
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.function.ToLongFunction;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.time.Clock;
@@ -55,6 +58,7 @@ final class Evaluator {
   private final Graph graph;
   private final Lock lock = new ReentrantLock();
   private final List<Root> roots = new ArrayList<>();
+  private Block[] blocks = {};
   private volatile Request requested = new Request(List.of());
   private @Nullable Request adopted = requested;
   private LostTime lost;
@@ -105,13 +109,18 @@ final class Evaluator {
   }
 
   void add(Feed feed) {
-    change(() -> graph.add(feed));
+    change(
+() -> {
+wakeAll();
+graph.add(feed);
+});
   }
 
   /** Takes new labels of the server. Each expression is unknown until a feed is next read. */
   void relabel(Labels next) {
     change(
         () -> {
+          dropBlocks();
           server = next;
           graph.relabel(next);
           roots.forEach(root -> root.log().addUnknown(Unknown.NOT_EVALUATED));
@@ -123,8 +132,10 @@ final class Evaluator {
   void remove(Feed feed) {
     change(
         () -> {
+          wakeAll();
           graph.remove(feed);
           feed.onClose();
+          adoptRequest();
           evaluate(feed, leaf -> leaf.onFailure(feed));
         });
   }
@@ -134,8 +145,16 @@ final class Evaluator {
         () -> {
           if (!feed.isClosed()) {
             graph.beforeScrape(feed);
+            if (!feed.keepsItsMetricsIn(scrape)) {
+              wakeAll();
+              feed.noteMetricsOf(scrape);
+            }
             feed.onRead(scrape, context, clock.monotonicUs());
             keepRecordingsWithinMemory();
+            adoptRequest();
+            for (Block block : blocks) {
+              block.take(scrape, context);
+            }
             evaluate(feed, leaf -> leaf.take(feed, scrape, context));
           }
         });
@@ -143,7 +162,11 @@ final class Evaluator {
 
   List<byte[]> save() {
     List<byte[]> parts = new ArrayList<>();
-    change(() -> parts.addAll(graph.save()));
+    change(
+() -> {
+Arrays.stream(blocks).forEach(Block::settle);
+parts.addAll(graph.save());
+});
     return parts;
   }
 
@@ -152,6 +175,7 @@ final class Evaluator {
     List<Feed> earlier = WireReader.ofTrusted(parts.next()).list(in -> Feed.read(in, parts, this));
     change(
         () -> {
+          wakeAll();
           earlier.forEach(graph::add);
           earlier.forEach(graph::remove);
           long lastReadUs = earlier.stream().mapToLong(Feed::readAtUs).max().orElse(lost.fromUs());
@@ -175,7 +199,11 @@ final class Evaluator {
   void fail(Feed feed) {
     change(
         () -> {
-          feed.onFailure();
+          Arrays.stream(blocks).forEach(block -> block.onFailure(feed));
+          if (feed.onFailure()) {
+            wakeAll();
+          }
+          adoptRequest();
           evaluate(feed, leaf -> leaf.onFailure(feed));
         });
   }
@@ -185,6 +213,7 @@ final class Evaluator {
     lock.lock();
     try {
       if (isChanging) {
+        blocks = new Block[0];
         roots.clear();
         graph.keepOnly(List.of());
         feeds().forEach(Feed::forgetRecording);
@@ -199,16 +228,31 @@ final class Evaluator {
   }
 
   /**
-   * Tells each leaf of a change to a feed, and recomputes what depends on those that it affects.
+   * Tells the leaves of each block that is awake of a change to a feed, and recomputes what depends on those that it affects.
    */
   private void evaluate(Feed feed, Consumer<SelectorNode> change) {
-    adoptRequest();
     if (isIdNew && !lost.isOfNewServer() && lost.fromUs() == Long.MIN_VALUE) {
       lost = new LostTime(lost.fromUs(), lost.untilUs(), true);
     }
+    List<Block> awake = new ArrayList<>();
+    List<Root> due = new ArrayList<>();
+    for (Block block : blocks) {
+      if (block.isAwake()) {
+        awake.add(block);
+        due.addAll(block.roots());
+      }
+    }
+    if (!due.isEmpty()) {
+      due.sort(Comparator.comparingInt(root -> root.rank));
+      evaluate(due, feed, change);
+      awake.forEach(block -> block.tryToCompile(lost, clock));
+    }
+  }
+
+  private void evaluate(List<Root> due, Feed feed, Consumer<SelectorNode> change) {
     budget.beginEvaluation(feed.isOfGauges());
     long nowUs = clock.monotonicUs();
-    for (Root root : roots) {
+    for (Root root : due) {
       root.resumeIfDue(graph, nowUs, feed.isOfGauges());
       budget.beginTurn(root.hasHadAValue(), nowUs);
       try {
@@ -222,7 +266,7 @@ final class Evaluator {
         suspend(root, Unknown.TOO_MUCH_WORK, nowUs + waitUs, budget.isCutToAllowance());
       }
     }
-    for (Root root : roots) {
+    for (Root root : due) {
       for (Node node : root.nodes()) {
         node.endEvaluation();
       }
@@ -253,10 +297,14 @@ final class Evaluator {
   private void keepWithinMemory(long nowUs) {
     cells = Node.cellsOf(graph.nodes());
     while (cells > SeriesLimits.CELLS) {
+      List<Root> sharing = roots.stream().filter(Root::hasSeries).toList();
+      ToLongFunction<Root> cellsOf = root -> Node.cellsOf(List.of(root.nodes()));
+      long most = roots.stream().mapToLong(cellsOf).max().orElseThrow();
+      long share = Math.min(most - 1, SeriesLimits.CELLS / Math.max(1, sharing.size()));
       Root newest =
           roots.stream()
               .filter(
-                  root -> Node.cellsOf(List.of(root.nodes())) > SeriesLimits.CELLS / roots.size())
+                  root -> cellsOf.applyAsLong(root) > share)
               .reduce((older, newer) -> newer)
               .orElseThrow();
       suspend(newest, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
@@ -277,6 +325,7 @@ final class Evaluator {
   }
 
   private void suspend(Root root, Unknown reason, long untilUs, boolean orUntilInput) {
+    Arrays.stream(blocks).filter(block -> block.roots().contains(root)).forEach(Block::wake);
     root.suspend(reason, untilUs, orUntilInput);
     graph.keepOnly(roots);
   }
@@ -297,6 +346,19 @@ final class Evaluator {
       }
     }
     roots.removeIf(root -> !wanted.contains(root.log()));
+    for (int rank = 0; rank < roots.size(); rank++) {
+      roots.get(rank).rank = rank;
+    }
+    blocks = Block.divide(roots, blocks);
     graph.keepOnly(roots);
+  }
+
+  private void wakeAll() {
+    Arrays.stream(blocks).forEach(Block::wake);
+  }
+
+  private void dropBlocks() {
+    wakeAll();
+    blocks = new Block[0];
   }
 }

@@ -178,6 +178,15 @@ public final class Feed implements AutoCloseable {
       firstSampledAtUs = context.atUs();
     }
     readAtUs = nowUs;
+  }
+
+  /** Returns whether it will be thought to have the same metrics after a scrape as before. */
+  boolean keepsItsMetricsIn(Scrape scrape) {
+    return listsAllItsMetrics == (scrape.others().problem() == null)
+        && (hasHadTooManyMetrics || metrics.containsAll(scrape.metrics().keySet()));
+  }
+
+  void noteMetricsOf(Scrape scrape) {
     listsAllItsMetrics = scrape.others().problem() == null;
     if (!hasHadTooManyMetrics && !metrics.containsAll(scrape.metrics().keySet())) {
       Set<String> all = new HashSet<>(metrics);
@@ -189,12 +198,12 @@ public final class Feed implements AutoCloseable {
     }
   }
 
-  /** An input that fails before it has shown any metric may have any. */
-  void onFailure() {
+  /** Returns whether the input has come to have any metric, as one may that has shown none. */
+  boolean onFailure() {
     failed = true;
-    if (metrics.isEmpty()) {
-      listsAllItsMetrics = false;
-    }
+    boolean mayHaveMore = listsAllItsMetrics && metrics.isEmpty();
+    listsAllItsMetrics &= !mayHaveMore;
+    return mayHaveMore;
   }
 
   void onClose() {

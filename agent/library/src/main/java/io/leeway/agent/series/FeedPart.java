@@ -75,6 +75,24 @@ final class FeedPart {
     return true;
   }
 
+  int[] trace(Trace trace) {
+    Trace.require(!isBorrowing || (window == offer && window.series() == lent));
+    int[] all = trace.of(window);
+    return isBorrowing ? Arrays.stream(places).map(place -> all[place]).toArray() : all;
+  }
+
+  /** Catches up with a program, and returns whether that has read this feed. */
+  boolean settle(Program program) {
+    if (window.isBehind()) {
+      return false;
+    }
+    window.settle(program);
+    if (isBorrowing) {
+      values.gather(0, window.values(), 0, places, 1);
+    }
+    return true;
+  }
+
   void stopBorrowing() {
     if (isBorrowing) {
       goOnFrom(window);

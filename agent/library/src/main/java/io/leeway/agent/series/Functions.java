@@ -20,7 +20,7 @@ final class Functions {
   static Node nodeOf(Function function, List<Node> operands, Clock clock) {
     return switch (function) {
       case TIME -> new TimeNode(clock);
-      case SCALAR -> new NumberNode(() -> onlyValue(operands.get(0)), operands);
+      case SCALAR -> new ScalarNode(operands.get(0));
       case ABSENT -> new NumberNode(() -> absence(operands.get(0)), operands);
       case ABOVE -> new AboveNode(operands.get(0));
       case HISTOGRAM_QUANTILE -> new QuantileNode(operands.get(0), operands.get(1));
@@ -82,10 +82,26 @@ final class Functions {
         .toList();
   }
 
+  private static final class ScalarNode extends NumberNode {
+    ScalarNode(Node operand) {
+      super(() -> onlyValue(operand), List.of(operand));
+    }
+
+    @Override
+    int[] trace(Trace trace) {
+      return IntStream.of(trace.of(operand(0))).filter(it -> it != Trace.ABSENT).toArray();
+    }
+  }
+
   /** The host's wall clock, in seconds, which is new at every evaluation. */
   private static final class TimeNode extends NumberNode {
     TimeNode(Clock clock) {
       super(() -> Range.exactly(clock.wallUs() / 1e6), List.of());
+    }
+
+    @Override
+    boolean followsTheClock() {
+      return true;
     }
 
     @Override

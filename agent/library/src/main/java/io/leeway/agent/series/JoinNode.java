@@ -68,6 +68,23 @@ final class JoinNode extends Node {
     }
   }
 
+  @Override
+  int[] trace(Trace trace) {
+    int[] ofMany = trace.of(many);
+    int[] ofOne = trace.of(one);
+    int[] symbols = new int[series.length];
+    findPartners();
+    for (int i = 0; i < symbols.length; i++) {
+      int partner = partners[manyGroups[i]];
+      if (ofMany[i] != Trace.ABSENT && partner >= 0) {
+        int left = isSwapped() ? ofOne[partner] : ofMany[i];
+        int right = isSwapped() ? ofMany[i] : ofOne[partner];
+        symbols[i] = trace.apply(binary.operator(), left, right, values.isPresent(i));
+      }
+    }
+    return symbols;
+  }
+
   private void apply(int index, int partner) {
     if (partner < 0) {
       values.set(index, null);

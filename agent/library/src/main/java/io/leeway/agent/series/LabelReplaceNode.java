@@ -56,6 +56,11 @@ final class LabelReplaceNode extends Node {
     }
   }
 
+  @Override
+  int[] trace(Trace trace) {
+    return trace.of(operand);
+  }
+
   private Labels relabel(Labels labels) {
     Labels relabelled = change.apply(labels);
     tooLong = !relabelled.equals(labels) && relabelled.length() > Key.MAX_LENGTH;

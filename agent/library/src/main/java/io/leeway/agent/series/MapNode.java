@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.stream.IntStream;
 import io.leeway.protocol.number.Range;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,5 +31,14 @@ final class MapNode extends Node {
     for (int i = 0; i < series.length; i++) {
       values.set(i, mapped.values.isPresent(i) ? mapping.apply(mapped.values.get(i)) : null);
     }
+  }
+
+  /** The function reads its parameters from their nodes, so no feed may change those. */
+  @Override
+  int[] trace(Trace trace) {
+    Trace.require(operands().stream().skip(1).allMatch(it -> it.freshUntilUs == Long.MAX_VALUE));
+    return IntStream.of(trace.of(mapped))
+        .map(symbol -> symbol == Trace.ABSENT ? symbol : trace.map(mapping, symbol))
+        .toArray();
   }
 }

@@ -40,7 +40,12 @@ final class NamesNode extends Node {
     refreshAtUs = graph.nowUs() + REFRESH_US;
   }
 
-  @Override
+    @Override
+    boolean followsTheClock() {
+      return true;
+    }
+
+    @Override
   void endEvaluation() {
     super.endEvaluation();
     changed = graph.nowUs() >= refreshAtUs;

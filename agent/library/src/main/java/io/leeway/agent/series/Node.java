@@ -62,6 +62,16 @@ abstract class Node {
   /** Works out the values from those of the operands, which are known. It may set a problem. */
   abstract void compute();
 
+  /** Tells a trace how it got each of its values, and returns their symbols. */
+  int[] trace(Trace trace) {
+    throw new Trace.Refused();
+  }
+
+  /** Whether its value may change although no operand and no metric of its expression has. */
+  boolean followsTheClock() {
+    return false;
+  }
+
   static long cellsOf(Collection<Node> nodes) {
     return nodes.stream().mapToLong(node -> node.chargedCells).sum();
   }
@@ -80,6 +90,10 @@ abstract class Node {
       isDue |= operand.changed;
     }
     return isDue ? work : 0;
+  }
+
+  final List<Node> operands() {
+    return List.of(operands);
   }
 
   /** Returns the node of its expression's operand that has this position. */

@@ -26,4 +26,11 @@ class NumberNode extends Node {
   final void compute() {
     values.set(0, calculation.value());
   }
+
+  /** The value depends only on which series are present, so the operands need only be watched. */
+  @Override
+  int[] trace(Trace trace) {
+    operands().forEach(trace::of);
+    return trace.constants(values);
+  }
 }

@@ -42,7 +42,59 @@ final class Operators {
           }
         }
       }
+
+      @Override
+      int[] trace(Trace trace) {
+        int number = trace.of(isOnRight ? right : left)[0];
+        int[] symbols = trace.of(mapped).clone();
+        for (int i = 0; i < symbols.length; i++) {
+          if (symbols[i] != Trace.ABSENT) {
+            symbols[i] =
+                isOnRight || swaps
+                    ? trace.apply(operator, symbols[i], number, values.isPresent(i))
+                    : trace.apply(operator, number, symbols[i], true);
+          }
+        }
+        return symbols;
+      }
     };
+  }
+
+  /** Returns whether the result is an amount over the one span that the operands have. */
+  static boolean keepsSpan(Operator operator, boolean ofLeft, boolean ofRight, boolean isShared) {
+    return switch (operator) {
+      case ADD, SUBTRACT -> isShared;
+      case MULTIPLY -> ofLeft != ofRight;
+      case DIVIDE -> ofLeft && !ofRight;
+      default -> false;
+    };
+  }
+
+  /** Returns whether a span that both operands have makes no difference to the result. */
+  static boolean cancelsSpan(Operator operator) {
+    return operator == Operator.DIVIDE || operator.kind() != Operator.Kind.ARITHMETIC;
+  }
+
+  /** Applies an operator to two of a {@link Program}'s registers. A filter gives 1 or 0. */
+  static void apply(Operator operator, double[] ends, int left, int right, int to) {
+    if (operator == Operator.SUBTRACT) {
+      ends[to] = Range.sumAtMost(ends[left], -ends[right + 1]);
+      ends[to + 1] = Range.sumAtLeast(ends[left + 1], -ends[right]);
+    } else if (operator == Operator.DIVIDE && ends[right] > 0) {
+      divideByPositive(ends, left, right, to);
+    } else {
+      Range first = new Range(ends[left], ends[left + 1]);
+      Range result = calculate(operator, first, new Range(ends[right], ends[right + 1]));
+      ends[to] = result.lo();
+      ends[to + 1] = result.hi();
+    }
+  }
+
+  static void divideByPositive(double[] ends, int dividend, int divisor, int to) {
+    double lo = ends[dividend];
+    double hi = ends[dividend + 1];
+    ends[to] = Range.quotientAtMost(lo, ends[lo < 0 ? divisor : divisor + 1]);
+    ends[to + 1] = 0 - Range.quotientAtMost(-hi, ends[hi < 0 ? divisor + 1 : divisor]);
   }
 
   /**
@@ -55,19 +107,15 @@ final class Operators {
     Span ofLeft = lefts.spanOf(left);
     Span ofRight = rights.spanOf(right);
     boolean isShared = ofLeft != null && ofLeft.equals(ofRight);
-    Span kept =
-        switch (operator) {
-          case ADD, SUBTRACT -> isShared ? ofLeft : null;
-          case MULTIPLY -> onlyOneOf(ofLeft, ofRight);
-          case DIVIDE -> ofRight == null ? ofLeft : null;
-          default -> null;
-        };
-    if (kept != null && Arithmetic.isFinite(result)) {
+    Span kept = ofLeft == null ? ofRight : ofLeft;
+    if (kept != null
+        && keepsSpan(operator, ofLeft != null, ofRight != null, isShared)
+        && Arithmetic.isFinite(result)) {
       Range amount = apply(operator, lefts.amountOf(left), rights.amountOf(right));
       results.setQuotient(at, amount, kept, result);
       return;
     }
-    if (isShared && (operator == Operator.DIVIDE || operator.kind() != Operator.Kind.ARITHMETIC)) {
+    if (isShared && cancelsSpan(operator)) {
       result = apply(operator, lefts.amountOf(left), rights.amountOf(right));
     }
     if (operator.kind() != Operator.Kind.FILTER) {
@@ -83,13 +131,6 @@ final class Operators {
     return Arithmetic.isUnknown(left) || Arithmetic.isUnknown(right)
         ? UNKNOWN
         : calculate(operator, left, right);
-  }
-
-  private static @Nullable Span onlyOneOf(@Nullable Span first, @Nullable Span second) {
-    if (first == null) {
-      return second;
-    }
-    return second == null ? first : null;
   }
 
   private static Range calculate(Operator operator, Range left, Range right) {

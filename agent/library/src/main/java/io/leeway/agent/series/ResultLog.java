@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
@@ -24,31 +26,38 @@ final class ResultLog {
   /** As for a gauge: a report may be asked for again this long after its instant. */
   static final long HORIZON_US = 3_000_000;
 
-  private static final int MAX_RESULTS = 64;
+  static final int MAX_RESULTS = 64;
   private static final Key[] NO_KEYS = {};
   private static final double[] NO_ENDS = {};
 
-  /** Used again once it is beyond the horizon, so that a steady expression allocates nothing. */
-  private static final class Result {
-    @Nullable Result earlier;
-    @Nullable Result later;
-    long sinceUs;
-    long replacedAtUs;
-    long freshUntilUs;
-    @Nullable Unknown problem;
-    Key[] keys = NO_KEYS;
-
-    /** Each key has its lower end and its upper end. */
-    double[] ends = NO_ENDS;
-
-    @Nullable Operands operands;
+  /** Reads a log. Without a reading, gauges have the values with which they were sampled. */
+  record Reader(ResultLog log, Operands.@Nullable Reading reading) implements SeriesStore.Reader {
+    @Override
+    public @Nullable Unknown read(long fromUs, long untilUs, Rows into) {
+      return log.read(fromUs, untilUs, reading, into);
+    }
   }
+
+  /** One result, in which each key has its lower end and its upper end. */
+  @SuppressWarnings("ArrayRecordComponent") // Results are never compared, and never changed.
+  private record Result(
+      long sinceUs,
+      long freshUntilUs,
+      @Nullable Unknown problem,
+      Key[] keys,
+      double[] ends,
+      @Nullable Operands operands) {}
 
   private final Clock clock;
   private final ReportedNaN nan;
-  private Result oldest = new Result();
-  private Result newest = oldest;
-  private int size = 1;
+
+  /** The oldest result is first. */
+  private final List<Result> results = new ArrayList<>(1);
+
+  // The log goes on in this tape, with these keys, and has copied its frames before this number.
+  private Tape.@Nullable Part tape;
+  private Key[] keysOnTape = NO_KEYS;
+  private long copied;
 
   // The keys that were last read have these numbers in that table.
   private Key[] numberedKeys = NO_KEYS;
@@ -58,39 +67,47 @@ final class ResultLog {
   ResultLog(ServerExpression expression, Clock clock) {
     this.nan = ReportedNaN.of(expression);
     this.clock = clock;
-    oldest.problem = Unknown.NOT_EVALUATED;
-    oldest.freshUntilUs = Long.MAX_VALUE;
   }
 
-  /** Adds a result, in which the keys are those of the values at these indexes. */
-  synchronized void add(
-      Key[] keys, int[] indexes, Values values, long freshUntilUs, @Nullable Operands operands) {
-    Result result = append(null, freshUntilUs);
-    result.operands = operands;
-    result.keys = keys;
-    if (result.ends.length != 2 * keys.length) {
-      result.ends = new double[2 * keys.length];
-    }
-    for (int i = 0; i < keys.length; i++) {
-      result.ends[2 * i] = values.lo(indexes[i]);
-      result.ends[2 * i + 1] = values.hi(indexes[i]);
-    }
+  synchronized void add(Key[] keys, double[] ends, long freshUntilUs, @Nullable Operands operands) {
+    leaveTape();
+    append(new Result(clock.monotonicUs(), freshUntilUs, null, keys, ends, operands));
   }
 
   synchronized void addUnknown(Unknown problem) {
-    append(problem, Long.MAX_VALUE);
+    leaveTape();
+    append(new Result(clock.monotonicUs(), Long.MAX_VALUE, problem, NO_KEYS, NO_ENDS, null));
   }
 
-  /**
-   * Adds the cells of an instant to a row, or returns why they are unknown. Without a reading,
-   * gauges have the values with which they were sampled.
-   */
-  synchronized @Nullable Unknown read(
+  /** Takes its later results from a tape, whose first frame repeats its newest. */
+  synchronized void goOnIn(Tape.Part part) {
+    leaveTape();
+    tape = part;
+    keysOnTape = newest().keys;
+    copied = 1;
+  }
+
+  synchronized Tape.@Nullable Part tape() {
+    return tape;
+  }
+
+  /** Forgets the results, since the tape no longer has the frame that replaced the last of them. */
+  synchronized void forgetResults() {
+    results.clear();
+  }
+
+  synchronized void addFromTape(long sinceUs, long freshUntilUs, double[] ends) {
+    append(new Result(sinceUs, freshUntilUs, null, keysOnTape, ends, null));
+  }
+
+  private synchronized @Nullable Unknown read(
       long fromUs, long untilUs, Operands.@Nullable Reading reading, Rows into) {
+    copyTape();
     int start = into.nextCell();
     boolean isFirst = true;
     long stoodUntilUs = untilUs;
-    for (Result result = newest; result != null; result = result.earlier) {
+    for (int i = results.size() - 1; i >= 0; i--) {
+      Result result = results.get(i);
       if (result.sinceUs > untilUs) {
         continue;
       } else if (result.freshUntilUs < stoodUntilUs) {
@@ -100,7 +117,7 @@ final class ResultLog {
           reading == null || result.operands == null
               ? null
               : result.operands.evaluate(reading, Math.max(fromUs, result.sinceUs), stoodUntilUs);
-      Result held = again == null ? result : again.newest;
+      Result held = again == null ? result : again.newest();
       if (held.problem != null) {
         return held.problem;
       } else if (isFirst) {
@@ -117,28 +134,30 @@ final class ResultLog {
     return Unknown.NOT_EVALUATED;
   }
 
-  private Result append(@Nullable Unknown problem, long freshUntilUs) {
-    long nowUs = clock.monotonicUs();
-    Result spent = null;
-    while (oldest.later != null
-        && (size == MAX_RESULTS || nowUs - oldest.replacedAtUs > HORIZON_US)) {
-      spent = oldest;
-      oldest = oldest.later;
-      oldest.earlier = null;
-      size--;
+  private Result newest() {
+    return results.get(results.size() - 1);
+  }
+
+  private void copyTape() {
+    if (tape != null) {
+      copied = tape.tape().copy(copied, tape, this);
     }
-    Result result = spent == null ? new Result() : spent;
-    result.sinceUs = nowUs;
-    result.freshUntilUs = freshUntilUs;
-    result.problem = problem;
-    result.operands = null;
-    result.later = null;
-    result.earlier = newest;
-    newest.later = result;
-    newest.replacedAtUs = nowUs;
-    newest = result;
-    size++;
-    return result;
+  }
+
+  private void leaveTape() {
+    if (tape != null) {
+      tape.tape().close();
+      copyTape();
+      tape = null;
+    }
+  }
+
+  private void append(Result result) {
+    while (results.size() > 1
+        && (results.size() == MAX_RESULTS || result.sinceUs - results.get(1).sinceUs > HORIZON_US)) {
+      results.remove(0);
+    }
+    results.add(result);
   }
 
   private void addCells(Result result, Rows into) {

@@ -22,6 +22,7 @@ final class Root {
   private static final Key[] NO_KEYS = {};
 
   private final ServerExpression expression;
+  private final List<String> metrics;
   private final Labels server;
   private final ResultLog log;
 
@@ -42,12 +43,21 @@ final class Root {
   /** Why those keys cannot be reported, if they cannot. */
   private @Nullable Unknown problemWithKeys;
 
+  /** The ends of the last result's values, and whether that result is known and fits a tape. */
+  private double[] ends = {};
+
+  private boolean hasPlainValues;
+
+  /** Older expressions have lower ranks. */
+  int rank;
+
   private boolean logged;
   private boolean hasHadAValue;
 
   Root(ServerExpression expression, List<Node> nodes, Labels server, ResultLog log) {
     this.expression = expression;
     this.nodes = nodes.toArray(Node[]::new);
+    this.metrics = List.copyOf(expression.metrics());
     this.server = server;
     this.log = log;
   }
@@ -58,6 +68,35 @@ final class Root {
 
   ResultLog log() {
     return log;
+  }
+
+  Node top() {
+    return nodes[nodes.length - 1];
+  }
+
+  List<String> metrics() {
+    return metrics;
+  }
+
+  Key[] keys() {
+    return keys;
+  }
+
+  double[] ends() {
+    return ends;
+  }
+
+  boolean hasPlainValues() {
+    return hasPlainValues;
+  }
+
+  boolean hasSeries() {
+    return Arrays.stream(nodes).anyMatch(node -> node.series.length > 1 || (node instanceof SelectorNode && node.cells() > 0));
+  }
+
+  /** Whether some feed has a bearing on its last result. */
+  boolean readsAFeed() {
+    return top().freshUntilUs != Long.MAX_VALUE;
   }
 
   boolean isSuspended() {
@@ -76,6 +115,8 @@ final class Root {
     keys = NO_KEYS;
     problemWithKeys = null;
     logged = false;
+    ends = new double[0];
+    hasPlainValues = false;
     hasHadAValue = false;
     suspendedUntilUs = untilUs;
     awaitsInput = orUntilInput;
@@ -93,11 +134,12 @@ final class Root {
     if (isSuspended()) {
       return;
     }
-    Node top = nodes[nodes.length - 1];
+    Node top = top();
     if (logged && !top.changed) {
       return;
     }
     logged = true;
+    hasPlainValues = false;
     if (top.problem == null) {
       logValues(top, graph);
     } else {
@@ -119,7 +161,14 @@ final class Root {
       log.addUnknown(problemWithKeys);
     } else {
       Operands operands = top.readsGauge() ? new Operands(expression, top, graph.nowUs()) : null;
-      log.add(keys, present, top.values, top.freshUntilUs, operands);
+      ends = new double[2 * keys.length];
+      hasPlainValues = true;
+      for (int i = 0; i < keys.length; i++) {
+        ends[2 * i] = top.values.lo(present[i]);
+        ends[2 * i + 1] = top.values.hi(present[i]);
+        hasPlainValues &= Tape.canHold(ends[2 * i], ends[2 * i + 1]);
+      }
+      log.add(keys, ends, top.freshUntilUs, operands);
       hasHadAValue = true;
     }
   }

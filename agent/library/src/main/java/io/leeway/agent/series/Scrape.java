@@ -67,6 +67,15 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
           List.of(), new double[0], new double[0], Map.of(), List.of(), Map.of(), problem);
     }
 
+    /** Whether its values are known, exact, and all that the scrape says of its series. */
+    boolean isPlain() {
+      return problem == null
+          && upperValues == values
+          && residuals.isEmpty()
+          && falls.isEmpty()
+          && stampsUs.isEmpty();
+    }
+
     /** Whether the metric is unknown in this scrape alone, so that windows may bridge the gap. */
     boolean isWithheld() {
       return this == WITHHELD;

@@ -80,6 +80,9 @@ final class SelectedSeries {
 
   private boolean hasAbandonedOne;
 
+  /** Whether it takes no scrapes for as long as the feed lacks the metric. */
+  private boolean rests;
+
   SelectedSeries(Selection selection, Feed feed) {
     this.selection = selection;
     this.metric = selection.metric().intern();
@@ -93,12 +96,59 @@ final class SelectedSeries {
    * whether its leaf may have changed.
    */
   boolean take(Scrape samples, ScrapeContext scrape) {
-    if (taken != feed.scrapes()) {
+    rests = rests && !isRelevant();
+    if (rests) {
+      return false;
+    } else if (taken != feed.scrapes()) {
       abandoned = null;
       hasChanged = takeNewest(samples, scrape);
       taken = feed.scrapes();
     }
     return hasChanged;
+  }
+
+  /** Returns whether the recording could fill it again, if the feed were to gain the metric. */
+  boolean mayRest(LostTime lost, long nowUs) {
+    return lookBackUs() < Recording.KEPT_US
+        && !lost.isReachedBy(reachUs, nowUs)
+        && !feed.config().gainsMetricsUnread();
+  }
+
+  void rest() {
+    if (!rests) {
+      giveUp(Unknown.NOT_EVALUATED);
+      needed = UNBEGUN;
+      rests = true;
+    }
+  }
+
+  /** Tells a trace how it got its values, which must be samples or rates of them. */
+  int[] trace(Trace trace) {
+    if (offered == null || feed.isOfGauges() || stages.length > 1) {
+      throw new Trace.Refused();
+    }
+    abandoned = null;
+    if (series.length > indexes.length) {
+      trace.holdUntil(firstGoneUs + Math.max(reachUs * 3 / 2, MEMORY_US));
+    }
+    return stages.length == 0
+        ? trace.samples(metric, offered, indexes)
+        : trace.rates(metric, offered, stages[0].asRatesOf(indexes), values);
+  }
+
+  /** Catches up with the scrapes that a program has taken in its place. */
+  void settle(Program program) {
+    ScrapeContext last = program.lastScrape(feed);
+    if (stages.length == 0) {
+      values.setSamples(program.keptOf(metric), indexes);
+    } else if (sampledAtUs != last.atUs()) {
+      if (keepsSpans) {
+        values.keepSpans();
+      }
+      stages[0].asRatesOf(indexes).settle(values, last);
+    }
+    sampledAtUs = last.atUs();
+    lastAbsenceUs = series.length > indexes.length ? sampledAtUs : lastAbsenceUs;
   }
 
   /** Has its rates remember their {@link Span}s, and returns whether they already did. */
@@ -172,6 +222,7 @@ final class SelectedSeries {
   /** An older recording might reach back to a feed that has closed and been forgotten. */
   boolean canCatchUp(long nowUs) {
     return isBehind()
+        && !rests
         && !feed.isClosed()
         && nowUs - feed.readAtUs() <= Recording.KEPT_US
         && recordingOfMetric() != null;

@@ -193,6 +193,44 @@ final class SelectorNode extends Node {
     }
   }
 
+  @Override
+  int[] trace(Trace trace) {
+    int[] symbols = {};
+    for (FeedPart part : byFeed) {
+      if (part.window().isRelevant()) {
+        symbols = part.trace(trace);
+      }
+    }
+    Trace.require(symbols.length == series.length);
+    return symbols;
+  }
+
+  /** Returns whether it needs no scrapes from the feeds that lack its metric. */
+  boolean mayIgnoreOtherFeeds(LostTime lost, long nowUs) {
+    for (FeedPart part : byFeed) {
+      if (!part.window().isRelevant() && !part.window().mayRest(lost, nowUs)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void ignoreOtherFeeds() {
+    for (FeedPart part : byFeed) {
+      if (!part.window().isRelevant()) {
+        part.stopBorrowing();
+        part.window().rest();
+      }
+    }
+  }
+
+  /** Takes the values that a program's last run has left in the windows. */
+  void settle(Program program) {
+    for (FeedPart part : byFeed) {
+      changed |= part.settle(program);
+    }
+  }
+
   private boolean isGaugeHidden() {
     return Arrays.stream(byFeed).anyMatch(it -> it.window().hidesGauge());
   }

@@ -215,8 +215,7 @@ public final class SeriesStore {
       Demand unasked = new Demand(expression, clock);
       demand = unasked.orEqualAmong(demands.values());
     }
-    ResultLog log = demand.log();
-    return (fromUs, untilUs, into) -> log.read(fromUs, untilUs, reading, into);
+    return new ResultLog.Reader(demand.log(), reading);
   }
 
   private Feed add(Feed feed) {

@@ -63,6 +63,15 @@ final class SetNode extends Node {
     }
   }
 
+  @Override
+  int[] trace(Trace trace) {
+    int[] symbols = Arrays.copyOf(trace.of(left), series.length);
+    int ofRight = series.length - leftGroups.length;
+    System.arraycopy(trace.of(right), 0, symbols, leftGroups.length, ofRight);
+    Arrays.setAll(symbols, i -> values.isPresent(i) ? symbols[i] : Trace.ABSENT);
+    return symbols;
+  }
+
   private void keepIf(Occupied wanted, int group, int index) {
     if (values.isPresent(index) && occupied[group] != wanted) {
       values.set(index, occupied[group] == Occupied.PERHAPS ? Arithmetic.UNKNOWN : null);

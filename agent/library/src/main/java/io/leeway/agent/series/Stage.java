@@ -12,6 +12,15 @@ interface Stage {
    */
   @Nullable Unknown apply(Values values, ScrapeContext scrape, SampleNotes notes);
 
+  /**
+   * Returns the window of counters' rates that does all its work, for a {@link Program} to run.
+   *
+   * @param indexes where each series that has not gone is among its metric's samples
+   */
+  default StepWindow asRatesOf(int[] indexes) {
+    throw new Trace.Refused();
+  }
+
   /** Whether its last results were of a window that has not filled. */
   default boolean isPartial() {
     return false;

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.Arrays;
 import static io.leeway.agent.series.Arithmetic.ZERO;
 
 import io.leeway.agent.series.FeedConfig.NewCounters;
@@ -56,6 +57,10 @@ final class StepWindow implements Stage {
   private long[] lastSeenUs = {};
   private long lastAtUs;
 
+  // A program gives samples to so many of the first series, from these indexes or else in order.
+  private int offered;
+  private int @Nullable [] indexes;
+
   /** When each counter said that it was created, when it last appeared or fell; or NaN. */
   private double[] creationsS = {};
 
@@ -98,15 +103,72 @@ final class StepWindow implements Stage {
       }
     }
     lastAtUs = scrape.atUs();
-    boolean isKept = past.offer(totals);
-    if (isKept) {
-      past.cells().negateEnds(past.indexOf(past.size() - 1, 0), totals.size());
-    }
-    followStamps(notes, isKept);
+    followStamps(notes, keepTotals());
     if (problem == null) {
       writeResults(values, scrape);
     }
     return problem;
+  }
+
+  @Override
+  public StepWindow asRatesOf(int[] sampled) {
+    Trace.require(scale == Scale.PER_SECOND && leads == null && lastResiduals == null);
+    offered = sampled.length;
+    indexes = offered == 0 || sampled[offered - 1] == offered - 1 ? null : sampled;
+    return this;
+  }
+
+  long startUs() {
+    return past.timeUs(0);
+  }
+
+  /**
+   * Fills a program's registers with what the window's span, and each series' rise in it, will be
+   * after a scrape. Returns the next register, or -1 if a series does more than rise by an exact
+   * amount.
+   */
+  int previewRises(double[] samples, ScrapeContext scrape, double[] ends, int to) {
+    long gapUs = scrape.atUs() - lastAtUs;
+    int row = past.startAt(scrape.atUs());
+    if (gapUs <= 0 || gapUs > scrape.maxAgeUs() || !past.goesOnFrom(row, scrape.atUs())) {
+      return -1;
+    }
+    long coveredUs = scrape.atUs() - past.timeUs(row);
+    ends[to] = Range.quotientAtMost((double) Math.max(1, coveredUs - past.doubtUs(row)), 1e6);
+    ends[to + 1] = 0 - Range.quotientAtMost((double) -(coveredUs + scrape.doubtUs()), 1e6);
+    int size = lastValues.length;
+    boolean isUsual = true;
+    for (int i = 0; i < offered; i++) {
+      double value = samples[indexes == null ? i : indexes[i]];
+      double last = lastValues[i];
+      double rise = value - last;
+      ends[to + 2 + 2 * i] = rise;
+      isUsual &= last >= 0 && rise >= 0 && value - rise == last && value < Arithmetic.WHOLE_NUMBERS_END;
+    }
+    for (int i = offered; i < size; i++) {
+      ends[to + 2 + 2 * i] = 0;
+      isUsual &= (lastSeenUs[i] > past.timeUs(0)) == (lastSeenUs[i] > past.timeUs(row));
+    }
+    isUsual = isUsual && totals.previewSums(past.cells(), past.indexOf(row, 0), ends, to + 2);
+    return isUsual ? to + 2 + 2 * size : -1;
+  }
+
+  /** Takes a scrape that has passed {@link #previewRises}, and leaves the results to be settled. */
+  void takeRises(double[] samples, ScrapeContext scrape) {
+    past.advanceTo(scrape);
+    for (int i = 0; i < offered; i++) {
+      double value = samples[indexes == null ? i : indexes[i]];
+      totals.move(i, value - lastValues[i]);
+      lastValues[i] = value;
+    }
+    lastAtUs = scrape.atUs();
+    keepTotals();
+  }
+
+  /** Writes the results of the last scrape that {@link #takeRises} took. */
+  void settle(Values results, ScrapeContext last) {
+    Arrays.fill(lastSeenUs, 0, offered, lastAtUs);
+    writeResults(results, last);
   }
 
   @Override
@@ -157,6 +219,15 @@ final class StepWindow implements Stage {
   @Override
   public int cellsPerSeries() {
     return (past.capacity() + 3) * Values.CELLS + (leads == null ? 0 : leads.cellsPerSeries());
+  }
+
+  /** Makes a checkpoint of the totals if one is due, and returns whether it did. */
+  private boolean keepTotals() {
+    boolean isKept = past.offer(totals);
+    if (isKept) {
+      past.cells().negateEnds(past.indexOf(past.size() - 1, 0), totals.size());
+    }
+    return isKept;
   }
 
   private void followStamps(SampleNotes notes, boolean isKept) {

@@ -72,6 +72,16 @@ final class Values {
     return found == indexes.length;
   }
 
+  /** Returns whether every value that is present is finite. */
+  boolean areFinite() {
+    for (int i = 0; i < size; i++) {
+      if (isPresent(i) && !Double.isFinite(lo(i) - hi(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   double lo(int index) {
     return ends[index << shift];
   }
@@ -282,6 +292,43 @@ final class Values {
     }
   }
 
+  /**
+   * Adds each value, and one of another array if that is present, to the amount in a program's
+   * register. No sum is left below zero. Returns false if one is not finite, or if a value could not
+   * be {@linkplain #move moved} by its amount.
+   */
+  boolean previewSums(Values other, int from, double[] registers, int at) {
+    for (int i = 0; i < size; i++) {
+      double amount = registers[at + 2 * i];
+      if (!isExactSum(lo(i), amount) || (shift == 1 && !isExactSum(hi(i), amount))) {
+        return false;
+      }
+      double lo = lo(i) + amount;
+      double hi = hi(i) + amount;
+      double least = other.lo(from + i);
+      if (lo == hi && least == other.hi(from + i) && isExactSum(lo, least)) {
+        lo += least;
+        hi = lo;
+      } else if (other.isPresent(from + i)) {
+        lo = Range.sumAtMost(lo, least);
+        hi = Range.sumAtLeast(hi, other.hi(from + i));
+        if (!Double.isFinite(lo - hi)) {
+          return false;
+        }
+      }
+      registers[at + 2 * i] = lo < 0 ? 0 : lo;
+      registers[at + 2 * i + 1] = hi < 0 ? 0 : hi;
+    }
+    return true;
+  }
+
+  /** Adds an amount that is known to need no rounding. */
+  void move(int index, double amount) {
+    double lo = lo(index) + amount;
+    ends[(index << shift) + shift] += amount;
+    ends[index << shift] = lo;
+  }
+
   /** Adds to a value if all the values are exact and stay so, and returns whether it did. */
   boolean addExactly(int index, double amount) {
     boolean isExact = shift == 0 && isExactSum(ends[index], amount);
@@ -332,7 +379,7 @@ final class Values {
   /**
    * Taking the larger number from a rounded sum is exact, so one of these tests shows any error.
    */
-  private static boolean isExactSum(double first, double second) {
+  static boolean isExactSum(double first, double second) {
     double sum = first + second;
     return sum - first == second && sum - second == first;
   }

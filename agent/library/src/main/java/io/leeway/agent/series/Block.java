@@ -1,0 +1,182 @@
+package io.leeway.agent.series;
+
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.time.Clock;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some expressions that share no metric with any others, and so are evaluated apart. A block is in
+ * one of three states.
+ *
+ * <ul>
+ *   <li><i>Awake:</i> its nodes follow every change of every feed.
+ *   <li><i>Running:</i> a {@link Program} takes the scrapes of the one feed that has its metrics.
+ *       Its nodes are out of date until it is {@linkplain #settle settled}.
+ *   <li><i>Asleep:</i> no feed has its metrics, so nothing is done.
+ * </ul>
+ */
+final class Block {
+  /** A block whose programs never run is compiled again after at most so many evaluations. */
+  private static final int LONGEST_PAUSE = 32;
+
+  private final List<Root> roots;
+  private final List<SelectorNode> leaves = new ArrayList<>(0);
+  private boolean isAwake = true;
+  private @Nullable Feed feed;
+  private @Nullable Program program;
+  private @Nullable Tape tape;
+  private boolean isSettled = true;
+  private int futileAttempts;
+  private int pause;
+
+  private Block(List<Root> roots) {
+    this.roots = roots;
+  }
+
+  /** Divides expressions into blocks. It keeps the earlier blocks that fit, and wakes the rest. */
+  static Block[] divide(List<Root> roots, Block[] earlier) {
+    Map<String, String> links = new HashMap<>();
+    for (Root root : roots) {
+      for (String metric : root.metrics()) {
+        links.put(leaderOf(metric, links), leaderOf(root.metrics().get(0), links));
+      }
+    }
+    Map<String, List<Root>> groups = new LinkedHashMap<>();
+    for (Root root : roots) {
+      String leader = root.metrics().isEmpty() ? "" : leaderOf(root.metrics().get(0), links);
+      groups.computeIfAbsent(leader, first -> new ArrayList<>()).add(root);
+    }
+    Map<List<Root>, Block> unused = new HashMap<>();
+    for (Block block : earlier) {
+      unused.put(block.roots, block);
+    }
+    List<Block> blocks = new ArrayList<>();
+    for (List<Root> group : groups.values()) {
+      Block same = unused.remove(group);
+      blocks.add(same == null ? new Block(group) : same);
+    }
+    unused.values().forEach(Block::wake);
+    return blocks.toArray(Block[]::new);
+  }
+
+  private static String leaderOf(String metric, Map<String, String> links) {
+    String leader = metric;
+    while (!links.getOrDefault(leader, leader).equals(leader)) {
+      leader = links.getOrDefault(leader, leader);
+    }
+    links.put(metric, leader);
+    return leader;
+  }
+
+  List<Root> roots() {
+    return roots;
+  }
+
+  boolean isAwake() {
+    return isAwake;
+  }
+
+  /** Runs its program, if that reads this feed, and wakes if the program does not hold. */
+  void take(Scrape scrape, ScrapeContext context) {
+    if (feed != context.feed() || program == null || tape == null) {
+      return;
+    } else if (program.run(scrape, context, tape)) {
+      isSettled = false;
+      futileAttempts = 0;
+      pause = 0;
+    } else {
+      wake();
+    }
+  }
+
+  void onFailure(Feed failed) {
+    if (feed == failed) {
+      wake();
+    }
+  }
+
+  /** Brings its leaves up to the program's last run. The other nodes follow at their next update. */
+  void settle() {
+    for (int i = 0; !isSettled && program != null && i < leaves.size(); i++) {
+      leaves.get(i).settle(program);
+    }
+    isSettled = true;
+  }
+
+  void wake() {
+    settle();
+    isAwake = true;
+    leaves.clear();
+    feed = null;
+    program = null;
+    tape = null;
+  }
+
+  /** Stops being awake, if it can. Its nodes must have just been evaluated. */
+  void tryToCompile(LostTime lost, Clock clock) {
+    if (pause > 0) {
+      pause--;
+    } else if (roots.stream().allMatch(Root::hasPlainValues)) {
+      futileAttempts = Math.min(futileAttempts + 1, LONGEST_PAUSE);
+      pause = futileAttempts / 3 * 3;
+      try {
+        compile(lost, clock);
+      } catch (Trace.Refused e) {
+        leaves.clear();
+      }
+    }
+  }
+
+  private void compile(LostTime lost, Clock clock) {
+    long nowUs = clock.monotonicUs();
+    Trace trace = new Trace();
+    List<Root> varying = roots.stream().filter(Root::readsAFeed).toList();
+    for (Root root : roots) {
+      for (Node node : root.nodes()) {
+        Trace.require(!node.followsTheClock());
+        if (node instanceof SelectorNode leaf) {
+          Trace.require(leaf.mayIgnoreOtherFeeds(lost, nowUs));
+          leaves.add(leaf);
+        }
+      }
+    }
+    varying.forEach(root -> trace.addResults(trace.of(root.top())));
+    Feed read = trace.feed();
+    if (read != null) {
+      program = new Program(trace);
+      tape = record(varying, read.freshUntilUs(), clock);
+      feed = read;
+    }
+    if (varying.size() < roots.size()) {
+      record(roots.stream().filter(root -> !root.readsAFeed()).toList(), Long.MAX_VALUE, clock);
+    }
+    leaves.forEach(SelectorNode::ignoreOtherFeeds);
+    isAwake = false;
+  }
+
+  /** Has some expressions' logs go on in a new tape, which begins with their present results. */
+  private static Tape record(List<Root> some, long freshUntilUs, Clock clock) {
+    List<Key> keys = new ArrayList<>();
+    some.forEach(root -> Collections.addAll(keys, root.keys()));
+    Tape tape = new Tape(keys, clock);
+    double[] ends = new double[2 * keys.size()];
+    int start = 0;
+    for (Root root : some) {
+      System.arraycopy(root.ends(), 0, ends, 2 * start, root.ends().length);
+      start += root.keys().length;
+    }
+    tape.add(ends, 0, freshUntilUs);
+    start = 0;
+    for (Root root : some) {
+      root.log().goOnIn(new Tape.Part(tape, start, root.keys().length));
+      start += root.keys().length;
+    }
+    return tape;
+  }
+}

@@ -1,0 +1,133 @@
+package io.leeway.agent.series;
+
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.ReportedNaN;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.time.Clock;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of a {@link Program}'s runs over the last few seconds, with one frame for each run.
+ * It continues the {@link ResultLog} of each of its expressions, by the same rules, until one of
+ * those logs gets a result of its own and closes it.
+ */
+final class Tape {
+  /** The cells of each frame that one expression has. */
+  record Part(Tape tape, int start, int count) {}
+
+  // A frame has these two times, and then the bits of each cell's two ends.
+  private static final int SINCE = 0;
+  private static final int FRESH_UNTIL = 1;
+  private static final int CELLS = 2;
+
+  private static final int UNNUMBERED = -1;
+
+  private final Clock clock;
+  private final Key[] keys;
+  private final int width;
+
+  /** The keys that have been read have these numbers in that table. */
+  private final int[] numbers;
+
+  private @Nullable KeyTable table;
+
+  /** This ring has the frames from the number {@code first} until {@code next}. */
+  private long[] frames;
+
+  private int capacity = 3;
+  private long first;
+  private long next;
+  private boolean isClosed;
+
+  Tape(List<Key> keys, Clock clock) {
+    this.clock = clock;
+    this.width = CELLS + 2 * keys.size();
+    this.numbers = new int[keys.size()];
+    this.frames = new long[capacity * width];
+    this.keys = keys.toArray(Key[]::new);
+  }
+
+  /** Returns whether a value is reported just as it is, as all on a tape are. */
+  static boolean canHold(double lo, double hi) {
+    return ReportedNaN.isSentAsItIs(lo, hi);
+  }
+
+  synchronized void add(double[] ends, int from, long freshUntilUs) {
+    long nowUs = clock.monotonicUs();
+    while (next - first > 1
+        && (next - first == ResultLog.MAX_RESULTS
+            || nowUs - frames[indexOf(first + 1) + SINCE] > ResultLog.HORIZON_US)) {
+      first++;
+    }
+    if (next - first == capacity) {
+      grow();
+    }
+    int at = indexOf(next++);
+    frames[at + SINCE] = nowUs;
+    frames[at + FRESH_UNTIL] = freshUntilUs;
+    for (int i = 0; i < width - CELLS; i++) {
+      frames[at + CELLS + i] = Double.doubleToRawLongBits(ends[from + i]);
+    }
+  }
+
+  synchronized void close() {
+    isClosed = true;
+  }
+
+  /** Adds some cells to a row if one fresh frame stood throughout an instant, and says if it did. */
+  synchronized boolean read(long fromUs, long untilUs, int start, int count, Rows into) {
+    long frame = next - 1;
+    while (frame > first && frames[indexOf(frame) + SINCE] > untilUs) {
+      frame--;
+    }
+    int at = indexOf(frame);
+    if (isClosed || frames[at + SINCE] >= fromUs || frames[at + FRESH_UNTIL] < untilUs) {
+      return false;
+    } else if (into.keys() != table) {
+      table = into.keys();
+      Arrays.fill(numbers, UNNUMBERED);
+    }
+    for (int cell = start; cell < start + count; cell++) {
+      if (numbers[cell] == UNNUMBERED) {
+        numbers[cell] = into.keys().numberOf(keys[cell]);
+      }
+      into.add(numbers[cell], endAt(at, 2 * cell), endAt(at, 2 * cell + 1), 1, 1);
+    }
+    return true;
+  }
+
+  /** Gives a log its part of each frame from a number on, and returns the number of the next. */
+  synchronized long copy(long from, Part part, ResultLog log) {
+    if (from < first) {
+      log.forgetResults();
+    }
+    for (long frame = Math.max(from, first); frame < next; frame++) {
+      int at = indexOf(frame);
+      double[] ends = new double[2 * part.count()];
+      Arrays.setAll(ends, i -> endAt(at, 2 * part.start() + i));
+      log.addFromTape(frames[at + SINCE], frames[at + FRESH_UNTIL], ends);
+    }
+    return next;
+  }
+
+  private double endAt(int frameAt, int index) {
+    return Double.longBitsToDouble(frames[frameAt + CELLS + index]);
+  }
+
+  private int indexOf(long frame) {
+    return (int) (frame % capacity) * width;
+  }
+
+  private void grow() {
+    long[] larger = new long[2 * capacity * width];
+    for (long frame = first; frame < next; frame++) {
+      int at = (int) (frame % (2L * capacity)) * width;
+      System.arraycopy(frames, indexOf(frame), larger, at, width);
+    }
+    frames = larger;
+    capacity *= 2;
+  }
+}
