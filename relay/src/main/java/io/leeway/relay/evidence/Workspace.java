@@ -4,8 +4,10 @@ import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.PlainSums;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * The arrays in which one digest is worked out. All the relays on a thread share them, so that they
@@ -15,8 +17,10 @@ final class Workspace {
   private static final ThreadLocal<Workspace> OF_THREAD = ThreadLocal.withInitial(Workspace::new);
 
   final ZoneReadings readings = new ZoneReadings();
+  final PlainSums sums = new PlainSums();
   final Combiner combiner = new Combiner();
   final Combiner ofOneServer = new Combiner();
+  final IntArrayList numbers = new IntArrayList();
   final RowIndex index = new RowIndex();
   final Rows scratch = new Rows(new KeyTable());
   final Rows cells = new Rows(scratch.keys());
