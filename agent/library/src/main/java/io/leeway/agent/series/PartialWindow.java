@@ -53,6 +53,12 @@ final class PartialWindow implements Stage {
   }
 
   @Override
+  public StepWindow asRatesOf(int[] indexes) {
+    Trace.require(soFar == null);
+    return whole.asRatesOf(indexes);
+  }
+
+  @Override
   public boolean isPartial() {
     return soFar != null;
   }

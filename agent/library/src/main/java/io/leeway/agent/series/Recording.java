@@ -134,10 +134,11 @@ final class Recording {
     }
     weight = 0;
     int listed = 0;
+    boolean mayAnyBeOld = !scrape.mayBeOld().isEmpty();
     for (Track track : tracks) {
       Family family = scrape.metrics().get(track.metric());
       listed += family == null ? 0 : 1;
-      boolean mayBeOld = scrape.mayBeOld().contains(track.metric());
+      boolean mayBeOld = mayAnyBeOld && scrape.mayBeOld().contains(track.metric());
       track.add(number, family == null ? scrape.others() : family, mayBeOld);
       weight += track.weight();
     }

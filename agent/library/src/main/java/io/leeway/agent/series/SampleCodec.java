@@ -71,6 +71,10 @@ final class SampleCodec {
 
   private void writeChange(int series, double value, WireWriter out) {
     int needed = places[series];
+    if (needed == 0 && isCount(value) && isCount(last[series])) {
+      out.signed(2 * (long) (value - last[series]));
+      return;
+    }
     while (needed < NO_DECIMAL && !isDecimal(value, needed)) {
       needed++;
     }
@@ -89,6 +93,10 @@ final class SampleCodec {
     if (length > 0) {
       out.signed(RUN + 4L * length);
     }
+  }
+
+  private static boolean isCount(double value) {
+    return value > 0 && value < Arithmetic.WHOLE_NUMBERS_END && value == Math.rint(value);
   }
 
   private static boolean isDecimal(double value, int places) {

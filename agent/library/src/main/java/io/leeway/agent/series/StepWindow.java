@@ -387,17 +387,9 @@ final class StepWindow implements Stage {
   private void writeResults(Values results, ScrapeContext scrape) {
     long startUs = past.timeUs(0);
     Span ofReadings = spanOf(scrape, past.ageUs(0), true);
-    boolean areRates = scale == Scale.PER_SECOND && isOfCounters && leads == null;
-    int written = 0;
     for (int i = 0; i < results.size(); i++) {
       if (lastSeenUs[i] <= startUs) {
         results.set(i, null);
-        continue;
-      } else if (areRates && written <= i) {
-        written = results.setRates(i, totals, past.cells(), past.indexOf(0, 0), ofReadings);
-      }
-      if (i < written) {
-        continue;
       } else if (leads == null) {
         write(results, i, ofReadings, scrape.doubtUs());
       } else {

@@ -25,12 +25,6 @@ final class Values {
 
   private static final double ABSENT = Double.longBitsToDouble(ABSENT_BITS);
 
-  /** This is more than the relative error of a sum, a division and a product together. */
-  private static final double ROUNDING = 0x1p-50;
-
-  /** No span makes an amount within this factor of 1 overflow, or underflow. */
-  private static final double ORDINARY = 0x1p500;
-
   private final int size;
 
   /** Each value has one number here until some value is inexact, which most counts never are. */
@@ -336,44 +330,6 @@ final class Values {
       ends[index] += amount;
     }
     return isExact;
-  }
-
-  /**
-   * Sets values, from an index on, to the sums of two arrays over a span. It stops at the first sum
-   * that is not an ordinary amount, and returns its index.
-   *
-   * @param offset where the values of the second array begin
-   */
-  int setRates(int index, Values first, Values second, int offset, Span span) {
-    if (shift == 0 || isRound(span.divisor().lo()) || isRound(span.divisor().hi())) {
-      return index;
-    }
-    // The span is in doubt anyway, so a few more units in the last place save each division.
-    double least = (1 - ROUNDING) / span.divisor().hi();
-    double most = (1 + ROUNDING) / span.divisor().lo();
-    for (int i = index; i < size; i++) {
-      double lo = first.lo(i) + second.lo(offset + i);
-      double hi = first.hi(i) + second.hi(offset + i);
-      if (!isOrdinaryAmount(lo) || !isOrdinaryAmount(hi)) {
-        return i;
-      }
-      ends[2 * i] = lo * least;
-      ends[2 * i + 1] = hi * most;
-      if (spans != null) {
-        amounts().setSum(i, first, second, offset + i);
-        spans[i] = span;
-      }
-    }
-    return size;
-  }
-
-  /** A quotient by such a number of seconds is often exact, and must then stay so. */
-  private static boolean isRound(double seconds) {
-    return (float) seconds == seconds;
-  }
-
-  private static boolean isOrdinaryAmount(double amount) {
-    return amount < ORDINARY && (amount > 1 / ORDINARY || amount == 0);
   }
 
   /**

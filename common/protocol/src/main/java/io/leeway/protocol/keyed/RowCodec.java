@@ -64,7 +64,7 @@ public final class RowCodec {
     out.unsigned(end - start);
     if (start < end) {
       writeKeys(rows, start, end, toWire, out);
-      int bits = Math.min(bitsFor(rows, start, end, leastBits), mostBits);
+      int bits = bitsFor(rows, start, end, leastBits, mostBits);
       writeValues(rows, start, end, bits, out.octet(bits));
     }
   }
@@ -137,10 +137,10 @@ public final class RowCodec {
     Dictionary.writeRun(first, length, out);
   }
 
-  private static int bitsFor(Rows rows, int start, int end, int leastBits) {
+  private static int bitsFor(Rows rows, int start, int end, int leastBits, int mostBits) {
     int needed = leastBits;
     int used = 0;
-    for (int cell = start; cell < end; cell++) {
+    for (int cell = start; cell < end && Math.min(needed, used) < mostBits; cell++) {
       double lo = rows.lo(cell);
       double hi = rows.hi(cell);
       if (!isWhole(lo, hi)) {
@@ -148,7 +148,7 @@ public final class RowCodec {
         used = Math.max(used, Math.max(FloatGrid.bitsOf(lo), FloatGrid.bitsOf(hi)));
       }
     }
-    return Math.min(needed, used);
+    return Math.min(mostBits, Math.min(needed, used));
   }
 
   private static boolean isWhole(double lo, double hi) {

@@ -23,6 +23,7 @@ public final class WireWriter {
    */
   static final int LONGEST_PREFIX = 24;
 
+  private static final int LONGEST_NUMBER = 10;
   private static final byte[] NO_TEXT = {};
 
   private byte[] bytes = new byte[128];
@@ -45,12 +46,16 @@ public final class WireWriter {
   }
 
   public WireWriter unsigned(long value) {
+    makeRoom(LONGEST_NUMBER);
+    byte[] into = bytes;
+    int at = size;
     long rest = value;
-    while ((rest & ~0x7FL) != 0) {
-      octet((int) (rest & 0x7F) | 0x80);
-      rest >>>= 7;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      into[at++] = (byte) (rest | 0x80);
     }
-    return octet((int) rest);
+    into[at] = (byte) rest;
+    size = at + 1;
+    return this;
   }
 
   public WireWriter signed(long value) {
