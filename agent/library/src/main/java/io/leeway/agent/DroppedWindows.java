@@ -31,6 +31,9 @@ final class DroppedWindows {
 
   /** Gives up those whose time has passed, and returns whether there were any. */
   boolean expire(long nowUs) {
+    if (keptUntilUs.isEmpty()) {
+      return false;
+    }
     keptUntilUs.replaceAll(
         (window, untilUs) -> untilUs == UNDATED ? nowUs + ReportTimes.DROPPED_WINDOW_US : untilUs);
     return keptUntilUs.values().removeIf(untilUs -> untilUs <= nowUs);

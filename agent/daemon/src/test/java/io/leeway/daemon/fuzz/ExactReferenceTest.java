@@ -41,6 +41,7 @@ class ExactReferenceTest {
   private static final long HISTORY_US = 120_000_000;
 
   private final FakeEndpoint endpoint = new FakeEndpoint();
+  private boolean isAlone;
   private long readings;
   private long checked;
   private long values;
@@ -112,6 +113,18 @@ class ExactReferenceTest {
     runSplitting(seed, false, true);
   }
 
+  /** An expression that shares its metrics with no odd ones mostly runs as a flat program. */
+  @Test
+  void anExpressionThatIsAloneIsTrueToo() {
+    isAlone = true;
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + 10 * SEEDS; seed++) {
+      Wild wild = new Wild(seed, false);
+      SeriesProbe agent = new SeriesProbe();
+      play(seed, wild, agent, List.of(new MessyOtlp(wild, false, agent.store)));
+    }
+    assertThat(checked).as("readings that were known").isGreaterThan(readings / 3);
+  }
+
   private void runSplitting(long seed, boolean setsTraps, boolean isUnreliable) {
     Wild wild = new Wild(seed, setsTraps);
     SeriesProbe agent = new SeriesProbe();
@@ -139,13 +152,13 @@ class ExactReferenceTest {
   private void play(long seed, Wild wild, SeriesProbe agent, List<MessyInput> inputs) {
     RandomExpressions random = new RandomExpressions(wild, inputs.get(0).maySkipSamples());
     List<ServerExpression> expressions =
-        Stream.generate(() -> random.next(wild.random.nextInt(4))).limit(EXPRESSIONS).toList();
+        Stream.generate(() -> random.next(wild.random.nextInt(4))).limit(isAlone ? 1 : EXPRESSIONS).toList();
     agent.store.setExpressions(expressions);
     Wild asker = new Wild(-seed, false);
     RandomExpressions questions = new RandomExpressions(asker, inputs.get(0).maySkipSamples());
     for (; agent.nowUs < HISTORY_US; agent.nowUs += wild.random.nextLong(300_000, 1_500_000)) {
       // A question is new at each step, so it can be answered only from the recordings.
-      ServerExpression question = questions.next(asker.random.nextInt(3));
+      ServerExpression question = isAlone ? expressions.get(0) : questions.next(asker.random.nextInt(3));
       agent.store.setExpressions(Stream.concat(expressions.stream(), Stream.of(question)).toList());
       inputs.forEach(input -> input.advanceTo(agent.nowUs));
       ExpressionReading answer = agent.store.read(question, agent.nowUs + 1, agent.nowUs + 1);

@@ -176,7 +176,8 @@ final class AggregationNode extends Node {
       case SUM -> cancelDoubts(group);
       case COUNT -> values.set(group, Range.exactly(counts[group]));
       case GROUP -> values.set(group, Arithmetic.ONE);
-      case AVG, STDVAR -> values.set(group, mean(group));
+      case AVG -> average(group);
+      case STDVAR -> values.set(group, mean(group));
       case STDDEV -> values.set(group, Arithmetic.standardDeviation(mean(group)));
     }
   }
@@ -186,6 +187,16 @@ final class AggregationNode extends Node {
     Span span = values.spanOf(group);
     if (span != null && counts[group] > 1) {
       values.setQuotient(group, values.amountOf(group), span, values.get(group));
+    }
+  }
+
+  private void average(int group) {
+    Span span = values.spanOf(group);
+    if (span == null) {
+      values.set(group, mean(group));
+    } else {
+      Range amount = Arithmetic.dividedBy(values.amountOf(group), Range.exactly(counts[group]));
+      values.setQuotient(group, amount, span, mean(group));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import org.jspecify.annotations.Nullable;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.time.Clock;
 import java.util.Collection;
@@ -34,13 +35,14 @@ final class Demand {
     return log;
   }
 
-  /** Returns one of some others that has an equal expression, or else itself. */
-  Demand orEqualAmong(Collection<Demand> others) {
-    for (Demand other : others) {
-      if (hash == other.hash && expression.equals(other.expression)) {
-        return other;
-      }
-    }
-    return this;
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof Demand that && hash == that.hash && expression.equals(that.expression));
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
   }
 }

@@ -325,9 +325,11 @@ parts.addAll(graph.save());
   }
 
   private void suspend(Root root, Unknown reason, long untilUs, boolean orUntilInput) {
-    Arrays.stream(blocks).filter(block -> block.roots().contains(root)).forEach(Block::wake);
+    Block block = Arrays.stream(blocks).filter(it -> it.roots().contains(root)).findAny().orElseThrow();
+    block.wake();
     root.suspend(reason, untilUs, orUntilInput);
     graph.keepOnly(roots);
+    graph.offerLoans(block);
   }
 
   private void adoptRequest() {
@@ -335,6 +337,7 @@ parts.addAll(graph.save());
     if (request == adopted) {
       return;
     }
+    boolean hasUnusedNodes = adopted == null;
     adopted = request;
     Set<ResultLog> running = roots.stream().map(Root::log).collect(Collectors.toSet());
     Set<ResultLog> wanted = new HashSet<>();
@@ -345,12 +348,15 @@ parts.addAll(graph.save());
                 demand.expression(), graph.nodesOf(demand.expression()), server, demand.log()));
       }
     }
-    roots.removeIf(root -> !wanted.contains(root.log()));
+    hasUnusedNodes |= roots.removeIf(root -> !wanted.contains(root.log()));
     for (int rank = 0; rank < roots.size(); rank++) {
       roots.get(rank).rank = rank;
     }
     blocks = Block.divide(roots, blocks);
-    graph.keepOnly(roots);
+    if (hasUnusedNodes) {
+      graph.keepOnly(roots);
+    }
+    Arrays.stream(blocks).filter(Block::isAwake).forEach(graph::offerLoans);
   }
 
   private void wakeAll() {

@@ -43,7 +43,6 @@ final class Graph {
   /** The closed feeds whose samples a new window could reach back to, and until when it could. */
   private final Map<Feed, Long> closed = new LinkedHashMap<>();
 
-  private boolean hasOtherLeaves;
 
   Graph(Clock clock, Labels server, WorkBudget budget) {
     this.clock = clock;
@@ -67,7 +66,7 @@ final class Graph {
   void add(Feed feed) {
     feeds.add(feed);
     leaves().forEach(leaf -> leaf.follow(feed));
-    offerLoans();
+    leaves().forEach(this::offerLoan);
   }
 
   /** Takes a feed out of use. A window that lacks its samples is unknown, even a later one. */
@@ -125,7 +124,6 @@ final class Graph {
   /** Takes new labels of the server. Only leaves have history, so no other node is kept. */
   void relabel(Labels next) {
     server = next;
-    hasOtherLeaves = true;
     leaves().forEach(SelectorNode::stopBorrowing);
     nodes
         .values()
@@ -136,15 +134,22 @@ final class Graph {
   void keepOnly(Collection<Root> roots) {
     Set<Node> used = new HashSet<>();
     roots.forEach(root -> Collections.addAll(used, root.nodes()));
-    hasOtherLeaves |= nodes.values().retainAll(used);
-    if (hasOtherLeaves) {
-      offerLoans();
+    nodes.values().retainAll(used);
+  }
+
+  /** Lets the leaves of a block, whose nodes have changed, borrow from each other. */
+  void offerLoans(Block block) {
+    for (Root root : block.roots()) {
+      for (Node node : root.nodes()) {
+        if (node instanceof SelectorNode leaf) {
+          offerLoan(leaf);
+        }
+      }
     }
   }
 
-  private void offerLoans() {
-    hasOtherLeaves = false;
-    leaves().forEach(leaf -> leaf.borrowFrom((SelectorNode) nodes.get(leaf.withoutMatchers())));
+  private void offerLoan(SelectorNode leaf) {
+    leaf.borrowFrom((SelectorNode) nodes.get(leaf.withoutMatchers()));
   }
 
   private Stream<SelectorNode> leaves() {
@@ -220,7 +225,6 @@ final class Graph {
         feeds.stream().anyMatch(feed -> feed.isOfGauges() && feed.mayHave(selector.metric()));
     SelectorNode leaf =
         new SelectorNode(new Selection(expression, selector, isGauge, server, budget));
-    hasOtherLeaves = true;
     feeds.forEach(leaf::follow);
     closed.keySet().forEach(leaf::follow);
     return leaf;

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.HashMap;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -175,10 +176,12 @@ public final class SeriesStore {
   public void setExpressions(Collection<ServerExpression> expressions) {
     IdentityHashMap<ServerExpression, Demand> next = new IdentityHashMap<>(expressions.size());
     List<Demand> inOrder = new ArrayList<>(expressions.size());
+    Map<Demand, Demand> known = new HashMap<>();
+    demands.values().forEach(demand -> known.put(demand, demand));
     for (ServerExpression expression : expressions) {
       Demand demand = demands.get(expression);
       if (demand == null) {
-        demand = new Demand(expression, clock).orEqualAmong(demands.values()).orEqualAmong(inOrder);
+        demand = known.computeIfAbsent(new Demand(expression, clock), first -> first);
       }
       next.put(expression, demand);
       inOrder.add(demand);
@@ -213,7 +216,7 @@ public final class SeriesStore {
     Demand demand = demands.get(expression);
     if (demand == null) {
       Demand unasked = new Demand(expression, clock);
-      demand = unasked.orEqualAmong(demands.values());
+      demand = demands.values().stream().filter(unasked::equals).findAny().orElse(unasked);
     }
     return new ResultLog.Reader(demand.log(), reading);
   }

@@ -404,9 +404,12 @@ final class Values {
 
   /** Copies a row of another array into this one, laid out as by {@link #rearranged}. */
   void gather(int at, Values source, int from, int[] origins, int fields) {
-    for (int i = 0; i < origins.length; i++) {
-      if (origins[i] >= 0) {
-        copy(at + i * fields, source, from + origins[i] * fields, fields);
+    for (int start = 0, end = 1; start < origins.length; start = end++) {
+      if (origins[start] >= 0) {
+        while (end < origins.length && origins[end] == origins[end - 1] + 1) {
+          end++;
+        }
+        copy(at + start * fields, source, from + origins[start] * fields, (end - start) * fields);
       }
     }
   }

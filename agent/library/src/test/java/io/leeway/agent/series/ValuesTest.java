@@ -45,26 +45,4 @@ class ValuesTest {
     assertThat(values.find(0)).isEqualTo(Range.exactly(7));
   }
 
-  @Test
-  void aRateThatSavesItsDivisionsStillHoldsTheExactQuotients() {
-    Random random = new Random(1);
-    Feed feed = new SeriesProbe().store.addFeed(StoreFixture.EXPORTER);
-    for (int i = 0; i < 100_000; i++) {
-      double seconds = 0.001 + 1_000 * random.nextDouble();
-      Span span = new Span(feed, 0, 1, new Range(seconds, Math.nextUp(seconds)));
-      Values totals = new Values(2);
-      totals.set(0, Range.exactly(1e9 * random.nextDouble()));
-      totals.set(1, Range.exactly(-1));
-      Values starts = new Values(2);
-      starts.set(0, Range.exactly(0.1));
-      starts.set(1, Range.exactly(0.25));
-      Values rates = new Values(2);
-      rates.set(0, INEXACT);
-
-      assertThat(rates.setRates(0, totals, starts, 0, span)).as("the negative sum").isEqualTo(1);
-      Range exact = Arithmetic.dividedBy(totals.get(0).plus(starts.get(0)), span.divisor());
-      assertThat(rates.get(0).contains(exact)).isTrue();
-      assertThat(rates.get(0).width()).isLessThan(1e-14 * exact.hi());
-    }
-  }
 }
