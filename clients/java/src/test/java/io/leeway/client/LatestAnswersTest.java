@@ -83,6 +83,8 @@ class LatestAnswersTest {
             3,
             0,
             0,
+            0,
+            0,
             null,
             List.of(),
             null,

@@ -246,7 +246,7 @@ final class ZoneReadings {
       return NO_SERIES;
     }
     boolean isOrdered = slots.of(source, index) != ReadingSlots.NONE;
-    return ~(isOrdered ? Unknown.NOT_EVALUATED : Unknown.TOO_MANY_EXPRESSIONS).ordinal();
+    return ~(isOrdered ? said.whyNotEvaluated() : Unknown.TOO_MANY_EXPRESSIONS).ordinal();
   }
 
   /** Puts the readings of one source's report in their slots. */
@@ -289,7 +289,10 @@ final class ZoneReadings {
 
     @Override
     public void end(@Nullable Unknown given, int offset, int size, boolean isPlain) {
-      Unknown reason = given;
+      Unknown reason =
+          given == Unknown.NOT_EVALUATED
+              ? inputs().reports.readingsOf(source).whyNotEvaluated()
+              : given;
       if (requireNonNull(column).namesLostGauge(enrolled)) {
         // The agent would say that it has no such series, and so shrink a sum.
         reason = Unknown.INPUT_FAILED;

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.ToLongFunction;
 import io.leeway.protocol.expression.Unknown;
-import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
@@ -27,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Evaluator {
   /** An expression that took too much memory is tried again after this long. */
   private static final long RETRY_US = 10_000_000;
+
+  /** A suspended expression repays its work as if there were at least this many. */
+  private static final int FEWEST_SHARES = 256;
 
   /** The expressions to evaluate from the next scrape on, and the metrics that they name. */
   private static final class Request {
@@ -262,7 +264,7 @@ parts.addAll(graph.save());
         root.logResult(graph);
       } catch (WorkBudget.Overrun e) {
         // At half an equal share each, suspended expressions cannot keep the budget empty.
-        long waitUs = budget.repaymentUs(2 * EncodedReadings.MAX_EXPRESSIONS);
+        long waitUs = budget.repaymentUs(2 * Math.max(FEWEST_SHARES, roots.size()));
         suspend(root, Unknown.TOO_MUCH_WORK, nowUs + waitUs, budget.isCutToAllowance());
       }
     }

@@ -16,7 +16,7 @@ import java.util.List;
 public record EncodedReadings(
     int edition, NewNames<Long> expressions, NewNames<Key> keys, Bytes body) {
   /** The most expressions that an agent evaluates. */
-  public static final int MAX_EXPRESSIONS = 256;
+  public static final int MAX_EXPRESSIONS = 4_096;
 
   /** An agent that would need more shares these among tokens, and drops the largest expressions. */
   public static final int MAX_BYTES = 20_000;
@@ -25,7 +25,7 @@ public record EncodedReadings(
   public static final int MAX_BYTES_OF_IDS = Long.BYTES * MAX_EXPRESSIONS;
 
   /** The most bytes that an agent spends on names before it empties its dictionaries. */
-  public static final int MAX_BYTES_OF_NAMES = 3 * (MAX_BYTES + MAX_BYTES_OF_IDS);
+  public static final int MAX_BYTES_OF_NAMES = 3 * MAX_BYTES + 2 * MAX_BYTES_OF_IDS;
 
   /** This state is followed by how many expressions have the last reading, which has no values. */
   static final int REPEATS = 255;

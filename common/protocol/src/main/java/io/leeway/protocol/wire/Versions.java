@@ -6,10 +6,16 @@ public final class Versions {
   public static final int CURRENT = 9;
 
   /** The version of the catalog's log and snapshots. */
-  public static final int STORED = 7;
+  public static final int STORED = 9;
+
+  /** What was stored from this version on is read as it is, and anything older is converted. */
+  public static final int OLDEST_UNCONVERTED = 7;
 
   /** An agent of an earlier version gave server expressions another meaning. */
   public static final int OLDEST_AGENT_WITH_SERIES = 7;
+
+  /** An agent of an earlier version cannot read some expressions, and holds at most 256. */
+  public static final int OLDEST_AGENT_WITH_ALL_EXPRESSIONS = 9;
 
   /**
    * The version that datagrams and join packets are marked with. They have since only gained fields

@@ -9,12 +9,15 @@ import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
+import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Grouping;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /**
@@ -108,6 +111,10 @@ public final class AlertDeciders {
       forgetTheNewest(notListed, rows);
     }
 
+    MissingMembers missing = rest.result().coverage().missing();
+    boolean countsSilence = requireNonNull(query.alert()).countsSilence() && !rows.isEmpty();
+    Set<String> silent = countsSilence ? Silence.silentAmong(missing).keySet() : Set.of();
+
     // A group that has gone keeps its own history for one window, because the shared history says
     // nothing of the beats at which it was listed.
     long forUs = requireNonNull(query.alert()).forUs();
@@ -122,6 +129,11 @@ public final class AlertDeciders {
           if (group.neededAtUs < forgetBeforeUs
               || (forUs == 0 && !group.decider.hasHeld() && !rows.containsKey(labels))) {
             byLabels.remove(labels);
+          } else if (countsSilence
+              && rows.containsKey(labels)
+              && missing.mayInclude(labels.get(Schema.INSTANCE))) {
+            Value target = valueOfMissing(query, labels, rest, silent);
+            (listed.size() < TopK.MAX_K ? listed : gone).add(decide.apply(group.decider, target));
           } else {
             gone.add(decide.apply(group.decider, valueOfGone(labels, rest, onlyOfMissing)));
           }
@@ -159,5 +171,14 @@ public final class AlertDeciders {
     boolean isShownGone =
         onlyOfMissing && server != null && !rest.result().coverage().missing().mayInclude(server);
     return new Value(labels, rest.result(), isShownGone ? Condition.FALSE : rest.condition());
+  }
+
+  /** A missing server's target has no value. It is down only if the server itself is silent. */
+  private static Value valueOfMissing(Query query, Labels target, Value rest, Set<String> silent) {
+    return new Value(
+        target,
+        new Measurement(rest.result().coverage(), Range.ALL, null, null, List.of())
+            .label(query.bound()),
+        silent.contains(target.get(Schema.INSTANCE)) ? Condition.TRUE : Condition.UNKNOWN);
   }
 }

@@ -6,10 +6,12 @@ import io.leeway.coordinator.answer.Assumption;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.UnknownSources;
+import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.ExpressionRange;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Specialiser;
 import io.leeway.model.query.Term;
@@ -43,6 +45,7 @@ public class ResolvedTerm {
   private final Term term;
   private final long key;
   private final Reduction reduction;
+  private final Combination combination;
   private final MemberSetCache membership;
 
   private final String metricOfMembers;
@@ -52,12 +55,18 @@ public class ResolvedTerm {
   private final KeyValidator keys;
   private final List<String> metricNames;
   private final boolean ranksGauge;
+  final boolean isOfLeases;
 
-  /** Whether its tallies have no key but {@link KeyTable#NONE}. */
   private final boolean hasOneCell;
 
-  /* LocalEvidence keeps these from one instant to the next, to save searches and copying. */
-  TallyNumbers tallyNumbers = TallyNumbers.NONE;
+  private final boolean hasKeys;
+  private final boolean isOfGauge;
+
+  /* A TermIndex gives it these. */
+  int number = -1;
+  long serial = Long.MAX_VALUE;
+
+  /** How many cells its last summary had, which the next partial makes room for. */
   int lastCells = 1;
 
   /** What a member evaluates over its series, apart from any tests of labels. */
@@ -83,6 +92,7 @@ public class ResolvedTerm {
     this.term = term;
     this.key = term.key();
     this.reduction = term.reduction();
+    this.combination = reduction.combination();
     this.membership = membership;
     this.subjects = new Subjects(term);
     this.question = subjects.question();
@@ -90,9 +100,12 @@ public class ResolvedTerm {
         term.isOfGauge() ? requireNonNull(Specialiser.of(term, List.of())) : term.expression();
     this.keys = new KeyValidator(ofSeries);
     this.name = term.metric();
+    this.isOfLeases = Liveness.isOfLeases(term);
     this.metricOfMembers = MemberSet.metricOf(term).intern();
     this.ranksGauge = term.isOfGauge() && reduction instanceof TopK;
-    this.hasOneCell = !term.hasKeys() && !(reduction instanceof Quantile);
+    this.hasKeys = term.hasKeys();
+    this.hasOneCell = !hasKeys && !(reduction instanceof Quantile);
+    this.isOfGauge = term.isOfGauge();
     this.metricNames = ofSeries.metrics();
   }
 
@@ -104,8 +117,29 @@ public class ResolvedTerm {
     return key;
   }
 
+  /**
+   * Returns a number that is greater for a term that was registered later, and greatest if it is
+   * not registered.
+   */
+  public final long serial() {
+    return serial;
+  }
+
+  public final boolean hasKeys() {
+    return hasKeys;
+  }
+
+  /** Returns whether its tallies have no key but {@link KeyTable#NONE}. */
+  public final boolean hasOneCell() {
+    return hasOneCell;
+  }
+
   public final Reduction reduction() {
     return reduction;
+  }
+
+  public final Combination combination() {
+    return combination;
   }
 
   public final MemberSetCache membership() {
@@ -129,7 +163,7 @@ public class ResolvedTerm {
 
   /** Whether it can be evaluated: a gauge must be declared, and series need not be. */
   public final boolean existsIn(Roster in) {
-    return !term.isOfGauge() || !declaredIn(in).isEmpty();
+    return !isOfGauge || !declaredIn(in).isEmpty();
   }
 
   /** Searches for its members, unless they are already known for this roster. */

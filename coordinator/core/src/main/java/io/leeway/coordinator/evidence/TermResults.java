@@ -67,12 +67,15 @@ final class TermResults {
 
   TermResult of(ResolvedTerm term) {
     return results.computeIfAbsent(
-        term,
-        absent ->
-            complete(
-                term,
-                merger.mergeNamingAll(term, term.resolveMembers(roster)),
-                MissingMembers.NONE));
+        term, absent -> complete(term, summaryOf(term), MissingMembers.NONE));
+  }
+
+  private TermSummary summaryOf(ResolvedTerm term) {
+    MemberSet scope = term.resolveMembers(roster);
+    TermSummary merged = merger.mergeNamingAll(term, scope);
+    return term.isOfLeases
+        ? LeaseSeries.of(term.term(), scope.slicesIn(merger.coveredZones()), merged)
+        : merged;
   }
 
   /** The same with some more missing members, of which nothing is assumed. */
@@ -137,7 +140,10 @@ final class TermResults {
     AssumedRanges assumed =
         assumedByKind.computeIfAbsent(
             new Kind(term.declaredIn(roster), !term.term().isOfGauge()), this::assume);
-    MissingMembers inSilentZones = addSilentZones(term, assumed, values);
+    boolean isAllCovered = summary.accountedFor() == scope.members();
+    MissingMembers inSilentZones =
+        isAllCovered ? MissingMembers.NONE : addSilentZones(term, assumed, values);
+    BitSet otherZones = isAllCovered ? new BitSet() : assumed.otherUncoveredZones();
     int elsewhere = missing - inSilentZones.count();
     int unlisted = elsewhere - pending.size() - guests.count();
     int givenUp =
@@ -145,7 +151,7 @@ final class TermResults {
             + guests.count()
             + (absentZones == AbsentZones.AWAITED ? 0 : inSilentZones.count());
     List<Part> parts = new ArrayList<>();
-    for (Absence absence : absences(summary, scope, assumed.otherUncoveredZones())) {
+    for (Absence absence : absences(summary, scope, otherZones)) {
       Zone zone = roster.zones().get(absence.zone());
       IntFunction<Range> ranges =
           allowingForRuns(term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));

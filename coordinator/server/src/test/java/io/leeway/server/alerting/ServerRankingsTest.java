@@ -97,6 +97,7 @@ class ServerRankingsTest {
                 result(FIRING, List.of(), missing),
                 List.of(Snapshots.page(Map.of()).naming(named)))),
         Set.of(),
+        false,
         Map.of(ranking.id(), Snapshots.entry(ranking, result(null, leaders, missing), List.of())),
         List.of(),
         Roster.EMPTY.withZone(

@@ -10,6 +10,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.truth.TrueValue;
@@ -72,7 +73,8 @@ final class TrueAlerts implements Invariant {
     LongPredicate bearsOut =
         instantUs ->
             (mayBeOverAll && isCertain(claim, alert, instantUs, firing))
-                || (overReported && isSoOverReported(claim, alert, instantUs, firing));
+                || (overReported && isSoOverReported(claim, alert, instantUs, firing))
+                || (!firing && instantUs < timestampUs && didNotExist(claim, instantUs));
     require(
         isBorneOut(truth, alert, timestampUs, requireNonNull(state), bearsOut)
             || (firing
@@ -137,6 +139,13 @@ final class TrueAlerts implements Invariant {
       }
     }
     return false;
+  }
+
+  /** A condition fails of a group that does not exist, as it does of an absent series. */
+  private boolean didNotExist(Claim claim, long instantUs) {
+    List<Roster> rosters = claim.rostersAt(truth, instantUs);
+    return !claim.labels().isEmpty()
+        && rosters.stream().anyMatch(roster -> !TrueValue.hasMembers(claim.query(), roster));
   }
 
   /** Who was missing at an earlier instant is not known here, so anyone may have been. */
