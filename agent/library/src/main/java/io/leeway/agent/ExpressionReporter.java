@@ -1,5 +1,8 @@
 package io.leeway.agent;
 
+import java.util.WeakHashMap;
+import java.util.Collections;
+import java.lang.ref.WeakReference;
 import io.leeway.agent.series.Sheet;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
@@ -24,6 +27,10 @@ final class ExpressionReporter {
 
   /** Agents that share a thread make one report at a time, and so need only one set of rows. */
   private static final ThreadLocal<Readings> READINGS = ThreadLocal.withInitial(Readings::new);
+
+  /** Agents that share a process share one copy of each expression. */
+  private static final Map<ServerExpression, WeakReference<ServerExpression>> IN_USE =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   private final SeriesStore store;
   private final GaugeSeries gauges;
@@ -114,7 +121,9 @@ final class ExpressionReporter {
 
   private static Optional<ServerExpression> decode(EncodedExpression encoded) {
     try {
-      return Optional.of(encoded.decode());
+      ServerExpression own = encoded.decode();
+      ServerExpression shared = IN_USE.computeIfAbsent(own, WeakReference::new).get();
+      return Optional.of(shared == null ? own : shared);
     } catch (MalformedMessageException e) {
       return Optional.empty();
     }

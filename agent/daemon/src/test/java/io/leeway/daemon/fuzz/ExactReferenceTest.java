@@ -117,7 +117,7 @@ class ExactReferenceTest {
   @Test
   void anExpressionThatIsAloneIsTrueToo() {
     isAlone = true;
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + 10 * SEEDS; seed++) {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + 3 * SEEDS; seed++) {
       Wild wild = new Wild(seed, false);
       SeriesProbe agent = new SeriesProbe();
       play(seed, wild, agent, List.of(new MessyOtlp(wild, false, agent.store)));

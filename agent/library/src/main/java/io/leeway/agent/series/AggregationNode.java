@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.ArrayList;
 import io.leeway.protocol.expression.Operator;
 import static io.leeway.protocol.expression.NumericLabels.EDGE;
 
@@ -42,22 +43,49 @@ final class AggregationNode extends Node {
 
   @Override
   void bind() {
-    Groups groups = new Groups(by);
-    int[] origins = Origins.of(Arrays.asList(operand.series), Arrays.asList(grouped));
-    int[] next = new int[origins.length];
+    int[] next = Origins.of(Arrays.asList(operand.series), Arrays.asList(grouped));
+    List<Labels> ofNew = new ArrayList<>();
+    Groups added = new Groups(by);
     for (int i = 0; i < next.length; i++) {
-      next[i] =
-          groups.numberOf(
-              origins[i] < 0 ? groups.groupOf(operand.series[i]) : series[groupOf[origins[i]]]);
+      if (next[i] < 0) {
+        ofNew.add(added.groupOf(operand.series[i]));
+      }
+    }
+    // The groups that there were keep their numbers for now, and the new ones follow them.
+    int[] known = Origins.of(ofNew, Arrays.asList(series));
+    for (int i = 0, n = 0; i < next.length; i++) {
+      if (next[i] >= 0) {
+        next[i] = groupOf[next[i]];
+      } else {
+        next[i] = known[n] < 0 ? series.length + added.numberOf(ofNew.get(n)) : known[n];
+        n++;
+      }
     }
     grouped = operand.series;
     groupOf = next;
-    counts = new int[groups.count()];
-    Labels[] labels = groups.labels();
-    if (!Arrays.equals(labels, series)) {
-      setSeries(labels);
-      boolean hasBuckets = Arrays.stream(labels).anyMatch(it -> !it.get(EDGE).isEmpty());
-      histogramOf = hasBuckets ? new Groups(HISTOGRAM).assign(labels) : NO_HISTOGRAMS;
+    renumber(added.labels());
+  }
+
+  /** Numbers the groups that have series in the order of those, given the new groups. */
+  private void renumber(Labels[] added) {
+    int[] numbers = new int[series.length + added.length];
+    Arrays.fill(numbers, -1);
+    Labels[] labels = new Labels[numbers.length];
+    int count = 0;
+    for (int i = 0; i < groupOf.length; i++) {
+      int group = groupOf[i];
+      if (numbers[group] < 0) {
+        labels[count] = group < series.length ? series[group] : added[group - series.length];
+        numbers[group] = count++;
+      }
+      groupOf[i] = numbers[group];
+    }
+    counts = new int[count];
+    if (!Arrays.equals(labels, 0, count, series, 0, series.length)) {
+      setSeries(Arrays.copyOf(labels, count));
+      boolean hasBuckets =
+          Arrays.stream(histogramOf.length > 0 ? series : added).anyMatch(it -> !it.get(EDGE).isEmpty());
+      histogramOf = hasBuckets ? new Groups(HISTOGRAM).assign(series) : NO_HISTOGRAMS;
     }
   }
 

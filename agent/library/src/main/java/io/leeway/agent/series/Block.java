@@ -162,20 +162,19 @@ final class Block {
 
   /** Has some expressions' logs go on in a new tape, which begins with their present results. */
   private static Tape record(List<Root> some, long freshUntilUs, Clock clock) {
-    List<Key> keys = new ArrayList<>();
-    some.forEach(root -> Collections.addAll(keys, root.keys()));
-    Tape tape = new Tape(keys, clock);
-    double[] ends = new double[2 * keys.size()];
+    int cells = some.stream().mapToInt(Root::size).sum();
+    Tape tape = new Tape(cells, clock);
+    double[] ends = new double[2 * cells];
     int start = 0;
     for (Root root : some) {
       System.arraycopy(root.ends(), 0, ends, 2 * start, root.ends().length);
-      start += root.keys().length;
+      start += root.size();
     }
     tape.add(ends, 0, freshUntilUs);
     start = 0;
     for (Root root : some) {
-      root.log().goOnIn(new Tape.Part(tape, start, root.keys().length));
-      start += root.keys().length;
+      root.log().goOnIn(new Tape.Part(tape, start, root.size()));
+      start += root.size();
     }
     return tape;
   }

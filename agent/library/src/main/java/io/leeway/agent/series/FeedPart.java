@@ -78,7 +78,11 @@ final class FeedPart {
   int[] trace(Trace trace) {
     Trace.require(!isBorrowing || (window == offer && window.series() == lent));
     int[] all = trace.of(window);
-    return isBorrowing ? Arrays.stream(places).map(place -> all[place]).toArray() : all;
+    int[] own = isBorrowing ? new int[places.length] : all;
+    for (int i = 0; isBorrowing && i < own.length; i++) {
+      own[i] = all[places[i]];
+    }
+    return own;
   }
 
   /** Catches up with a program, and returns whether that has read this feed. */
@@ -160,7 +164,8 @@ final class FeedPart {
   private void findPlacesIn(SelectedSeries whole) {
     places = selection.indexesAmong(whole.series(), lent, places);
     lent = whole.series();
-    Labels[] next = Arrays.stream(places).mapToObj(place -> lent[place]).toArray(Labels[]::new);
+    Labels[] next = new Labels[places.length];
+    Arrays.setAll(next, i -> lent[places[i]]);
     if (!Arrays.equals(next, series)) {
       series = next;
       values = new Values(series.length);

@@ -44,6 +44,8 @@ public final class Labels {
   /** This is their length once they have been found well formed, which every scrape asks. */
   private int checkedLength;
 
+  private int cells;
+
   private Labels(String[] own, String[] shared) {
     this(own, shared, hashOf(own) + hashOf(shared));
   }
@@ -157,7 +159,12 @@ public final class Labels {
    * shared.
    */
   int cells() {
-    return size() + lengthOf(own) / Double.BYTES;
+    int known = cells;
+    if (known == 0) {
+      known = size() + lengthOf(own) / Double.BYTES;
+      cells = known;
+    }
+    return known;
   }
 
   /** Returns about how much memory they take, with the text that they were parsed from. */

@@ -162,8 +162,12 @@ abstract class Node {
     edition += next == series ? 0 : 1;
     series = next;
     seriesCells = (long) next.length * SeriesLimits.CELLS_PER_PART;
-    if (Arrays.stream(operands).noneMatch(operand -> operand.series == next)) {
-      seriesCells += Arrays.stream(next).mapToLong(Labels::cells).sum();
+    boolean areOwn = true;
+    for (Node operand : operands) {
+      areOwn &= operand.series != next;
+    }
+    for (int i = 0; areOwn && i < next.length; i++) {
+      seriesCells += next[i].cells();
     }
     if (values.size() != next.length) {
       values = new Values(next.length);

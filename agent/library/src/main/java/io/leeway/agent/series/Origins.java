@@ -1,5 +1,8 @@
 package io.leeway.agent.series;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +18,9 @@ final class Origins {
   private Origins() {}
 
   /** Returns for each series its index in the earlier list, or -1 if it is new. */
-  static int[] of(List<Labels> series, List<Labels> earlier) {
+  static <T> int[] of(List<T> series, List<T> earlier) {
     int[] origins = new int[series.size()];
-    Map<Labels, Integer> places = null;
+    Map<T, Integer> places = null;
     int expected = 0;
     int searches = 0;
     for (int i = 0; i < origins.length; i++) {
@@ -32,6 +35,21 @@ final class Origins {
       expected = origin < 0 ? expected : origin + 1;
     }
     return origins;
+  }
+
+  /** Returns whether no two series are equal, given an earlier list in which none were. */
+  static <T> boolean areDistinct(List<T> series, List<T> earlier) {
+    int[] origins = of(series, earlier);
+    boolean[] isTaken = new boolean[earlier.size()];
+    Set<T> added = new HashSet<>();
+    for (int i = 0; i < origins.length; i++) {
+      if (origins[i] < 0 ? !added.add(series.get(i)) : isTaken[origins[i]]) {
+        return false;
+      } else if (origins[i] >= 0) {
+        isTaken[origins[i]] = true;
+      }
+    }
+    return true;
   }
 
   /** Lays numbers out for a new list of series. */
@@ -52,17 +70,17 @@ final class Origins {
     return next;
   }
 
-  private static int find(Labels labels, List<Labels> list, int from, int until) {
+  private static <T> int find(T labels, List<T> list, int from, int until) {
     for (int i = from; i < Math.min(until, list.size()); i++) {
-      if (labels.equals(list.get(i))) {
+      if (Objects.equals(labels, list.get(i))) {
         return i;
       }
     }
     return -1;
   }
 
-  private static Map<Labels, Integer> placesOf(List<Labels> series) {
-    Map<Labels, Integer> places = new HashMap<>();
+  private static <T> Map<T, Integer> placesOf(List<T> series) {
+    Map<T, Integer> places = new HashMap<>();
     for (int i = 0; i < series.size(); i++) {
       places.put(series.get(i), i);
     }

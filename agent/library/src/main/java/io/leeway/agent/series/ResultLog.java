@@ -87,8 +87,9 @@ final class ResultLog {
     copied = 1;
   }
 
-  synchronized Tape.@Nullable Part tape() {
-    return tape;
+  /** Returns where its later results are, with their keys numbered in a table. */
+  synchronized Sheet.@Nullable Place placeOnTape(KeyTable keys) {
+    return tape == null ? null : new Sheet.Place(tape, numbersOf(keysOnTape, keys));
   }
 
   /** Forgets the results, since the tape no longer has the frame that replaced the last of them. */
@@ -160,12 +161,22 @@ final class ResultLog {
     results.add(result);
   }
 
-  private void addCells(Result result, Rows into) {
-    if (result.keys != numberedKeys || into.keys() != table) {
-      numbers = Arrays.stream(result.keys).mapToInt(into.keys()::numberOf).toArray();
-      numberedKeys = result.keys;
-      table = into.keys();
+  /** Returns the numbers of some keys, of which most were usually numbered the last time too. */
+  private int[] numbersOf(Key[] keys, KeyTable in) {
+    if (keys != numberedKeys || in != table) {
+      int[] next = Origins.of(Arrays.asList(keys), Arrays.asList(in == table ? numberedKeys : NO_KEYS));
+      for (int i = 0; i < next.length; i++) {
+        next[i] = next[i] < 0 ? in.numberOf(keys[i]) : numbers[next[i]];
+      }
+      numbers = next;
+      numberedKeys = keys;
+      table = in;
     }
+    return numbers;
+  }
+
+  private void addCells(Result result, Rows into) {
+    int[] numbers = numbersOf(result.keys, into.keys());
     for (int i = 0; i < numbers.length; i++) {
       double lo = result.ends[2 * i];
       double hi = result.ends[2 * i + 1];

@@ -78,8 +78,9 @@ final class Root {
     return metrics;
   }
 
-  Key[] keys() {
-    return keys;
+  /** Counts the values of its last result. */
+  int size() {
+    return keys.length;
   }
 
   double[] ends() {
@@ -149,8 +150,8 @@ final class Root {
 
   /** Logs only the series that are present, so that the log holds no more than a report can. */
   private void logValues(Node top, Graph graph) {
-    if (top.series != series || !top.values.arePresentJustAt(present)) {
-      int[] indexes = IntStream.range(0, top.series.length).filter(top.values::isPresent).toArray();
+    int[] indexes = top.values.presentIndexes();
+    if (top.series != series || !Arrays.equals(indexes, present)) {
       if (indexes.length > ExpressionReading.MAX_KEYS) {
         log.addUnknown(Unknown.TOO_MANY_KEYS);
         return;
@@ -181,8 +182,9 @@ final class Root {
     Arrays.setAll(found, i -> origins[i] < 0 ? keyOf(labels.get(i)) : keys[origins[i]]);
     series = next;
     present = indexes;
+    boolean areDistinct =
+        Origins.areDistinct(Arrays.asList(found), Arrays.asList(problemWithKeys == null ? keys : NO_KEYS));
     keys = found;
-    boolean areDistinct = new HashSet<>(Arrays.asList(keys)).size() == keys.length;
     problemWithKeys = areDistinct ? Readings.problemWith(Arrays.asList(keys)) : Unknown.AMBIGUOUS;
   }
 

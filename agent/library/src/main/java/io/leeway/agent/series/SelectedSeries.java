@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import java.util.BitSet;
+import io.leeway.agent.series.Selection.Matches;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.expression.WindowCall;
@@ -345,7 +347,7 @@ final class SelectedSeries {
     boolean restarts = isMisled || (sampled && !continuesAt(scrape));
     boolean same = !restarts && family.series().equals(offered) && !hasExpired(atUs);
     if (!same) {
-      Map<Labels, Integer> selected = select(family.series());
+      Matches selected = select(family.series());
       if (selected == null || isMisled) {
         abandon();
       }
@@ -486,18 +488,22 @@ final class SelectedSeries {
   }
 
   private boolean selectsAnyOf(List<Labels> some) {
-    Map<Labels, Integer> selected = select(some);
-    return selected == null || !selected.isEmpty();
+    Matches selected = select(some);
+    return selected == null || !selected.series().isEmpty();
   }
 
-  /** Tests only the series that the last scrape did not offer. */
-  private @Nullable Map<Labels, Integer> select(List<Labels> some) {
+  /**
+   * Tests only the series that the last scrape did not offer. Returns null if the matches are
+   * ambiguous, as they are if two have equal labels.
+   */
+  private @Nullable Matches select(List<Labels> some) {
     List<Labels> tested = offered == null ? List.of() : offered;
     @Nullable Labels[] outcomes = new @Nullable Labels[tested.size()];
     for (int i = 0; i < indexes.length; i++) {
       outcomes[indexes[i]] = series[i];
     }
-    return selection.select(some, feed.config(), Origins.of(some, tested), outcomes);
+    Matches found = selection.select(some, feed.config(), Origins.of(some, tested), outcomes);
+    return found != null && Origins.areDistinct(found.series(), Arrays.asList(series)) ? found : null;
   }
 
   private void giveUp(Unknown reason) {
@@ -545,28 +551,36 @@ final class SelectedSeries {
     return reachUs > 0 && atUs - seenUs <= MEMORY_US;
   }
 
-  private void rearrange(Map<Labels, Integer> selected, long atUs) {
-    List<Labels> next = new ArrayList<>(selected.keySet());
-    List<Long> seen = new ArrayList<>();
-    Map<Labels, Integer> places = new HashMap<>();
-    for (int i = 0; i < series.length; i++) {
-      places.put(series[i], i);
-      long seenUs = seenUs(i);
-      boolean hasRoom = seen.size() < selected.size() + SPARE_ROOM;
-      boolean isKept = isWithinReach(seenUs, atUs) || (hasRoom && isRecent(seenUs, atUs));
-      if (isKept && !selected.containsKey(series[i])) {
-        next.add(series[i]);
-        seen.add(seenUs);
+  private void rearrange(Matches selected, long atUs) {
+    int present = selected.series().size();
+    int[] origins =
+        Arrays.copyOf(Origins.of(selected.series(), Arrays.asList(series)), present + series.length);
+    Labels[] next = selected.series().toArray(new Labels[origins.length]);
+    BitSet stays = new BitSet(series.length);
+    for (int i = 0; i < present; i++) {
+      if (origins[i] >= 0) {
+        stays.set(origins[i]);
       }
     }
-    indexes = selected.values().stream().mapToInt(Integer::intValue).toArray();
-    lastSeenUs = seen.stream().mapToLong(Long::longValue).toArray();
-    firstGoneUs = Arrays.stream(lastSeenUs).min().orElse(0);
-    if (!next.equals(Arrays.asList(series))) {
-      int[] origins = next.stream().mapToInt(labels -> places.getOrDefault(labels, -1)).toArray();
-      Arrays.stream(stages).forEach(stage -> stage.rearrange(origins));
-      series = next.toArray(Labels[]::new);
+    long[] seen = new long[series.length];
+    int gone = 0;
+    for (int i = stays.nextClearBit(0); i < series.length; i = stays.nextClearBit(i + 1)) {
+      long seenUs = seenUs(i);
+      if (isWithinReach(seenUs, atUs) || (gone < present + SPARE_ROOM && isRecent(seenUs, atUs))) {
+        next[present + gone] = series[i];
+        origins[present + gone] = i;
+        firstGoneUs = gone == 0 ? seenUs : Math.min(firstGoneUs, seenUs);
+        seen[gone++] = seenUs;
+      }
+    }
+    indexes = selected.indexes();
+    lastSeenUs = gone == 0 ? NO_TIMES : Arrays.copyOf(seen, gone);
+    if (!Arrays.equals(next, 0, present + gone, series, 0, series.length)) {
+      series = Arrays.copyOf(next, present + gone);
       values = new Values(series.length);
+      for (Stage stage : stages) {
+        stage.rearrange(Arrays.copyOf(origins, series.length));
+      }
     }
   }
 }

@@ -32,6 +32,10 @@ record Selection(
   private static final String BUCKET = "bucket";
   private static final String EXPORTED = "exported_";
 
+  /** Some series, and the index of each among those that were offered. */
+  @SuppressWarnings("ArrayRecordComponent") // These are never compared, and never changed.
+  record Matches(List<Labels> series, int[] indexes) {}
+
   Selection withServer(Labels other) {
     return new Selection(expression, selector, isGauge, other, budget);
   }
@@ -86,36 +90,35 @@ record Selection(
   }
 
   /**
-   * Returns the labels of the series that match, each with its index among those offered. Returns
-   * null if two of them have equal labels, since their samples could not be told apart, or if a
-   * test of {@code bucket} could mean either a histogram's edges or its own label of that name.
+   * Returns the series that match, with all their labels. Returns null if a test of {@code bucket}
+   * could mean either a histogram's edges or its own label of that name.
    *
    * @param origins for each series its index when it was last offered, or -1 if it is untested
    * @param outcomes by those indexes, the labels of the series that matched
    */
-  @Nullable Map<Labels, Integer> select(
+  @Nullable Matches select(
       List<Labels> offered, FeedConfig feed, int[] origins, @Nullable Labels[] outcomes) {
     Labels origin = feed.labels().from(server).inOneArray();
     Predicate<Labels> matches = compile();
     boolean testsBucket = testsBucket();
-    Map<Labels, Integer> selected = new LinkedHashMap<>();
+    List<Labels> selected = new ArrayList<>(offered.size());
+    int[] indexes = new int[offered.size()];
     for (int i = 0; i < offered.size(); i++) {
-      if (origins[i] >= 0) {
-        Labels known = outcomes[origins[i]];
-        if (known != null && selected.put(known, i) != null) {
+      Labels labels = origins[i] < 0 ? null : outcomes[origins[i]];
+      if (origins[i] < 0) {
+        labels = offered.get(i).withNormalNumbers().from(origin);
+        budget.spend(labels.size() + selector.matchers().size());
+        if (testsBucket && hasDisplacedBucket(labels)) {
           return null;
         }
-        continue;
+        labels = matches.test(labels) ? labels : null;
       }
-      Labels labels = offered.get(i).withNormalNumbers().from(origin);
-      budget.spend(labels.size() + selector.matchers().size());
-      if (testsBucket && hasDisplacedBucket(labels)) {
-        return null;
-      } else if (matches.test(labels) && selected.put(labels, i) != null) {
-        return null;
+      if (labels != null) {
+        indexes[selected.size()] = i;
+        selected.add(labels);
       }
     }
-    return selected;
+    return new Matches(selected, Arrays.copyOf(indexes, selected.size()));
   }
 
   /**
@@ -141,13 +144,14 @@ record Selection(
     int[] origins = Origins.of(Arrays.asList(series), Arrays.asList(tested));
     Predicate<Labels> matches = compile();
     budget.spend(series.length);
-    return IntStream.range(0, series.length)
-        .filter(
-            i ->
-                origins[i] < 0
-                    ? matches.test(series[i])
-                    : Arrays.binarySearch(passed, origins[i]) >= 0)
-        .toArray();
+    int[] indexes = new int[series.length];
+    int count = 0;
+    for (int i = 0; i < series.length; i++) {
+      if (origins[i] < 0 ? matches.test(series[i]) : Arrays.binarySearch(passed, origins[i]) >= 0) {
+        indexes[count++] = i;
+      }
+    }
+    return Arrays.copyOf(indexes, count);
   }
 
   private boolean testsBucket() {

@@ -1,5 +1,8 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.keyed.Rows;
+import java.util.Arrays;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.expression.Unknown;
@@ -14,49 +17,77 @@ public final class Sheet {
   /** An expression's id, the number of the token that it is charged to, and its reader. */
   public record Line(long id, int token, Reader reader) {}
 
-  // Each line has these numbers.
+  /** Where a line's results are, and the numbers of their keys. */
+  @SuppressWarnings("ArrayRecordComponent") // Places are never compared, and never changed.
+  record Place(Tape.Part part, int[] keys) {}
+
+  // Each line has these fields.
   private static final int ID = 0;
   private static final int TOKEN = 1;
   private static final int START = 2;
   private static final int COUNT = 3;
   private static final int FIELDS = 4;
 
-  private final long[] numbers;
-  private final @Nullable Tape[] tapes;
   private final Reader[] readers;
+  private final @Nullable Place[] places;
+  private @Nullable KeyTable table;
+
+  // These repeat the lines and their places, so that a steady report reads only three arrays.
+  private final long[] fields;
+  private final @Nullable Tape[] tapes;
+  private int[] keys = {};
 
   public Sheet(List<Line> lines) {
-    numbers = new long[FIELDS * lines.size()];
-    tapes = new @Nullable Tape[lines.size()];
     readers = new Reader[lines.size()];
+    places = new @Nullable Place[lines.size()];
+    fields = new long[FIELDS * lines.size()];
+    tapes = new @Nullable Tape[lines.size()];
     for (int i = 0; i < readers.length; i++) {
-      numbers[FIELDS * i + ID] = lines.get(i).id();
-      numbers[FIELDS * i + TOKEN] = lines.get(i).token();
+      fields[FIELDS * i + ID] = lines.get(i).id();
+      fields[FIELDS * i + TOKEN] = lines.get(i).token();
       readers[i] = lines.get(i).reader();
     }
   }
 
   /** Adds a row for each line, for an instant between two readings of the monotonic clock. */
   public void read(long fromUs, long untilUs, Readings into) {
-    for (int line = 0, at = 0; line < tapes.length; line++, at += FIELDS) {
+    Rows rows = into.values();
+    if (rows.keys() != table) {
+      table = rows.keys();
+      Arrays.fill(tapes, null);
+    }
+    boolean hasMoved = false;
+    for (int line = 0, at = 0, firstKey = 0; line < tapes.length; line++, at += FIELDS) {
       Tape tape = tapes[line];
-      int start = (int) numbers[at + START];
-      int count = (int) numbers[at + COUNT];
+      int start = (int) fields[at + START];
+      int count = (int) fields[at + COUNT];
       Unknown reason = null;
-      if (tape == null || !tape.read(fromUs, untilUs, start, count, into.values())) {
-        reason = readers[line].read(fromUs, untilUs, into.values());
-        findTape(line);
+      if (tape == null || !tape.read(fromUs, untilUs, start, count, keys, firstKey, rows)) {
+        reason = readers[line].read(fromUs, untilUs, rows);
+        if (readers[line] instanceof ResultLog.Reader own) {
+          places[line] = own.log().placeOnTape(rows.keys());
+          hasMoved |= tape != null || places[line] != null;
+        }
       }
-      into.close(numbers[at + ID], (int) numbers[at + TOKEN], reason);
+      into.close(fields[at + ID], (int) fields[at + TOKEN], reason);
+      firstKey += count;
+    }
+    if (hasMoved) {
+      flatten();
     }
   }
 
-  private void findTape(int line) {
-    Tape.Part part = readers[line] instanceof ResultLog.Reader own ? own.log().tape() : null;
-    tapes[line] = part == null ? null : part.tape();
-    if (part != null) {
-      numbers[FIELDS * line + START] = part.start();
-      numbers[FIELDS * line + COUNT] = part.count();
+  private void flatten() {
+    int size = 0;
+    for (int line = 0; line < places.length; line++) {
+      Place place = places[line];
+      int[] own = place == null ? new int[0] : place.keys();
+      tapes[line] = place == null ? null : place.part().tape();
+      fields[FIELDS * line + START] = place == null ? 0 : place.part().start();
+      fields[FIELDS * line + COUNT] = own.length;
+      keys = size + own.length > keys.length ? Arrays.copyOf(keys, 2 * (size + own.length)) : keys;
+      System.arraycopy(own, 0, keys, size, own.length);
+      size += own.length;
     }
   }
 }

@@ -23,16 +23,8 @@ final class Tape {
   private static final int FRESH_UNTIL = 1;
   private static final int CELLS = 2;
 
-  private static final int UNNUMBERED = -1;
-
   private final Clock clock;
-  private final Key[] keys;
   private final int width;
-
-  /** The keys that have been read have these numbers in that table. */
-  private final int[] numbers;
-
-  private @Nullable KeyTable table;
 
   /** This ring has the frames from the number {@code first} until {@code next}. */
   private long[] frames;
@@ -40,14 +32,13 @@ final class Tape {
   private int capacity = 3;
   private long first;
   private long next;
+  private int newestAt;
   private boolean isClosed;
 
-  Tape(List<Key> keys, Clock clock) {
+  Tape(int cells, Clock clock) {
     this.clock = clock;
-    this.width = CELLS + 2 * keys.size();
-    this.numbers = new int[keys.size()];
+    this.width = CELLS + 2 * cells;
     this.frames = new long[capacity * width];
-    this.keys = keys.toArray(Key[]::new);
   }
 
   /** Returns whether a value is reported just as it is, as all on a tape are. */
@@ -66,6 +57,7 @@ final class Tape {
       grow();
     }
     int at = indexOf(next++);
+    newestAt = at;
     frames[at + SINCE] = nowUs;
     frames[at + FRESH_UNTIL] = freshUntilUs;
     for (int i = 0; i < width - CELLS; i++) {
@@ -78,23 +70,16 @@ final class Tape {
   }
 
   /** Adds some cells to a row if one fresh frame stood throughout an instant, and says if it did. */
-  synchronized boolean read(long fromUs, long untilUs, int start, int count, Rows into) {
-    long frame = next - 1;
-    while (frame > first && frames[indexOf(frame) + SINCE] > untilUs) {
-      frame--;
+  synchronized boolean read(long fromUs, long untilUs, int start, int count, int[] keys, int firstKey, Rows into) {
+    int at = newestAt;
+    for (long frame = next - 2; frame >= first && frames[at + SINCE] > untilUs; frame--) {
+      at = indexOf(frame);
     }
-    int at = indexOf(frame);
     if (isClosed || frames[at + SINCE] >= fromUs || frames[at + FRESH_UNTIL] < untilUs) {
       return false;
-    } else if (into.keys() != table) {
-      table = into.keys();
-      Arrays.fill(numbers, UNNUMBERED);
     }
     for (int cell = start; cell < start + count; cell++) {
-      if (numbers[cell] == UNNUMBERED) {
-        numbers[cell] = into.keys().numberOf(keys[cell]);
-      }
-      into.add(numbers[cell], endAt(at, 2 * cell), endAt(at, 2 * cell + 1), 1, 1);
+      into.add(keys[firstKey + cell - start], endAt(at, 2 * cell), endAt(at, 2 * cell + 1), 1, 1);
     }
     return true;
   }

@@ -255,8 +255,9 @@ final class Trace {
   }
 
   /** Writes an instruction, and returns the register that it fills. */
-  private int fill(int... instruction) {
+  private int fill(char instruction, int... operands) {
     write(instruction);
+    write(operands);
     return next();
   }
 

@@ -55,15 +55,15 @@ final class Values {
     return Double.doubleToRawLongBits(lo(index)) != ABSENT_BITS;
   }
 
-  /** Returns whether the values at these rising indexes are present, and no others. */
-  boolean arePresentJustAt(int[] indexes) {
-    int found = 0;
-    for (int i = 0; i < size(); i++) {
-      if (isPresent(i) && (found == indexes.length || indexes[found++] != i)) {
-        return false;
+  int[] presentIndexes() {
+    int[] indexes = new int[size];
+    int count = 0;
+    for (int i = 0; i < size; i++) {
+      if (isPresent(i)) {
+        indexes[count++] = i;
       }
     }
-    return found == indexes.length;
+    return count == size ? indexes : Arrays.copyOf(indexes, count);
   }
 
   /** Returns whether every value that is present is finite. */

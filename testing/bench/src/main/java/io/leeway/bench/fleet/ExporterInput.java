@@ -20,17 +20,13 @@ final class ExporterInput {
   /** A reading stands for as many intervals as in the daemon. */
   private static final int STEPS_OF_AGE = 2;
 
-  private final ExporterPage<Scrape.Family> page;
+  private final ExporterPage<Labels, Scrape.Family> page;
   private final Outline outline;
   private final int source;
   private @Nullable Feed feed;
 
   ExporterInput(Exporter exporter, Outline outline, int source, Function<LabelSet, Labels> labels) {
-    this.page =
-        new ExporterPage<>(
-            exporter,
-            (series, values) ->
-                Scrape.Family.of(List.copyOf(series.stream().map(labels).toList()), values));
+    this.page = new ExporterPage<>(exporter, labels, Scrape.Family::of);
     this.outline = outline;
     this.source = source;
   }

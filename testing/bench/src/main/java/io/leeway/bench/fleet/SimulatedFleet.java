@@ -50,6 +50,9 @@ public final class SimulatedFleet implements AutoCloseable {
     void handedOver(int step, int source, long beforeUs, long afterUs);
   }
 
+  /** A player takes so many neighbours in time, so that it need not sleep before each of them. */
+  private static final int SERVERS_PER_TURN = 64;
+
   private final Workload workload;
   private final Timeline timeline;
   private final List<AgentLoop> loops = new ArrayList<>();
@@ -85,8 +88,10 @@ public final class SimulatedFleet implements AutoCloseable {
     List<Background<?>> threads = new ArrayList<>();
     try {
       for (int player = 0; player < players; player++) {
+        int turn = player;
         List<SimulatedServer> own =
-            IntStream.iterate(player, i -> i < servers.size(), i -> i + players)
+            IntStream.range(0, servers.size())
+                .filter(i -> i / SERVERS_PER_TURN % players == turn)
                 .mapToObj(servers::get)
                 .toList();
         threads.add(Background.run("player-" + player, () -> play(own, steps, witness)));

@@ -16,19 +16,19 @@ import java.util.Map;
 final class SeriesInputs {
   private final Deployment deployment;
   private final Outline outline;
-  private final List<ExporterPage<Scrape.Family>> pages = new ArrayList<>();
+  private final List<ExporterPage<Labels, Scrape.Family>> pages = new ArrayList<>();
   private final Map<LabelSet, Labels> sharedLabels = new HashMap<>();
 
   SeriesInputs(Workload workload, Exporters exporters, Deployment deployment) {
     this.deployment = deployment;
     this.outline = workload.outline();
     for (int source = 0; source < workload.fleet().size(); source++) {
-      pages.add(new ExporterPage<>(exporters.create(source), this::familyOf));
+      pages.add(new ExporterPage<>(exporters.create(source), this::labelsOf, Scrape.Family::of));
     }
   }
 
   void publishNextStep(int source) {
-    ExporterPage<Scrape.Family> page = pages.get(source);
+    ExporterPage<Labels, Scrape.Family> page = pages.get(source);
     page.advance();
     deployment
         .source(source)
@@ -38,11 +38,7 @@ final class SeriesInputs {
             outline.readingUs());
   }
 
-  private Scrape.Family familyOf(List<LabelSet> series, double[] values) {
-    List<Labels> labels =
-        series.stream()
-            .map(set -> sharedLabels.computeIfAbsent(set, first -> Labels.of(set.labels())))
-            .toList();
-    return Scrape.Family.of(List.copyOf(labels), values);
+  private Labels labelsOf(LabelSet set) {
+    return sharedLabels.computeIfAbsent(set, first -> Labels.of(set.labels()));
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.workload.series;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,22 +10,26 @@ import java.util.function.BiFunction;
 /**
  * The series that an exporter shows at its present step, in the form that a reader wants.
  *
+ * @param <L> the reader's type for a series' labels
  * @param <F> the reader's type for the series of one metric. One is kept for as long as the same
  *     series are present, and its array of values is overwritten at each step
  */
-public final class ExporterPage<F> {
+public final class ExporterPage<L, F> {
   private final class Section {
     final Family family;
+    final List<L> labels;
+    final double[] values;
     final boolean[] present;
     double[] shown = {};
 
-    Section(Family family) {
+    Section(Family family, Function<LabelSet, L> naming) {
+      this.labels = family.series().stream().map(naming).toList();
+      this.values = family.values();
       this.family = family;
       this.present = new boolean[family.series().size()];
     }
 
     void read() {
-      double[] values = family.values();
       boolean changed = false;
       for (int i = 0; i < values.length; i++) {
         changed |= present[i] == Double.isNaN(values[i]);
@@ -41,26 +46,26 @@ public final class ExporterPage<F> {
     }
 
     private void listSeries() {
-      List<LabelSet> series = new ArrayList<>();
+      List<L> series = new ArrayList<>(present.length);
       for (int i = 0; i < present.length; i++) {
         if (present[i]) {
-          series.add(family.series().get(i));
+          series.add(labels.get(i));
         }
       }
       shown = new double[series.size()];
-      metrics.put(family.metric().text(), form.apply(series, shown));
+      metrics.put(family.metric().text(), form.apply(List.copyOf(series), shown));
     }
   }
 
   private final Exporter exporter;
-  private final BiFunction<List<LabelSet>, double[], F> form;
+  private final BiFunction<List<L>, double[], F> form;
   private final List<Section> sections;
   private final Map<String, F> metrics = new HashMap<>();
 
-  public ExporterPage(Exporter exporter, BiFunction<List<LabelSet>, double[], F> form) {
+  public ExporterPage(Exporter exporter, Function<LabelSet, L> naming, BiFunction<List<L>, double[], F> form) {
     this.exporter = exporter;
     this.form = form;
-    this.sections = exporter.families().stream().map(Section::new).toList();
+    this.sections = exporter.families().stream().map(family -> new Section(family, naming)).toList();
   }
 
   public void advance() {
