@@ -152,13 +152,16 @@ class ExactReferenceTest {
   private void play(long seed, Wild wild, SeriesProbe agent, List<MessyInput> inputs) {
     RandomExpressions random = new RandomExpressions(wild, inputs.get(0).maySkipSamples());
     List<ServerExpression> expressions =
-        Stream.generate(() -> random.next(wild.random.nextInt(4))).limit(isAlone ? 1 : EXPRESSIONS).toList();
+        Stream.generate(() -> random.next(wild.random.nextInt(4)))
+            .limit(isAlone ? 1 : EXPRESSIONS)
+            .toList();
     agent.store.setExpressions(expressions);
     Wild asker = new Wild(-seed, false);
     RandomExpressions questions = new RandomExpressions(asker, inputs.get(0).maySkipSamples());
     for (; agent.nowUs < HISTORY_US; agent.nowUs += wild.random.nextLong(300_000, 1_500_000)) {
       // A question is new at each step, so it can be answered only from the recordings.
-      ServerExpression question = isAlone ? expressions.get(0) : questions.next(asker.random.nextInt(3));
+      ServerExpression question =
+          isAlone ? expressions.get(0) : questions.next(asker.random.nextInt(3));
       agent.store.setExpressions(Stream.concat(expressions.stream(), Stream.of(question)).toList());
       inputs.forEach(input -> input.advanceTo(agent.nowUs));
       ExpressionReading answer = agent.store.read(question, agent.nowUs + 1, agent.nowUs + 1);

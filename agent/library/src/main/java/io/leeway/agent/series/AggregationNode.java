@@ -1,13 +1,13 @@
 package io.leeway.agent.series;
 
-import java.util.ArrayList;
-import io.leeway.protocol.expression.Operator;
 import static io.leeway.protocol.expression.NumericLabels.EDGE;
 
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -84,7 +84,8 @@ final class AggregationNode extends Node {
     if (!Arrays.equals(labels, 0, count, series, 0, series.length)) {
       setSeries(Arrays.copyOf(labels, count));
       boolean hasBuckets =
-          Arrays.stream(histogramOf.length > 0 ? series : added).anyMatch(it -> !it.get(EDGE).isEmpty());
+          Arrays.stream(histogramOf.length > 0 ? series : added)
+              .anyMatch(it -> !it.get(EDGE).isEmpty());
       histogramOf = hasBuckets ? new Groups(HISTOGRAM).assign(series) : NO_HISTOGRAMS;
     }
   }
@@ -148,7 +149,8 @@ final class AggregationNode extends Node {
     return switch (function) {
       case SUM -> trace.sum(members, from, until);
       case AVG ->
-          trace.apply(Operator.DIVIDE, trace.sum(members, from, until), trace.constant(count), true);
+          trace.apply(
+              Operator.DIVIDE, trace.sum(members, from, until), trace.constant(count), true);
       case MIN -> trace.extreme(Program.MIN, members, from, until);
       case MAX -> trace.extreme(Program.MAX, members, from, until);
       case COUNT -> trace.constant(count);

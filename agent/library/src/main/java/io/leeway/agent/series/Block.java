@@ -1,9 +1,7 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -101,7 +99,9 @@ final class Block {
     }
   }
 
-  /** Brings its leaves up to the program's last run. The other nodes follow at their next update. */
+  /**
+   * Brings its leaves up to the program's last run. The other nodes follow at their next update.
+   */
   void settle() {
     for (int i = 0; !isSettled && program != null && i < leaves.size(); i++) {
       leaves.get(i).settle(program);

@@ -1,10 +1,9 @@
 package io.leeway.agent.series;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.time.Clock;
-import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An expression that is asked for, and the log of its results. It keeps what takes a walk of the
@@ -38,7 +37,9 @@ final class Demand {
   @Override
   public boolean equals(@Nullable Object other) {
     return this == other
-        || (other instanceof Demand that && hash == that.hash && expression.equals(that.expression));
+        || (other instanceof Demand that
+            && hash == that.hash
+            && expression.equals(that.expression));
   }
 
   @Override

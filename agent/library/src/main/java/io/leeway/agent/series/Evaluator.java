@@ -1,12 +1,11 @@
 package io.leeway.agent.series;
 
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.function.ToLongFunction;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -112,10 +112,10 @@ final class Evaluator {
 
   void add(Feed feed) {
     change(
-() -> {
-wakeAll();
-graph.add(feed);
-});
+        () -> {
+          wakeAll();
+          graph.add(feed);
+        });
   }
 
   /** Takes new labels of the server. Each expression is unknown until a feed is next read. */
@@ -165,10 +165,10 @@ graph.add(feed);
   List<byte[]> save() {
     List<byte[]> parts = new ArrayList<>();
     change(
-() -> {
-Arrays.stream(blocks).forEach(Block::settle);
-parts.addAll(graph.save());
-});
+        () -> {
+          Arrays.stream(blocks).forEach(Block::settle);
+          parts.addAll(graph.save());
+        });
     return parts;
   }
 
@@ -230,7 +230,8 @@ parts.addAll(graph.save());
   }
 
   /**
-   * Tells the leaves of each block that is awake of a change to a feed, and recomputes what depends on those that it affects.
+   * Tells the leaves of each block that is awake of a change to a feed, and recomputes what depends
+   * on those that it affects.
    */
   private void evaluate(Feed feed, Consumer<SelectorNode> change) {
     if (isIdNew && !lost.isOfNewServer() && lost.fromUs() == Long.MIN_VALUE) {
@@ -305,8 +306,7 @@ parts.addAll(graph.save());
       long share = Math.min(most - 1, SeriesLimits.CELLS / Math.max(1, sharing.size()));
       Root newest =
           roots.stream()
-              .filter(
-                  root -> cellsOf.applyAsLong(root) > share)
+              .filter(root -> cellsOf.applyAsLong(root) > share)
               .reduce((older, newer) -> newer)
               .orElseThrow();
       suspend(newest, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
@@ -327,7 +327,8 @@ parts.addAll(graph.save());
   }
 
   private void suspend(Root root, Unknown reason, long untilUs, boolean orUntilInput) {
-    Block block = Arrays.stream(blocks).filter(it -> it.roots().contains(root)).findAny().orElseThrow();
+    Block block =
+        Arrays.stream(blocks).filter(it -> it.roots().contains(root)).findAny().orElseThrow();
     block.wake();
     root.suspend(reason, untilUs, orUntilInput);
     graph.keepOnly(roots);

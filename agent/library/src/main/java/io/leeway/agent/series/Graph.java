@@ -43,7 +43,6 @@ final class Graph {
   /** The closed feeds whose samples a new window could reach back to, and until when it could. */
   private final Map<Feed, Long> closed = new LinkedHashMap<>();
 
-
   Graph(Clock clock, Labels server, WorkBudget budget) {
     this.clock = clock;
     this.server = server;

@@ -1,8 +1,8 @@
 package io.leeway.agent.series;
 
-import java.util.stream.IntStream;
 import io.leeway.protocol.number.Range;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A function of each series of one operand. The others are scalars, which the function reads. */

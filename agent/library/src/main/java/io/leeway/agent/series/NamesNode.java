@@ -40,12 +40,12 @@ final class NamesNode extends Node {
     refreshAtUs = graph.nowUs() + REFRESH_US;
   }
 
-    @Override
-    boolean followsTheClock() {
-      return true;
-    }
+  @Override
+  boolean followsTheClock() {
+    return true;
+  }
 
-    @Override
+  @Override
   void endEvaluation() {
     super.endEvaluation();
     changed = graph.nowUs() >= refreshAtUs;

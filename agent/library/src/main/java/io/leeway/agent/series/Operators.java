@@ -8,7 +8,6 @@ import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.number.Range;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What arithmetic and comparisons do to two values. */
 final class Operators {

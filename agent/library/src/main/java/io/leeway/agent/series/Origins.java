@@ -1,11 +1,11 @@
 package io.leeway.agent.series;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Objects;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /** Matches a new list of series with the one before it. */
 final class Origins {

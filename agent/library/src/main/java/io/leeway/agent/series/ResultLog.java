@@ -1,7 +1,5 @@
 package io.leeway.agent.series;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
@@ -11,8 +9,10 @@ import io.leeway.protocol.keyed.ReportedNaN;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Clock;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -155,7 +155,8 @@ final class ResultLog {
 
   private void append(Result result) {
     while (results.size() > 1
-        && (results.size() == MAX_RESULTS || result.sinceUs - results.get(1).sinceUs > HORIZON_US)) {
+        && (results.size() == MAX_RESULTS
+            || result.sinceUs - results.get(1).sinceUs > HORIZON_US)) {
       results.remove(0);
     }
     results.add(result);
@@ -164,7 +165,8 @@ final class ResultLog {
   /** Returns the numbers of some keys, of which most were usually numbered the last time too. */
   private int[] numbersOf(Key[] keys, KeyTable in) {
     if (keys != numberedKeys || in != table) {
-      int[] next = Origins.of(Arrays.asList(keys), Arrays.asList(in == table ? numberedKeys : NO_KEYS));
+      int[] next =
+          Origins.of(Arrays.asList(keys), Arrays.asList(in == table ? numberedKeys : NO_KEYS));
       for (int i = 0; i < next.length; i++) {
         next[i] = next[i] < 0 ? in.numberOf(keys[i]) : numbers[next[i]];
       }

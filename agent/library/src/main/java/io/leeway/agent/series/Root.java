@@ -8,9 +8,7 @@ import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.Readings;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +90,9 @@ final class Root {
   }
 
   boolean hasSeries() {
-    return Arrays.stream(nodes).anyMatch(node -> node.series.length > 1 || (node instanceof SelectorNode && node.cells() > 0));
+    return Arrays.stream(nodes)
+        .anyMatch(
+            node -> node.series.length > 1 || (node instanceof SelectorNode && node.cells() > 0));
   }
 
   /** Whether some feed has a bearing on its last result. */
@@ -183,7 +183,8 @@ final class Root {
     series = next;
     present = indexes;
     boolean areDistinct =
-        Origins.areDistinct(Arrays.asList(found), Arrays.asList(problemWithKeys == null ? keys : NO_KEYS));
+        Origins.areDistinct(
+            Arrays.asList(found), Arrays.asList(problemWithKeys == null ? keys : NO_KEYS));
     keys = found;
     problemWithKeys = areDistinct ? Readings.problemWith(Arrays.asList(keys)) : Unknown.AMBIGUOUS;
   }

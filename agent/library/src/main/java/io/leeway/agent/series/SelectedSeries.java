@@ -1,17 +1,14 @@
 package io.leeway.agent.series;
 
-import java.util.BitSet;
-import io.leeway.agent.series.Selection.Matches;
 import io.leeway.agent.series.Scrape.Family;
+import io.leeway.agent.series.Selection.Matches;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -503,7 +500,9 @@ final class SelectedSeries {
       outcomes[indexes[i]] = series[i];
     }
     Matches found = selection.select(some, feed.config(), Origins.of(some, tested), outcomes);
-    return found != null && Origins.areDistinct(found.series(), Arrays.asList(series)) ? found : null;
+    return found != null && Origins.areDistinct(found.series(), Arrays.asList(series))
+        ? found
+        : null;
   }
 
   private void giveUp(Unknown reason) {
@@ -554,7 +553,8 @@ final class SelectedSeries {
   private void rearrange(Matches selected, long atUs) {
     int present = selected.series().size();
     int[] origins =
-        Arrays.copyOf(Origins.of(selected.series(), Arrays.asList(series)), present + series.length);
+        Arrays.copyOf(
+            Origins.of(selected.series(), Arrays.asList(series)), present + series.length);
     Labels[] next = selected.series().toArray(new Labels[origins.length]);
     BitSet stays = new BitSet(series.length);
     for (int i = 0; i < present; i++) {

@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import java.util.HashMap;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -10,6 +9,7 @@ import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.SeriesStore.Reader;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.keyed.Rows;
 import java.util.Arrays;
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.agent.series.SeriesStore.Reader;
-import io.leeway.protocol.keyed.Readings;
-import io.leeway.protocol.expression.Unknown;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.leeway.agent.series;
 
-import java.util.Arrays;
 import static io.leeway.agent.series.Arithmetic.ZERO;
 
 import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,7 +143,8 @@ final class StepWindow implements Stage {
       double last = lastValues[i];
       double rise = value - last;
       ends[to + 2 + 2 * i] = rise;
-      isUsual &= last >= 0 && rise >= 0 && value - rise == last && value < Arithmetic.WHOLE_NUMBERS_END;
+      isUsual &=
+          last >= 0 && rise >= 0 && value - rise == last && value < Arithmetic.WHOLE_NUMBERS_END;
     }
     for (int i = offered; i < size; i++) {
       ends[to + 2 + 2 * i] = 0;

@@ -1,13 +1,9 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.ReportedNaN;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.time.Clock;
 import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The results of a {@link Program}'s runs over the last few seconds, with one frame for each run.
@@ -69,8 +65,11 @@ final class Tape {
     isClosed = true;
   }
 
-  /** Adds some cells to a row if one fresh frame stood throughout an instant, and says if it did. */
-  synchronized boolean read(long fromUs, long untilUs, int start, int count, int[] keys, int firstKey, Rows into) {
+  /**
+   * Adds some cells to a row if one fresh frame stood throughout an instant, and says if it did.
+   */
+  synchronized boolean read(
+      long fromUs, long untilUs, int start, int count, int[] keys, int firstKey, Rows into) {
     int at = newestAt;
     for (long frame = next - 2; frame >= first && frames[at + SINCE] > untilUs; frame--) {
       at = indexOf(frame);

@@ -288,8 +288,8 @@ final class Values {
 
   /**
    * Adds each value, and one of another array if that is present, to the amount in a program's
-   * register. No sum is left below zero. Returns false if one is not finite, or if a value could not
-   * be {@linkplain #move moved} by its amount.
+   * register. No sum is left below zero. Returns false if one is not finite, or if a value could
+   * not be {@linkplain #move moved} by its amount.
    */
   boolean previewSums(Values other, int from, double[] registers, int at) {
     for (int i = 0; i < size; i++) {

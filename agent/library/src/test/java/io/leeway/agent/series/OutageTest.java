@@ -36,7 +36,8 @@ class OutageTest extends StoreFixture {
     want("x", "y");
     scrape("x 1", "y 1");
     isOutOfMemory = true;
-    assertThatThrownBy(() -> scrape("x 2", "y 2", "y new series 2")).isInstanceOf(OutOfMemoryError.class);
+    assertThatThrownBy(() -> scrape("x 2", "y 2", "y new series 2"))
+        .isInstanceOf(OutOfMemoryError.class);
 
     isOutOfMemory = false;
     scrape("x 3", "y 3");

@@ -134,7 +134,8 @@ class ProgramTest extends StoreFixture {
     sheet.read(fromUs, untilUs, together);
     Readings apart = new Readings();
     lines.forEach(it -> apart.close(it.id(), 0, it.reader().read(fromUs, untilUs, apart.values())));
-    assertThat(new ReadingsEncoder().encode(together)).isEqualTo(new ReadingsEncoder().encode(apart));
+    assertThat(new ReadingsEncoder().encode(together))
+        .isEqualTo(new ReadingsEncoder().encode(apart));
   }
 
   private static void assertAgree(ExpressionReading got, ExpressionReading wanted, String where) {
@@ -179,7 +180,8 @@ class ProgramTest extends StoreFixture {
     Operator ofValues = Operator.values()[random.nextInt(Operator.AND.ordinal())];
     Constant number = new Constant(oneOf(-2.0, 0.3, 700.5, 60_000.5));
     return switch (random.nextInt(7)) {
-      case 0 -> Aggregation.of(oneOf(Aggregation.Function.values()), operand, oneOf("k", "le", "z"));
+      case 0 ->
+          Aggregation.of(oneOf(Aggregation.Function.values()), operand, oneOf("k", "le", "z"));
       case 1 -> sum(operand, oneOf("k", "le", "z"));
       case 2 -> Binary.of(oneOf(Operator.values()), operand, expression(depth - 1));
       case 3 -> Binary.of(ofValues, operand, number);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.number.Range;
 import java.util.List;
-import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -44,5 +43,4 @@ class ValuesTest {
 
     assertThat(values.find(0)).isEqualTo(Range.exactly(7));
   }
-
 }

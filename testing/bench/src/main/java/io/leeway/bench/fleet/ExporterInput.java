@@ -11,7 +11,6 @@ import io.leeway.workload.series.ExporterPage;
 import io.leeway.workload.series.LabelSet;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

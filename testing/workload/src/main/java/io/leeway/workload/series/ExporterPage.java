@@ -1,11 +1,11 @@
 package io.leeway.workload.series;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * The series that an exporter shows at its present step, in the form that a reader wants.
@@ -62,10 +62,12 @@ public final class ExporterPage<L, F> {
   private final List<Section> sections;
   private final Map<String, F> metrics = new HashMap<>();
 
-  public ExporterPage(Exporter exporter, Function<LabelSet, L> naming, BiFunction<List<L>, double[], F> form) {
+  public ExporterPage(
+      Exporter exporter, Function<LabelSet, L> naming, BiFunction<List<L>, double[], F> form) {
     this.exporter = exporter;
     this.form = form;
-    this.sections = exporter.families().stream().map(family -> new Section(family, naming)).toList();
+    this.sections =
+        exporter.families().stream().map(family -> new Section(family, naming)).toList();
   }
 
   public void advance() {
