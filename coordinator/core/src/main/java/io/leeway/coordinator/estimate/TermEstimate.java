@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.objects.Object2DoubleLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2DoubleMap;
 import it.unimi.dsi.fastutil.objects.Object2DoubleMaps;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class TermEstimate {
   /** The zone whose extreme is the own part. */
   private @Nullable ZoneMoves leader;
 
+  private final Set<ShownValue> shown = new LinkedHashSet<>(2);
   private @Nullable Target target;
   private Part own;
   private Part shared;
@@ -49,6 +51,11 @@ final class TermEstimate {
   /** A term that is not estimated only keeps what peers send, in case it is estimated soon. */
   boolean isEstimated() {
     return target != null;
+  }
+
+  /** Returns the values of answers that follow it, which {@link ShownValues} keeps. */
+  Set<ShownValue> shown() {
+    return shown;
   }
 
   boolean isSum() {
