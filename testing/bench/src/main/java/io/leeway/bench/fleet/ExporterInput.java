@@ -11,7 +11,6 @@ import io.leeway.workload.series.ExporterPage;
 import io.leeway.workload.series.LabelSet;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,17 +19,13 @@ final class ExporterInput {
   /** A reading stands for as many intervals as in the daemon. */
   private static final int STEPS_OF_AGE = 2;
 
-  private final ExporterPage<Scrape.Family> page;
+  private final ExporterPage<Labels, Scrape.Family> page;
   private final Outline outline;
   private final int source;
   private @Nullable Feed feed;
 
   ExporterInput(Exporter exporter, Outline outline, int source, Function<LabelSet, Labels> labels) {
-    this.page =
-        new ExporterPage<>(
-            exporter,
-            (series, values) ->
-                Scrape.Family.of(List.copyOf(series.stream().map(labels).toList()), values));
+    this.page = new ExporterPage<>(exporter, labels, Scrape.Family::of);
     this.outline = outline;
     this.source = source;
   }
