@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.protocol.keyed.EncodedReadings;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,10 +11,9 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.number.Range;
-import io.leeway.relay.evidence.Columns;
 import io.leeway.simulation.world.SourceHost;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,7 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UnlabelledServerTest {
   private static final int QUERIES = EncodedReadings.MAX_EXPRESSIONS + 44;
 
-  /** Only the first racks have a server. The queries list two values, so that they share no term. */
+  /**
+   * Only the first racks have a server. The queries list two values, so that they share no term.
+   */
   private static final int RACKS = 300;
 
   /** Several coordinators would share out so many queries, and each answer only some. */
@@ -75,7 +75,9 @@ class UnlabelledServerTest {
             .filter(rack -> fleet.latest("q" + rack).reason() != Reason.OVER_LIMIT)
             .toArray();
     assertThat(counted).hasSize(EncodedReadings.MAX_EXPRESSIONS - 1);
-    IntStream.of(counted).filter(rack -> rack < RACKS).forEach(rack -> assertBounded("q" + rack, rack == 7 ? 1007 : rack));
+    IntStream.of(counted)
+        .filter(rack -> rack < RACKS)
+        .forEach(rack -> assertBounded("q" + rack, rack == 7 ? 1007 : rack));
 
     fleet.show(unlabelled, Scrape.EMPTY);
     fleet.runBeats(2);
