@@ -68,6 +68,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Owns some zones, allocates their filters, and answers queries. It keeps nothing on disk: what
@@ -301,7 +302,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
   }
 
   private List<Frame> greeting(String peer) {
-    return sharing.greeting(peer, rounds.ownPartials(term -> true));
+    List<Frame> published = sharing.greeting(peer, rounds.ownPartials(term -> true));
+    return Stream.concat(rounds.listsInForce(), published.stream()).toList();
   }
 
   private void updateSubscription(TimeFix now) {

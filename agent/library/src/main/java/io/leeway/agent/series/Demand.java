@@ -2,8 +2,8 @@ package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.time.Clock;
-import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An expression that is asked for, and the log of its results. It keeps what takes a walk of the
@@ -34,13 +34,16 @@ final class Demand {
     return log;
   }
 
-  /** Returns one of some others that has an equal expression, or else itself. */
-  Demand orEqualAmong(Collection<Demand> others) {
-    for (Demand other : others) {
-      if (hash == other.hash && expression.equals(other.expression)) {
-        return other;
-      }
-    }
-    return this;
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof Demand that
+            && hash == that.hash
+            && expression.equals(that.expression));
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
   }
 }

@@ -119,6 +119,16 @@ public final class LatestAnswers {
     return hasInterval(query) && requireNonNull(latest.get(query.id())).missing() == 0;
   }
 
+  /** Returns whether there is such an answer, and it could be acted on. */
+  public boolean wasUsable(StandingQuery query) {
+    return hasInterval(query) && requireNonNull(latest.get(query.id())).result().actOn() != null;
+  }
+
+  /** Returns whether the query has been answered for an instant, or for a later one. */
+  public boolean hasAnswered(StandingQuery query, long instantUs) {
+    return hasInterval(query) && requireNonNull(latest.get(query.id())).timestampUs() >= instantUs;
+  }
+
   /** Returns the latest timestamp of any answer that has been given. */
   public long latestTimestampUs() {
     return latestTimestampUs;
