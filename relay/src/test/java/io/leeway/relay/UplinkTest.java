@@ -170,7 +170,7 @@ class UplinkTest {
   @Test
   void leavesAnOwnerThatIsCutOffFromTheCatalogWhateverItsRevision() {
     connect();
-    Route cutOff = new Route(90, "a", "a", "b", List.of(), ALL).withAllAsCandidates();
+    Route cutOff = new Route(90, "a", "a", "b", List.of(), ALL).inDoubt(0);
     receive("a", cutOff);
 
     receive("b", new Route(2, "b", "b", "c", List.of(), ALL));
@@ -187,7 +187,7 @@ class UplinkTest {
     echo("a", 0);
     run(1_000);
 
-    receive("b", new Route(2, "b", "b", "c", List.of(), ALL).withAllAsCandidates());
+    receive("b", new Route(2, "b", "b", "c", List.of(), ALL).inDoubt(0));
     receive("b", assignment(2));
 
     assertThat(sessions).containsExactly(1L, 2L);

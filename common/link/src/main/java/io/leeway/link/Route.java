@@ -24,17 +24,26 @@ public record Route(
     List<String> candidates,
     List<String> coordinators)
     implements Frame {
+  private static final int FEW_COORDINATORS = 5;
 
   public boolean isFromOwner() {
     return sender.equals(owner);
   }
 
-  /** For a sender whose catalog may be out of date: the relay will hear every other's route too. */
-  public Route withAllAsCandidates() {
-    return new Route(revision, sender, owner, successor, coordinators, coordinators);
+  /**
+   * Returns the route of a sender whose catalog may be out of date, which has the relay hear the
+   * others' routes too. In a large cluster it names just one other at each turn, since thousands of
+   * handshakes at once would make the healthy coordinators late.
+   */
+  public Route inDoubt(long turn) {
+    List<String> others =
+        coordinators.size() <= FEW_COORDINATORS
+            ? coordinators
+            : List.of(sender, coordinators.get(Math.floorMod(turn, coordinators.size())));
+    return new Route(revision, sender, owner, successor, others, coordinators);
   }
 
-  /** Only a route {@linkplain #withAllAsCandidates in doubt} has its own sender as a candidate. */
+  /** Only a route {@linkplain #inDoubt in doubt} has its own sender as a candidate. */
   public boolean isInDoubt() {
     return candidates.contains(sender);
   }

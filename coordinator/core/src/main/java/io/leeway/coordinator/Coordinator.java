@@ -442,7 +442,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public boolean wasHeard(Zone zone) {
-      return rounds.silentSources().wasHeard(zone);
+      return rounds.wasHeard(zone);
     }
 
     @Override

@@ -4,7 +4,6 @@ import static io.leeway.catalog.state.ZonePlacement.NOBODY;
 import static io.leeway.protocol.time.CatalogTimes.AVOIDED_BY_ALL_US;
 import static io.leeway.protocol.time.CatalogTimes.DISTANCE_PER_SHARE_MS;
 import static io.leeway.protocol.time.CatalogTimes.DISTANCE_TOLERANCE_MS;
-import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
@@ -25,8 +24,6 @@ import java.util.function.ToDoubleFunction;
  * series of them can lead back to where it began.
  */
 final class Balancer {
-  /** A zone costs a connection and a digest whatever its size: about as much as so many sources. */
-  private static final int ZONE_OVERHEAD = 10;
 
   private final List<Zone> zones;
   private final List<ZonePlacement> placements;
@@ -36,7 +33,11 @@ final class Balancer {
   private final Map<String, Integer> indexes = new HashMap<>();
 
   private final long nowUs;
-  private final Map<String, Integer> loads = new HashMap<>();
+  private final Loads totals;
+
+  /** These are the owners' loads as they would be after the moves that have been planned. */
+  private final Map<String, Integer> loads;
+
   private final Map<String, Boolean> avoidedByAll = new HashMap<>();
   private final double fairShare;
 
@@ -45,15 +46,21 @@ final class Balancer {
    *
    * @param eligible the coordinators that may own zones
    */
-  Balancer(List<Zone> zones, List<ZonePlacement> placements, List<String> eligible, long nowUs) {
+  Balancer(
+      List<Zone> zones,
+      List<ZonePlacement> placements,
+      Loads totals,
+      List<String> eligible,
+      long nowUs) {
     this.zones = zones;
     this.placements = placements;
     this.eligible = eligible;
     eligible.forEach(id -> indexes.put(id, indexes.size()));
     this.nowUs = nowUs;
-    zones.forEach(zone -> loads.merge(of(zone).owner(), load(zone), Integer::sum));
-    double total = zones.stream().mapToInt(Balancer::load).sum();
-    this.fairShare = total / Math.max(1, eligible.size());
+    this.totals = totals;
+    totals.follow(zones, placements);
+    this.loads = totals.byOwner();
+    this.fairShare = (double) totals.total() / Math.max(1, eligible.size());
   }
 
   /**
@@ -103,6 +110,7 @@ final class Balancer {
   void move(Zone zone, String target) {
     shiftLoad(zone, target);
     of(zone).moveTo(target);
+    totals.recount(zone, of(zone));
   }
 
   /**
@@ -134,43 +142,39 @@ final class Balancer {
    * nearly as good is kept, since a change has the relays open new links.
    */
   void chooseSuccessors(List<Zone> some) {
-    Map<String, int[]> inheritedByOwner = new HashMap<>();
-    for (Zone zone : zones) {
-      inherit(
-          inheritedByOwner.computeIfAbsent(of(zone).owner(), owner -> new int[eligible.size()]),
-          zone,
-          load(zone));
-    }
     double[] chargesMs =
         eligible.stream().mapToDouble(id -> chargeMs(loads.getOrDefault(id, 0))).toArray();
+    Map<String, int[]> inheritedByOwner = new HashMap<>();
     for (Zone zone : some) {
-      int[] inherited = requireNonNull(inheritedByOwner.get(of(zone).owner()));
-      inherit(inherited, zone, -load(zone));
-      of(zone).succeedWith(cheapestSuccessor(of(zone), chargesMs, inherited));
-      inherit(inherited, zone, load(zone));
+      int[] inherited = inheritedByOwner.computeIfAbsent(of(zone).owner(), this::inheritedFrom);
+      String successor = cheapestSuccessor(of(zone), Loads.of(zone), chargesMs, inherited);
+      if (!successor.equals(of(zone).successor())) {
+        of(zone).succeedWith(successor);
+        totals.recount(zone, of(zone));
+        inheritedByOwner.remove(of(zone).owner());
+      }
     }
   }
 
-  /** Adds to the load that the zone's successor would take over from its owner. */
-  private void inherit(int[] inherited, Zone zone, int load) {
-    int successor = indexes.getOrDefault(of(zone).successor(), -1);
-    if (successor >= 0) {
-      inherited[successor] += load;
-    }
+  /** Returns the load that each of the eligible would take over from an owner. */
+  private int[] inheritedFrom(String owner) {
+    return eligible.stream().mapToInt(id -> totals.inherited(owner, id)).toArray();
   }
 
   /** Every move runs this for every zone, so it works on arrays in the order of the eligible. */
-  private String cheapestSuccessor(ZonePlacement placed, double[] chargesMs, int[] inherited) {
+  private String cheapestSuccessor(
+      ZonePlacement placed, int load, double[] chargesMs, int[] inherited) {
     int owner = indexes.getOrDefault(placed.owner(), -1);
     int successor = indexes.getOrDefault(placed.successor(), -1);
     int[] distancesMs = placed.distancesMs(indexes);
     String cheapest = NOBODY;
     double leastMs = Double.POSITIVE_INFINITY;
     for (int index = 0; index < distancesMs.length; index++) {
+
       double costMs =
           distancesMs[index]
               + chargesMs[index]
-              + chargeMs(inherited[index])
+              + chargeMs(inherited[index] - (index == successor ? load : 0))
               - (index == successor ? DISTANCE_TOLERANCE_MS : 0);
       if (costMs < leastMs && index != owner && !placed.avoids(eligible.get(index), nowUs)) {
         cheapest = eligible.get(index);
@@ -188,7 +192,7 @@ final class Balancer {
   }
 
   private double cost(Zone zone, String coordinator) {
-    int own = coordinator.equals(of(zone).owner()) ? load(zone) : 0;
+    int own = coordinator.equals(of(zone).owner()) ? Loads.of(zone) : 0;
     return of(zone).distanceMs(coordinator) + chargeMs(loads.getOrDefault(coordinator, 0) - own);
   }
 
@@ -197,8 +201,8 @@ final class Balancer {
   }
 
   private void shiftLoad(Zone zone, String target) {
-    loads.merge(of(zone).owner(), -load(zone), Integer::sum);
-    loads.merge(target, load(zone), Integer::sum);
+    loads.merge(of(zone).owner(), -Loads.of(zone), Integer::sum);
+    loads.merge(target, Loads.of(zone), Integer::sum);
   }
 
   private ZonePlacement of(Zone zone) {
@@ -207,9 +211,5 @@ final class Balancer {
 
   private static String cheapest(List<String> coordinators, ToDoubleFunction<String> cost) {
     return coordinators.stream().min(Comparator.comparingDouble(cost)).orElse(NOBODY);
-  }
-
-  private static int load(Zone zone) {
-    return zone.size() + ZONE_OVERHEAD;
   }
 }

@@ -43,6 +43,9 @@ public final class Placement {
   /** By zone number. */
   private final List<ZonePlacement> placements = new ArrayList<>();
 
+  /** This is derived from the placements, and so is not stored. */
+  private final Loads loads = new Loads();
+
   /** A coordinator that keeps being evicted waits longer each time before it is given zones. */
   private final SortedMap<String, Backoff> evictions = new TreeMap<>();
 
@@ -134,7 +137,7 @@ public final class Placement {
     } else if (command instanceof Drain drain) {
       outcome = drain(drain.coordinator(), drain.draining(), revision);
     } else if (command instanceof Adopt adopt) {
-      outcome = adopt(adopt, revision, stampUs);
+      outcome = adopt(adopt, zones, revision, stampUs);
     } else if (command instanceof Avoid avoid) {
       outcome = avoid(avoid, revision, stampUs);
     } else if (command instanceof Measure measure) {
@@ -233,13 +236,15 @@ public final class Placement {
     return put(entry.with(entry.active(), draining, entry.seenAt()), revision);
   }
 
-  private Outcome adopt(Adopt adopt, long revision, long stampUs) {
+  private Outcome adopt(Adopt adopt, List<Zone> zones, long revision, long stampUs) {
     if (!owns(adopt.from(), adopt.zone())
         || !isServing(adopt.by())
         || !placements.get(adopt.zone()).mayBeAdopted(stampUs)) {
       return Outcome.failed(Kind.CONFLICT, "the adoption was overtaken");
     }
     placements.get(adopt.zone()).adopt(adopt.by(), stampUs);
+    loads.follow(zones, placements);
+    loads.recount(zones.get(adopt.zone()), placements.get(adopt.zone()));
     return Outcome.done(revision);
   }
 
@@ -290,7 +295,7 @@ public final class Placement {
   private Balancer balancer(List<Zone> zones, long nowUs) {
     List<String> serving = ids(this::isServing);
     return new Balancer(
-        zones, placements, serving.isEmpty() ? ids(this::isActive) : serving, nowUs);
+        zones, placements, loads, serving.isEmpty() ? ids(this::isActive) : serving, nowUs);
   }
 
   private List<String> ids(Predicate<String> wanted) {

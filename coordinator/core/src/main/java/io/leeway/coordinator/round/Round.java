@@ -122,6 +122,10 @@ final class Round {
     return merger.silentByZone();
   }
 
+  boolean hasHeard(Zone zone) {
+    return merger.covers(zone.number());
+  }
+
   @Nullable Partial ownPartial(LongPredicate terms) {
     return own.whole(terms);
   }

@@ -200,6 +200,14 @@ public final class Rounds {
         : beforeLeaseChange;
   }
 
+  /** Returns whether any coordinator had a digest of a zone at the last deadline. */
+  public boolean wasHeard(Zone zone) {
+    return rounds.descendingMap().values().stream()
+        .filter(Round::isClosed)
+        .limit(1)
+        .anyMatch(round -> round.hasHeard(zone));
+  }
+
   public OutlierRegistry outliers() {
     return context.outliers();
   }

@@ -30,10 +30,10 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -78,7 +78,7 @@ public final class OwnedZone {
   /** The relays that have been sent all the zone's records, and every change since. */
   private final Set<RelayConnection> withRecords = new HashSet<>();
 
-  private final Map<String, Listing> directory = new TreeMap<>();
+  private final Map<String, Listing> directory = new LinkedHashMap<>();
 
   private @Nullable RelayConnection active;
   private @Nullable RelaySession relaySession;

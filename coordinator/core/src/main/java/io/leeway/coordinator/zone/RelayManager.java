@@ -222,7 +222,7 @@ public final class RelayManager {
       OwnedZone ownedZone = ownedZones.get(connection.hello().zone());
       if (ownedZone != null) {
         ownedZone.remove(connection);
-        unsettled = true;
+        unsettledZones.add(connection.hello().zone());
       }
     }
   }
@@ -500,7 +500,10 @@ public final class RelayManager {
   private void place(String name, List<String> addresses, TimeFix now) {
     Route route = mover.route(name, addresses, now);
     Zone zone = replica.catalog().rosters().zoneNamed(name);
-    Route told = health.mayBeEvicted(now.monotonicUs()) ? route.withAllAsCandidates() : route;
+    Route told =
+        health.mayBeEvicted(now.monotonicUs())
+            ? route.inDoubt(name.hashCode() + now.monotonicUs() / IDLE_HEARTBEAT_US)
+            : route;
     hasToldOfDoubt |= told.isInDoubt();
     connections.of(name).forEach(relay -> relay.sendRouteIfNew(told));
     if (zone != null && replica.catalog().placement().owns(self, zone.number())) {
