@@ -132,6 +132,7 @@ These explain today's design.
 | [living-series-in-real-processes](living-series-in-real-processes.md) | 60,000 servers collapsed while their queries were put. 20,000 ran, and missed every target. |
 | [shared-terms](shared-terms.md) | A thousand customers' alerts read one keyed term, and keep their own members. |
 | [snapshots-off-the-thread](snapshots-off-the-thread.md) | A snapshot of a million servers no longer holds a coordinator's thread. |
+| [A million in the catalog](a-million-in-the-catalog.md) | Few entries for many changes, and a start in short turns. |
 | [roster-changes](roster-changes.md) | A server keeps its slot, a session outlasts changes of the roster, and a change goes only to the selectors that it touches. |
 | [age-of-answers](age-of-answers.md) | Zones report at different times, and a coordinator builds only the answers that it can finish. |
 | [cost-of-a-beat](cost-of-a-beat.md) | A coordinator answers in batches on one thread, and selectors share their work. |

@@ -16,4 +16,4 @@ It had three cores of a machine whose others were all busy, so the times are abo
 
 **A wrong guess.** The profiler showed little of the reading, so `String.intern` was suspected. A cache in front of it (4f696816) gained nothing: 6.7 s against 6.8. Samples of the stack showed allocation, spread evenly.
 
-**Left.** The queries are still put in one step of 5 s. A record has a `TreeMap` of labels, which makes the catalog 675 MB, and a snapshot spells every label in full.
+**Left,** and taken up in [a million in the catalog](a-million-in-the-catalog.md). The queries are still put in one step of 5 s. A record has a `TreeMap` of labels, which makes the catalog 675 MB, and a snapshot spells every label in full.
