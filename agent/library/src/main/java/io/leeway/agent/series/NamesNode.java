@@ -41,6 +41,11 @@ final class NamesNode extends Node {
   }
 
   @Override
+  boolean followsTheClock() {
+    return true;
+  }
+
+  @Override
   void endEvaluation() {
     super.endEvaluation();
     changed = graph.nowUs() >= refreshAtUs;

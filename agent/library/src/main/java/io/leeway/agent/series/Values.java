@@ -25,12 +25,6 @@ final class Values {
 
   private static final double ABSENT = Double.longBitsToDouble(ABSENT_BITS);
 
-  /** This is more than the relative error of a sum, a division and a product together. */
-  private static final double ROUNDING = 0x1p-50;
-
-  /** No span makes an amount within this factor of 1 overflow, or underflow. */
-  private static final double ORDINARY = 0x1p500;
-
   private final int size;
 
   /** Each value has one number here until some value is inexact, which most counts never are. */
@@ -61,15 +55,25 @@ final class Values {
     return Double.doubleToRawLongBits(lo(index)) != ABSENT_BITS;
   }
 
-  /** Returns whether the values at these rising indexes are present, and no others. */
-  boolean arePresentJustAt(int[] indexes) {
-    int found = 0;
-    for (int i = 0; i < size(); i++) {
-      if (isPresent(i) && (found == indexes.length || indexes[found++] != i)) {
+  int[] presentIndexes() {
+    int[] indexes = new int[size];
+    int count = 0;
+    for (int i = 0; i < size; i++) {
+      if (isPresent(i)) {
+        indexes[count++] = i;
+      }
+    }
+    return count == size ? indexes : Arrays.copyOf(indexes, count);
+  }
+
+  /** Returns whether every value that is present is finite. */
+  boolean areFinite() {
+    for (int i = 0; i < size; i++) {
+      if (isPresent(i) && !Double.isFinite(lo(i) - hi(i))) {
         return false;
       }
     }
-    return found == indexes.length;
+    return true;
   }
 
   double lo(int index) {
@@ -282,6 +286,43 @@ final class Values {
     }
   }
 
+  /**
+   * Adds each value, and one of another array if that is present, to the amount in a program's
+   * register. No sum is left below zero. Returns false if one is not finite, or if a value could
+   * not be {@linkplain #move moved} by its amount.
+   */
+  boolean previewSums(Values other, int from, double[] registers, int at) {
+    for (int i = 0; i < size; i++) {
+      double amount = registers[at + 2 * i];
+      if (!isExactSum(lo(i), amount) || (shift == 1 && !isExactSum(hi(i), amount))) {
+        return false;
+      }
+      double lo = lo(i) + amount;
+      double hi = hi(i) + amount;
+      double least = other.lo(from + i);
+      if (lo == hi && least == other.hi(from + i) && isExactSum(lo, least)) {
+        lo += least;
+        hi = lo;
+      } else if (other.isPresent(from + i)) {
+        lo = Range.sumAtMost(lo, least);
+        hi = Range.sumAtLeast(hi, other.hi(from + i));
+        if (!Double.isFinite(lo - hi)) {
+          return false;
+        }
+      }
+      registers[at + 2 * i] = lo < 0 ? 0 : lo;
+      registers[at + 2 * i + 1] = hi < 0 ? 0 : hi;
+    }
+    return true;
+  }
+
+  /** Adds an amount that is known to need no rounding. */
+  void move(int index, double amount) {
+    double lo = lo(index) + amount;
+    ends[(index << shift) + shift] += amount;
+    ends[index << shift] = lo;
+  }
+
   /** Adds to a value if all the values are exact and stay so, and returns whether it did. */
   boolean addExactly(int index, double amount) {
     boolean isExact = shift == 0 && isExactSum(ends[index], amount);
@@ -292,47 +333,9 @@ final class Values {
   }
 
   /**
-   * Sets values, from an index on, to the sums of two arrays over a span. It stops at the first sum
-   * that is not an ordinary amount, and returns its index.
-   *
-   * @param offset where the values of the second array begin
-   */
-  int setRates(int index, Values first, Values second, int offset, Span span) {
-    if (shift == 0 || isRound(span.divisor().lo()) || isRound(span.divisor().hi())) {
-      return index;
-    }
-    // The span is in doubt anyway, so a few more units in the last place save each division.
-    double least = (1 - ROUNDING) / span.divisor().hi();
-    double most = (1 + ROUNDING) / span.divisor().lo();
-    for (int i = index; i < size; i++) {
-      double lo = first.lo(i) + second.lo(offset + i);
-      double hi = first.hi(i) + second.hi(offset + i);
-      if (!isOrdinaryAmount(lo) || !isOrdinaryAmount(hi)) {
-        return i;
-      }
-      ends[2 * i] = lo * least;
-      ends[2 * i + 1] = hi * most;
-      if (spans != null) {
-        amounts().setSum(i, first, second, offset + i);
-        spans[i] = span;
-      }
-    }
-    return size;
-  }
-
-  /** A quotient by such a number of seconds is often exact, and must then stay so. */
-  private static boolean isRound(double seconds) {
-    return (float) seconds == seconds;
-  }
-
-  private static boolean isOrdinaryAmount(double amount) {
-    return amount < ORDINARY && (amount > 1 / ORDINARY || amount == 0);
-  }
-
-  /**
    * Taking the larger number from a rounded sum is exact, so one of these tests shows any error.
    */
-  private static boolean isExactSum(double first, double second) {
+  static boolean isExactSum(double first, double second) {
     double sum = first + second;
     return sum - first == second && sum - second == first;
   }
@@ -401,9 +404,12 @@ final class Values {
 
   /** Copies a row of another array into this one, laid out as by {@link #rearranged}. */
   void gather(int at, Values source, int from, int[] origins, int fields) {
-    for (int i = 0; i < origins.length; i++) {
-      if (origins[i] >= 0) {
-        copy(at + i * fields, source, from + origins[i] * fields, fields);
+    for (int start = 0, end = 1; start < origins.length; start = end++) {
+      if (origins[start] >= 0) {
+        while (end < origins.length && origins[end] == origins[end - 1] + 1) {
+          end++;
+        }
+        copy(at + start * fields, source, from + origins[start] * fields, (end - start) * fields);
       }
     }
   }
