@@ -1,5 +1,8 @@
 package io.leeway.catalog.state;
 
+import java.nio.ByteBuffer;
+import java.util.TreeMap;
+import java.util.Random;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,10 +16,13 @@ import io.leeway.catalog.state.Command.Measure;
 import io.leeway.catalog.state.Command.Move;
 import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -204,6 +210,35 @@ class PlacementTest {
     }
 
     assertThat(catalog.placement().plannedMoves(zones(), nowUs)).isEmpty();
+  }
+
+  @Test
+  void theRunningTotalsOfLoadsChooseAsTotalsMadeAfreshWould() {
+    Random random = new Random(1);
+    List<String> ids = List.of("a", "b", "c", "d");
+    join("b", "c", "d");
+    for (int turn = 0; turn < 500; turn++) {
+      int zone = random.nextInt(ZONES);
+      String by = ids.get(random.nextInt(ids.size()));
+      nowUs += SECOND_US;
+      apply(new Enrol("z" + random.nextInt(ZONES), List.of(new Member("s" + turn, new TreeMap<>()))));
+      Command command =
+          random.nextBoolean()
+              ? new Move(by, List.of(zone))
+              : new Adopt(by, owners().get(zone), zone);
+      Placement afresh = Placement.read(new WireReader(ByteBuffer.wrap(bytesOf(catalog.placement()))));
+
+      afresh.apply(command, zones(), new Catalog.Effect(0, nowUs, 0), nowUs);
+      apply(command);
+
+      assertThat(bytesOf(catalog.placement())).isEqualTo(bytesOf(afresh));
+    }
+  }
+
+  private static byte[] bytesOf(Placement placement) {
+    WireWriter out = new WireWriter();
+    placement.write(out);
+    return out.toBytes();
   }
 
   private void adoptAZoneFromC() {

@@ -294,10 +294,6 @@ public final class PartialMerger {
     return silent;
   }
 
-  public boolean covers(int zone) {
-    return Arrays.stream(countedPartials).anyMatch(one -> one.covered.containsKey(zone));
-  }
-
   /** Returns what the partials that count say of their zones. */
   public List<Covered> descriptions() {
     return Arrays.stream(countedPartials).flatMap(one -> one.covered.values().stream()).toList();

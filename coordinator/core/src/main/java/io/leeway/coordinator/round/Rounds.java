@@ -18,6 +18,7 @@ import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.ClockTimes;
