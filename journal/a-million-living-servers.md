@@ -16,7 +16,59 @@ The [last million](separate-machines.md) was of a far older design, with 5,000 q
 | counting each report | under 6% | 3% |
 | coordinators | 16 | 8 |
 
+## Getting the bench there
+
+Earlier runs used scripts that were written anew each time. [`testing/tools/machines`](../docs/bench.md#on-several-machines) replaces them, and `SeveralMachinesIT` runs it on a living fleet.
+
+| problem | what was done | otherwise |
+| --- | --- | --- |
+| The record is over 10 GB, and a lost machine takes its part with it. | Every machine sends its new lines to the judge's every 5 s. A lost shard is completed from the schedule, with nothing confirmed. | Copying at the end was the old way, and lost a meter's part whenever power failed. |
+| 2,000 queries are about a region or the whole fleet, and the judge sorted their members' values for every answer. | Answers with the same members share a roll call and sorted values. A replay of 100,000 servers was judged in 36 s of processor time in place of 79, with the same figures to the last digit. | |
+| A living fleet is never 99% bounded, so no fault ever "recovered". | The judge also gives the time until 99% are usable, and the usable share away from faults. | |
+| Before the first step every answer names 100 missing members. | `--put-at-start`. The puts are then made under load. | Handing values over before the start would have changed what the judge takes for the truth. |
+| A region must be cut on every machine within a beat. | Each machine drops the others' packets itself, on schedule, and the fault counts only while all did. | Beacons told when an outside cut had arrived, which once took 1.4 s. |
+
+**The rehearsal**, at `62297c69`, had 31,250 servers, 10,000 queries and three two-core coordinators, on 9 machines. It failed, with 49% usable and 104,321 offences.
+
+- The machines touch new memory at about 160 MB a second, so the fleet's process began 35 s late. The clients retired servers on schedule that had not yet crashed. Those enrolled again, as documented,
+  crashed, and stayed missing, and the judge called them strangers. A fleet that was delayed on one machine gave the same, and the server that we traced there had been retired 3.7 s before it stopped.
+- One offence was of containment, while the fleet was still 20 s behind. Such a server would explain it, but we had given the machines back with the record, and could not check. Read the verdict first.
+- Puts ran at 150 a second, with the coordinators saturated and a third of their time in the compiler.
+
+## The runs
+
+57 virtual machines with 386 cores, in one region, with security on. Their traffic goes through tunnels that use their own cores, their speeds differ by up to a factor of two, and the host withheld up to 20% of one's time.
+
+| machines | cores each | role |
+| --- | --- | --- |
+| 16 | 6 | a coordinator, with a heap of 10 GB, `--spread 300ms` and a flight recording |
+| 3 | 2 | a catalog member |
+| 32 | 8 | 31,250 servers, and both relays of their zones in two processes. So reports cross no network |
+| 5 | 4 | 80 clients |
+| 1 | 8 | the judge |
+
+The workload is `--living --sources 1000000 --queries 50000 --seconds 120 --warmup 140 --seed 51002`, which has 4,267 zones and 80 measured seconds. A coordinator that was named beforehand is killed at 180 s, and started again 8 s later.
+Clocks were disciplined by chrony to one machine's and declared at 1 ms, and the judge's slack was 2 ms.
+
+### The first, at `94a748d2`: the fleet never finished enrolling
+
+It took 210 s, with up to half of the coordinators evicted, so no query was put. Touching the heaps had taken 100 s, so everything also started at once, and late.
+
+A late coordinator lost its zones one by one, in 10,096 adoptions. Each was an entry in the log, at which every coordinator added up the loads of all 4,267 zones twice. So they fell behind the log, stood down 191 times, and were evicted.
+
+| share of a coordinator's thread | cause | change |
+| --- | --- | --- |
+| 36% | the balancer's sums, at each adoption | `Loads` keeps running totals. Its choices are the same, so an old log replays as it did. |
+| 0.22 cores on other threads | TLS handshakes. By reading, a coordinator in doubt had each of its thousand relays dial all 15 others. | Beyond five coordinators it names one other, in turns. |
+| 7% | each retirement searched a sorted map for every owned zone | a hash map |
+| 5% | each candidate for adoption built a map of all zones | one lookup |
+| 7% | merging the zones' lists of new runs after takeovers | none, since takeovers should be rare |
+
 ## The next question
 
 Does the slowest of 1,000 small machines spoil fleet-wide answers? Their own clocks, stalls and losses cannot be had on fewer. That run is of 60,000 servers with `--series --living --planet`, at an MTU of 1,500.
-It needs a rehearsal on a few machines first, since one machine has no firewall between its regions and cannot be lost.
+
+**Its rehearsal**, at `6463c346`, had 1,200 servers and 100 queries on 20 machines, most with one core, in four places with `planet`'s delays and losses. A coordinator was killed, a site and a region were cut off, a process of relays was paused,
+and one machine of the fleet was destroyed 28 s before the end. The record survived, and had no offence. 90% of the answers were usable away from the planned faults, a figure that includes the lost machine's silence.
+The kill settled in 2.3 s, and the cuts in under 1 s. The pause took 13 s from its start, but it lasted 7 s and held both relays of 674 servers. The surge took 5.9 s, which we have not traced.
+The machines' own agents were not queried, since their coordinator's certificate lacked its name. That was mended, and tried on one machine only.

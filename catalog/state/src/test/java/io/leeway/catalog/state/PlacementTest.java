@@ -226,7 +226,7 @@ class PlacementTest {
           random.nextBoolean()
               ? new Move(by, List.of(zone))
               : new Adopt(by, owners().get(zone), zone);
-      Placement afresh = Placement.read(new WireReader(ByteBuffer.wrap(bytesOf(catalog.placement()))));
+      Placement afresh = Placement.read(WireReader.ofTrusted(bytesOf(catalog.placement())));
 
       afresh.apply(command, zones(), new Catalog.Effect(0, nowUs, 0), nowUs);
       apply(command);
