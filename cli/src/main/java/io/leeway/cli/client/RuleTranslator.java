@@ -1,5 +1,7 @@
 package io.leeway.cli.client;
 
+import io.leeway.model.query.Aggregate;
+import io.leeway.model.query.ServerRanking;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
@@ -68,12 +70,20 @@ final class RuleTranslator {
                     countsSilence ? "or silent" : "",
                     flags.bound == null ? "" : "within " + flags.bound,
                     flags.tolerance));
-    if (!countsSilence && query.expression().metrics().contains(Liveness.UP)) {
-      warnings.add(
-          rule.remark(
-              "a silent server's up is unknown here, and not 0; only a plain up == 0 pages for it"));
+    if (countsSilence || !query.expression().metrics().equals(List.of(Liveness.UP))) {
+      return query;
+    } else if (isMetByOneServer(query, syntax)) {
+      // A tolerance would call it clear while a server is dead, which is what it is there to find.
+      warnings.add(rule.remark("a silent server leaves it unknown; a plain up == 0 would fire"));
+      return query.withoutTolerance();
     }
     return query;
+  }
+
+  private static boolean isMetByOneServer(Query alert, Syntax syntax) {
+    return alert.isMetByOneMember()
+        || ServerRanking.isOfEachSeries(alert)
+        || syntax.parts().anyMatch(part -> part instanceof Syntax.Reduce it && it.aggregate() == Aggregate.MIN);
   }
 
   private Query recordOf(Rule rule) {

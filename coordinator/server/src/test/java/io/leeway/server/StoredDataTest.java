@@ -31,7 +31,7 @@ class StoredDataTest {
   @TempDir Path folder;
 
   static List<String> releases() {
-    return List.of("fa388a0", "bbc28c73", "5f83fb2f", "version-7", "version-8");
+    return List.of("fa388a0", "bbc28c73", "5f83fb2f", "version-7", "version-8", "version-9");
   }
 
   @ParameterizedTest
@@ -87,6 +87,7 @@ class StoredDataTest {
     assertThat(metricsOfRetired(now)).isEqualTo(metricsOfRetired(saved));
     assertThat(windowsOf(now)).isEqualTo(windowsOf(saved));
     assertThat(marksOf(now)).containsAll(marksOf(saved));
+assertThat(now.findValues("server_labels")).containsExactlyInAnyOrderElementsOf(saved.findValues("server_labels"));
     assertThat(byName(now.path("pages"), "query").keySet())
         .containsAll(byName(saved.path("pages"), "query").keySet());
     assertThat(byName(now.path("pages"), "query").keySet())

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.Collection;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.catalog.state.Command.BeginWrite;
@@ -117,6 +118,11 @@ public final class Catalog {
   public SortedMap<String, StandingQuery> queries() {
     return queries.byId();
   }
+
+  /** Returns the queries that are alerts, and those that find the servers behind them. */
+  public Collection<StandingQuery> alertsAndRankings() {
+ return queries.alertsAndRankings();
+}
 
   /** The one-off questions, by id. They are answered as queries are, and are not among them. */
   public SortedMap<String, StandingQuery> questions() {

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.Collection;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -28,6 +29,7 @@ final class Queries {
   private final SortedMap<String, StandingQuery> byId = new TreeMap<>();
 
   private final SortedMap<String, StandingQuery> questions = new TreeMap<>();
+  private final SortedMap<String, StandingQuery> alertsAndRankings = new TreeMap<>();
   private final Map<String, Integer> countByOwner = new HashMap<>();
   private final Map<String, Query> frequent = new HashMap<>();
   private final PollingBudget polling;
@@ -68,6 +70,10 @@ final class Queries {
   SortedMap<String, StandingQuery> questions() {
     return Collections.unmodifiableSortedMap(questions);
   }
+
+  Collection<StandingQuery> alertsAndRankings() {
+ return Collections.unmodifiableCollection(alertsAndRankings.values());
+}
 
   List<StandingQuery> withQuestions() {
     return Stream.concat(byId.values().stream(), questions.values().stream()).toList();
@@ -134,6 +140,9 @@ final class Queries {
     StandingQuery query = compiled(written);
     remove(query.id());
     (query.isQuestion() ? questions : byId).put(query.id(), query);
+ if (!query.isQuestion() && (query.query().alert() != null || query.isAlertRanking())) {
+ alertsAndRankings.put(query.id(), query);
+}
     latestSinceUs = Math.max(latestSinceUs, query.sinceUs());
     countByOwner.merge(query.owner(), 1, Integer::sum);
     if (query.query().everyUs() != Query.EVERY_BEAT) {
@@ -166,6 +175,7 @@ final class Queries {
   }
 
   void remove(String id) {
+    alertsAndRankings.remove(id);
     StandingQuery old = (questions.containsKey(id) ? questions : byId).remove(id);
     if (old != null) {
       countByOwner.computeIfPresent(old.owner(), (owner, count) -> count > 1 ? count - 1 : null);

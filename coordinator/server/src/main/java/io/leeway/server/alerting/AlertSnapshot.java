@@ -61,7 +61,7 @@ public record AlertSnapshot(
     Map<String, Entry> rankings = new HashMap<>();
     Set<String> pagingElsewhere = new HashSet<>();
     boolean isShared = false;
-    for (StandingQuery query : catalog.queries().values()) {
+    for (StandingQuery query : catalog.alertsAndRankings()) {
       if (query.query().alert() != null && !api.answers(query.id())) {
         isShared = true;
         if (catalog.pages().of(query.id()).values().stream().anyMatch(Page::isSent)) {
@@ -71,9 +71,8 @@ public record AlertSnapshot(
         List<Page> pages =
             catalog.pages().of(query.id()).values().stream().filter(Page::isSent).toList();
         alerts.put(query.id(), new Entry(query, api.latest(query), pages));
-      } else if (query.isAlertRanking()) {
-
-        rankings.put(query.id(), new Entry(query, api.latest(query), List.of()));
+      } else {
+ rankings.put(query.id(), new Entry(query, api.latest(query), List.of()));
       }
     }
     return new AlertSnapshot(
