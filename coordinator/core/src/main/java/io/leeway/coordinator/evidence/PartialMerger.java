@@ -12,6 +12,7 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -29,10 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartialMerger {
   private final SummariesByTerm byTerm = new SummariesByTerm();
-  private final Summariser summariser = new Summariser();
+  private final Summariser summariser;
 
   /** Holds each merge until it has been copied out. */
-  private final Summaries scratch = new Summaries(summariser.keys(), 1, 1);
+  private final Summaries scratch;
 
   private final SortedMap<String, PeerPartial> partials = new TreeMap<>();
   private final BitSet countedZones = new BitSet();
@@ -51,6 +52,11 @@ public final class PartialMerger {
    */
   private boolean isLastFirst;
 
+  public PartialMerger(Summariser summariser) {
+    this.summariser = summariser;
+    this.scratch = new Summaries(summariser.keys(), 1, 1);
+  }
+
   /** Call {@link #choose} afterwards. An amendment to something never received is useless. */
   public void add(String sender, Partial partial) {
     isLastFirst = partial.first();
@@ -58,14 +64,20 @@ public final class PartialMerger {
       partials.put(sender, new PeerPartial(sender, partial.rosterVersion()));
     }
     PeerPartial peerPartial = partials.get(sender);
-    if (peerPartial != null) {
-      peerPartial.covered = partial.zones();
-      peerPartial.zones.clear();
-      for (Covered covered : partial.zones()) {
-        WireReader.require(covered.zone() < Roster.MAX_ZONES, "an unknown zone");
-        peerPartial.zones.set(covered.zone());
-      }
+    if (peerPartial == null) {
+      return;
+    }
+    for (Covered covered : partial.zones()) {
+      WireReader.require(covered.zone() < Roster.MAX_ZONES, "an unknown zone");
+      peerPartial.zones.set(covered.zone());
+      peerPartial.lateZones.set(covered.zone(), !covered.late().isEmpty());
+      peerPartial.covered.put(covered.zone(), covered);
+    }
+    if (peerPartial.covered.size() == partial.zonesInAll()) {
       byTerm.addAll(peerPartial, partial.summaries());
+    } else {
+      // Its summaries may count zones that were named in a partial which was not taken.
+      add(sender, partial.withdrawn());
     }
   }
 
@@ -113,12 +125,9 @@ public final class PartialMerger {
     lateByZone.clear();
     lateZones.clear();
     for (PeerPartial peerPartial : countedPartials) {
-      for (Covered covered : peerPartial.covered) {
-        if (!covered.late().isEmpty()) {
-          lateByZone.put(covered.zone(), covered.late());
-          lateZones.set(covered.zone());
-        }
-      }
+      lateZones.or(peerPartial.lateZones);
+      peerPartial.lateZones.stream()
+          .forEach(zone -> lateByZone.put(zone, peerPartial.covered.get(zone).late()));
     }
   }
 
@@ -196,7 +205,7 @@ public final class PartialMerger {
     if (first != END && byTerm.next(first) == END) {
       return byTerm.table(first).get(byTerm.row(first));
     }
-    summariser.begin(term.question().combination());
+    summariser.begin(term.combination());
     for (int entry = first; entry != END; entry = byTerm.next(entry)) {
       summariser.add(byTerm.table(entry), byTerm.row(entry));
     }
@@ -222,7 +231,7 @@ public final class PartialMerger {
         || plain.accountedFor() >= members.membersIn(countedZones)) {
       return plain;
     }
-    summariser.begin(term.question().combination());
+    summariser.begin(term.combination());
     for (PeerPartial peerPartial : countedPartials) {
       int entry = byTerm.find(term, peerPartial);
       if (entry != END && countNamedBy(entry) >= members.membersIn(peerPartial.zones)) {
@@ -256,6 +265,14 @@ public final class PartialMerger {
     return contributors;
   }
 
+  public int hashOfContributors(ResolvedTerm term) {
+    int hash = 0;
+    for (int entry = byTerm.first(term); entry != END; entry = byTerm.next(entry)) {
+      hash = HashCommon.mix(hash + byTerm.sender(entry).name.hashCode());
+    }
+    return hash;
+  }
+
   /** NaN if another coordinator has members but has made no claim yet. */
   public double demandOfOthers(String self, ResolvedTerm term) {
     double demand = 0;
@@ -279,7 +296,7 @@ public final class PartialMerger {
 
   /** Returns what the partials that count say of their zones. */
   public List<Covered> descriptions() {
-    return Arrays.stream(countedPartials).flatMap(one -> one.covered.stream()).toList();
+    return Arrays.stream(countedPartials).flatMap(one -> one.covered.values().stream()).toList();
   }
 
   private boolean isUnsummarised(int entry) {

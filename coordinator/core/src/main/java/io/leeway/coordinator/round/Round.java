@@ -10,9 +10,11 @@ import io.leeway.coordinator.evaluation.QueryEvaluator;
 import io.leeway.coordinator.evaluation.RoundQueries;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.HeardBeyondRoster;
+import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Summariser;
 import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.DarkZones;
@@ -42,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,14 +57,13 @@ final class Round {
   private final RoundContext context;
   private final TermRegistry registry;
   private final AnswerDeadline deadline;
-  private final PartialMerger merger = new PartialMerger();
+  private final PartialMerger merger;
   private final QueryEvaluator evaluator;
   private final ZoneTimeouts zoneTimeouts = new ZoneTimeouts();
   private final Set<RelaySession> polled = new HashSet<>();
   private final BitSet darkZones = new BitSet();
   private LocalAggregator own;
   private final AnswerTimes times;
-  private List<Partial.Covered> publishedZones = List.of();
   private boolean begun;
 
   /** The least revision at which a peer has confirmed the catalog since the instant. */
@@ -72,6 +74,7 @@ final class Round {
       Roster roster,
       RoundContext context,
       TermRegistry registry,
+      Summariser summariser,
       LatestAnswers latestAnswers) {
     this.instantUs = instantUs;
     this.context = context;
@@ -79,8 +82,10 @@ final class Round {
     this.queries = new RoundQueries(instantUs, timetable().isBeat(instantUs), registry);
     this.deadline = new AnswerDeadline(instantUs);
     this.times = context.answerTimes();
-    this.own =
-        new LocalAggregator(instantUs, roster, context.outliers(), context, context.progress());
+    this.merger = new PartialMerger(summariser);
+    LocalEvidence evidence =
+        new LocalEvidence(instantUs, roster, isBeat() ? registry.index() : null, summariser);
+    this.own = new LocalAggregator(evidence, context.outliers(), context, context.progress());
     this.evaluator =
         new QueryEvaluator(queries, own, merger, deadline, context, registry, latestAnswers);
     registry.admit(roster);
@@ -211,9 +216,15 @@ final class Round {
   }
 
   void onListOfRuns(ListOfRuns list) {
-    if (!merger.covers(list.zone())) {
+    if (!merger.covers(list.zone()) && !context.zoneLists().isForgotten(list.zone())) {
       learnList(list.zone(), list.runs(), /* isRosterCertain= */ false);
     }
+  }
+
+  /** Returns the lists that are in force, for peers that may not have heard them. */
+  Stream<ListOfRuns> listsInForce() {
+    return context.zoneLists().at(instantUs).entrySet().stream()
+        .map(list -> new ListOfRuns(instantUs, list.getKey(), list.getValue()));
   }
 
   private void shareList(int zone, UndescribedRuns runs) {
@@ -294,12 +305,11 @@ final class Round {
     if (partial == null) {
       return;
     }
-    if (partial.first() || !partial.zones().equals(publishedZones)) {
+    if (partial.first() || !partial.zones().isEmpty()) {
       context.subscribers().sendToAll(partial);
     } else {
       context.subscribers().sendToSubscribers(partial);
     }
-    publishedZones = partial.zones();
     onPartial(context.self(), partial);
     if (!partial.first()) {
       own.onAmendmentSent(begunAtUs, context.monotonicUs());
@@ -329,6 +339,7 @@ final class Round {
               && !context.relaySessions().containsKey(zone.number()));
     }
     if (!unserved.isEmpty()) {
+      listsInForce().filter(list -> unserved.get(list.zone())).forEach(context::sendToPeers);
       context.sendToPeers(new UnservedZones(instantUs, unserved));
       onUnserved(unserved);
     }

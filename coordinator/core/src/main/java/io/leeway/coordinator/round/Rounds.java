@@ -7,6 +7,7 @@ import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Summariser;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
@@ -30,6 +31,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The instants that a coordinator is working on: each beat, and those that queries ask for. */
@@ -40,6 +42,7 @@ public final class Rounds {
   private final TermRegistry registry;
   private final LatestAnswers latestAnswers;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
+  private Summariser summariser = new Summariser();
   private long scheduledUntilUs = Long.MIN_VALUE;
   private Timetable knownTimetable = Timetable.DEFAULT;
   private @Nullable SilentSources beforeLeaseChange;
@@ -160,6 +163,11 @@ public final class Rounds {
         .toList();
   }
 
+  /** Returns the zones' lists at the open beats, for a peer that may not hear those zones. */
+  public Stream<ListOfRuns> listsInForce() {
+    return rounds.values().stream().filter(Round::isBeat).flatMap(Round::listsInForce);
+  }
+
   /** The roster that relays should have: the present beat's until its deadline, then the next's. */
   public Roster rosterInFocus(TimeFix now) {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
@@ -277,7 +285,8 @@ public final class Rounds {
       Roster roster = context.catalog().rosters().at(instantUs);
       if (roster != null && (rounds.size() < LIMIT || timetable().isBeat(instantUs))) {
 
-        round = new Round(instantUs, roster, context, registry, latestAnswers);
+        summariser = timetable().isBeat(instantUs) ? summariser.forNextBeat() : summariser;
+        round = new Round(instantUs, roster, context, registry, summariser, latestAnswers);
         rounds.put(instantUs, round);
         if (round.isBeat()) {
           registry.keepOnly(rounds.values().stream().map(Round::roster).toList());

@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.roster.Member;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +21,23 @@ class FormerOwnerTest {
   private static final String ID = "a3";
 
   private final ScenarioCluster scene = new ScenarioCluster();
+
+  @Test
+  void oneThatRestartsIsToldOfAServerThatOnlyItsPeersRemember() {
+    CoordinatorHost owner = scene.ownerOf("a");
+    scene.runPastBeat(-200_000);
+    Runnable mend = scene.world.log().impair((host, way) -> host == owner, Conditions.CUT);
+    scene.startRun(ID, "a", 1);
+    scene.runPastBeat(300_000);
+    scene.world.relaysOf("a").forEach(Host::kill);
+    owner.kill();
+    mend.run();
+    owner.start();
+    scene.run(4 * BEAT_US);
+
+    assertThat(scene.catalog().rosters().member(ID)).isNull();
+    assertThat(scene.read(owner, "all").members()).isEqualTo(9);
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
