@@ -168,8 +168,8 @@ public final class ApplyCommand implements Callable<Integer> {
     plan.warnings().forEach(warning -> options.remark("warning: " + warning));
     refusals.forEach(refusal -> options.remark(refusal.toString()));
     if (rules.isEmpty()) {
- options.remark("warning: there are no rules in " + files);
-} else if (!refusals.isEmpty()) {
+      options.remark("warning: there are no rules in " + files);
+    } else if (!refusals.isEmpty()) {
       options.remark(
           "%d of %d rules cannot run. Any earlier version of them stays"
               .formatted(refusals.size(), rules.size()));

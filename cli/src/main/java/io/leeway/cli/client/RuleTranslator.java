@@ -1,12 +1,12 @@
 package io.leeway.cli.client;
 
 import io.leeway.model.query.Aggregate;
-import io.leeway.model.query.ServerRanking;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
 import io.leeway.model.query.RecordedRules;
+import io.leeway.model.query.ServerRanking;
 import io.leeway.model.query.Syntax;
 import io.leeway.model.template.Template;
 import java.util.ArrayList;
@@ -83,7 +83,9 @@ final class RuleTranslator {
   private static boolean isMetByOneServer(Query alert, Syntax syntax) {
     return alert.isMetByOneMember()
         || ServerRanking.isOfEachSeries(alert)
-        || syntax.parts().anyMatch(part -> part instanceof Syntax.Reduce it && it.aggregate() == Aggregate.MIN);
+        || syntax
+            .parts()
+            .anyMatch(part -> part instanceof Syntax.Reduce it && it.aggregate() == Aggregate.MIN);
   }
 
   private Query recordOf(Rule rule) {

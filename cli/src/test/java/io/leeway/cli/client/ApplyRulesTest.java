@@ -57,11 +57,22 @@ class ApplyRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"min by (job) (up) == 0, false", "avg_over_time(up[5m]) < 0.5, false", "count(up == 0) > 0, false", "sum by (instance) (up) == 0, false", "sum(up) < 3, true", "absent(up == 1), true", "count(up == 0) / count(up) > 0.1, true"})
-  void noToleranceHidesADeadServerFromARuleThatItWouldFire(String expression, boolean isTolerant) throws IOException {
+  @CsvSource({
+    "min by (job) (up) == 0, false",
+    "avg_over_time(up[5m]) < 0.5, false",
+    "count(up == 0) > 0, false",
+    "sum by (instance) (up) == 0, false",
+    "sum(up) < 3, true",
+    "absent(up == 1), true",
+    "count(up == 0) / count(up) > 0.1, true"
+  })
+  void noToleranceHidesADeadServerFromARuleThatItWouldFire(String expression, boolean isTolerant)
+      throws IOException {
     apply(file("a.yml", "{alert: Down, expr: '" + expression + "'}"));
 
-    assertThat(textOf("Down")).isNotEmpty().matches(text -> text.contains("tolerate") == isTolerant);
+    assertThat(textOf("Down"))
+        .isNotEmpty()
+        .matches(text -> text.contains("tolerate") == isTolerant);
   }
 
   @Test

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.agent.Agent;
+import io.leeway.agent.SourceConfig;
 import io.leeway.agent.instrument.LabelledGauge;
 import io.leeway.client.Alert;
 import io.leeway.client.Answer;
 import io.leeway.client.LeewayClient;
+import io.leeway.model.query.Metadata;
 import io.leeway.relay.host.RelayHost;
 import io.leeway.server.alerting.AlertingOptions;
 import java.nio.file.Path;
@@ -146,6 +148,34 @@ class AlertmanagerTest {
     await(() -> annotations(HOT, "waiting_for"), List.of("hot")::equals);
     assertThat(ofSecond.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
     assertThat(client.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
+  }
+
+  @Test
+  void aRulesPageFollowsItsServersLabelsAndEndsUnderThemOnceTheServerIsGone() throws Exception {
+    CoordinatorHost host = cluster.coordinator("c1");
+    RelayHost relay = cluster.relay("ams", host);
+    LeewayClient client = cluster.client(host);
+    client.putMetric(Cluster.LOAD);
+    cluster.agent("cool", relay.address(), 100);
+    Agent first = cluster.agent("hot", relay.address(), 950);
+    client.putQuery(
+        HOT,
+        "load > 900 tolerate 1 missing",
+        Map.of(),
+        Map.of(Metadata.RULE_FILE, "rules.yml", "summary", "{{ $labels }}"));
+    awaitSummary("map[instance:hot site:ams]");
+    first.close();
+
+    SourceConfig.Builder moved =
+        SourceConfig.builder("hot").label("site", "fra").relay(relay.address());
+    try (Agent second = Agent.start(moved.gauges("load").maxAge(Duration.ofHours(1)).build())) {
+      second.gauge("load").set(950);
+      assertThat(awaitSummary("map[instance:hot site:fra]").at("/labels/site").asText())
+          .isEqualTo("fra");
+    }
+    client.retireSource("hot");
+
+    await(() -> alertmanager.active(HOT), List::isEmpty);
   }
 
   /** Some server is always rebooting, and others are replaced far faster than 1% a minute. */

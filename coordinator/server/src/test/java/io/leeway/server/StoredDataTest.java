@@ -87,7 +87,8 @@ class StoredDataTest {
     assertThat(metricsOfRetired(now)).isEqualTo(metricsOfRetired(saved));
     assertThat(windowsOf(now)).isEqualTo(windowsOf(saved));
     assertThat(marksOf(now)).containsAll(marksOf(saved));
-assertThat(now.findValues("server_labels")).containsExactlyInAnyOrderElementsOf(saved.findValues("server_labels"));
+    assertThat(now.findValues("server_labels"))
+        .containsExactlyInAnyOrderElementsOf(saved.findValues("server_labels"));
     assertThat(byName(now.path("pages"), "query").keySet())
         .containsAll(byName(saved.path("pages"), "query").keySet());
     assertThat(byName(now.path("pages"), "query").keySet())

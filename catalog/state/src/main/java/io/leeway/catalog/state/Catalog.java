@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.Collection;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.catalog.state.Command.BeginWrite;
@@ -32,6 +31,7 @@ import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,8 +121,8 @@ public final class Catalog {
 
   /** Returns the queries that are alerts, and those that find the servers behind them. */
   public Collection<StandingQuery> alertsAndRankings() {
- return queries.alertsAndRankings();
-}
+    return queries.alertsAndRankings();
+  }
 
   /** The one-off questions, by id. They are answered as queries are, and are not among them. */
   public SortedMap<String, StandingQuery> questions() {

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.Collection;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.Timetable;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -72,8 +72,8 @@ final class Queries {
   }
 
   Collection<StandingQuery> alertsAndRankings() {
- return Collections.unmodifiableCollection(alertsAndRankings.values());
-}
+    return Collections.unmodifiableCollection(alertsAndRankings.values());
+  }
 
   List<StandingQuery> withQuestions() {
     return Stream.concat(byId.values().stream(), questions.values().stream()).toList();
@@ -140,9 +140,9 @@ final class Queries {
     StandingQuery query = compiled(written);
     remove(query.id());
     (query.isQuestion() ? questions : byId).put(query.id(), query);
- if (!query.isQuestion() && (query.query().alert() != null || query.isAlertRanking())) {
- alertsAndRankings.put(query.id(), query);
-}
+    if (!query.isQuestion() && (query.query().alert() != null || query.isAlertRanking())) {
+      alertsAndRankings.put(query.id(), query);
+    }
     latestSinceUs = Math.max(latestSinceUs, query.sinceUs());
     countByOwner.merge(query.owner(), 1, Integer::sum);
     if (query.query().everyUs() != Query.EVERY_BEAT) {

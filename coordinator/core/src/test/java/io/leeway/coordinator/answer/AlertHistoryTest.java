@@ -120,6 +120,14 @@ class AlertHistoryTest {
     assertThat(observeLong(withRow(), 0, "HPPPPHPPPPPHHHHHHH")).isEqualTo(AlertState.UNKNOWN);
   }
 
+  /** A condition that fails in just those gaps gives the same evidence (1503). */
+  @Test
+  void aWaitWithAGapEveryTenSecondsNeverEnds() {
+    for (int gaps = 1; gaps < 30; gaps++) {
+      assertThat(observeLong(withRow(), 0, "HHHHP".repeat(gaps) + "HHHH")).isEqualTo(EITHER);
+    }
+  }
+
   @Test
   void beatsOfAnotherLeaseProveNothing() {
     long forUs = 1_000_000;

@@ -72,7 +72,7 @@ public record AlertSnapshot(
             catalog.pages().of(query.id()).values().stream().filter(Page::isSent).toList();
         alerts.put(query.id(), new Entry(query, api.latest(query), pages));
       } else {
- rankings.put(query.id(), new Entry(query, api.latest(query), List.of()));
+        rankings.put(query.id(), new Entry(query, api.latest(query), List.of()));
       }
     }
     return new AlertSnapshot(

@@ -154,6 +154,7 @@ final class OwnAlerts {
     String subject = alerts.size() == 1 ? named.get(0) + " is" : alerts.size() + " alerts are";
     Map<String, String> annotations = new HashMap<>();
     annotations.put(SUMMARY, "Leeway cannot tell whether %s firing: %s".formatted(subject, reason));
+    annotations.put("description", adviceFor(cause));
     annotations.put("queries", PageFacts.list(named, alerts.size()));
     alerts.stream()
         .map(alert -> alert.answer().result())
@@ -165,6 +166,16 @@ final class OwnAlerts {
         annotations,
         now,
         now.plus(VALIDITY));
+  }
+
+  private static String adviceFor(Reason cause) {
+    return switch (cause) {
+      case SOURCE_SILENT ->
+          "Bring the missing servers back, or retire them with leeway source retire.";
+      case VALUE_UNKNOWN ->
+          "An exporter or one of its collectors has failed; the agent's log says which. The node exporter also reports absent hardware as a failure, so run it with --no-collector.NAME for that.";
+      default -> "leeway query missing ID lists the members that an alert lacks, and why.";
+    };
   }
 
   private AlertmanagerAlert ofCoordinator(AlertSnapshot snapshot, int alerts) {
