@@ -41,6 +41,9 @@ So the row stores them, behind a spare bit of its phase. Older rows read as they
 
 A target's waiting row is its memory, so the wait and the page outlast the relay's last values. Where nobody knows a silent server's targets the alert is unknown, and not clear.
 
+A real run then showed `min by (job) (up) == 0` clear beside a dead server, through the default tolerance. A rule on `up` that one server can fire now gets none.
+Taking it from all rules on `up` would have been worse: `sum(up) < 3` fires as in Prometheus only over those that reported.
+
 `leeway_source_up` is the one metric whose answer is bounded while a member is silent, since the silence is its value.
 
 ## One alert for each cause

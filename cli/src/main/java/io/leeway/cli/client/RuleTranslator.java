@@ -6,7 +6,8 @@ import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
 import io.leeway.model.query.RecordedRules;
-import io.leeway.model.query.ServerRanking;
+import io.leeway.model.query.ResultForm;
+import io.leeway.model.query.Schema;
 import io.leeway.model.query.Syntax;
 import io.leeway.model.template.Template;
 import java.util.ArrayList;
@@ -82,7 +83,7 @@ final class RuleTranslator {
 
   private static boolean isMetByOneServer(Query alert, Syntax syntax) {
     return alert.isMetByOneMember()
-        || ServerRanking.isOfEachSeries(alert)
+        || ResultForm.keepsServerLabel(alert.expression(), Schema.INSTANCE)
         || syntax
             .parts()
             .anyMatch(part -> part instanceof Syntax.Reduce it && it.aggregate() == Aggregate.MIN);
