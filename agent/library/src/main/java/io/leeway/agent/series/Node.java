@@ -62,6 +62,16 @@ abstract class Node {
   /** Works out the values from those of the operands, which are known. It may set a problem. */
   abstract void compute();
 
+  /** Tells a trace how it got each of its values, and returns their symbols. */
+  int[] trace(Trace trace) {
+    throw new Trace.Refused();
+  }
+
+  /** Whether its value may change although no operand and no metric of its expression has. */
+  boolean followsTheClock() {
+    return false;
+  }
+
   static long cellsOf(Collection<Node> nodes) {
     return nodes.stream().mapToLong(node -> node.chargedCells).sum();
   }
@@ -80,6 +90,10 @@ abstract class Node {
       isDue |= operand.changed;
     }
     return isDue ? work : 0;
+  }
+
+  final List<Node> operands() {
+    return List.of(operands);
   }
 
   /** Returns the node of its expression's operand that has this position. */
@@ -148,8 +162,12 @@ abstract class Node {
     edition += next == series ? 0 : 1;
     series = next;
     seriesCells = (long) next.length * SeriesLimits.CELLS_PER_PART;
-    if (Arrays.stream(operands).noneMatch(operand -> operand.series == next)) {
-      seriesCells += Arrays.stream(next).mapToLong(Labels::cells).sum();
+    boolean areOwn = true;
+    for (Node operand : operands) {
+      areOwn &= operand.series != next;
+    }
+    for (int i = 0; areOwn && i < next.length; i++) {
+      seriesCells += next[i].cells();
     }
     if (values.size() != next.length) {
       values = new Values(next.length);
