@@ -21,8 +21,9 @@ record JvmOptions(int cores) {
           "-Dfile.encoding=UTF-8",
           "-XX:-UsePerfData",
           "-XX:MaxHeapFreeRatio=90",
-          "-XX:InlineSmallCode=800",
-          "-XX:FreqInlineSize=150",
+          "-XX:InlineSmallCode=500",
+          "-XX:FreqInlineSize=80",
+          "-XX:MaxInlineLevel=6",
           "-XX:LoopUnrollLimit=0");
 
   private static final List<String> OF_A_RELAY =
