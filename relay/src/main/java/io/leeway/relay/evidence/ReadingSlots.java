@@ -17,12 +17,11 @@ final class ReadingSlots {
   private final long[] asked;
   private final int[] firsts;
 
-  private final int size;
 
   ReadingSlots(List<BitSet> sourcesByColumn, int sources) {
     wordsPerColumn = sources / Long.SIZE + 1;
     asked = new long[wordsPerColumn * sourcesByColumn.size()];
-    firsts = new int[asked.length];
+    firsts = new int[asked.length + 1];
     for (int column = 0; column < sourcesByColumn.size(); column++) {
       long[] words = sourcesByColumn.get(column).toLongArray();
       System.arraycopy(words, 0, asked, column * wordsPerColumn, words.length);
@@ -32,12 +31,17 @@ final class ReadingSlots {
       firsts[word] = next;
       next += Long.bitCount(asked[word]);
     }
-    size = next;
+    firsts[asked.length] = next;
   }
 
   /** Returns a number that is above every pair's. */
   int size() {
-    return size;
+    return firsts[asked.length];
+  }
+
+  /** Returns where a column's numbers begin, which is where those of the one before it end. */
+  int startOf(int column) {
+    return firsts[column * wordsPerColumn];
   }
 
   int of(int source, int column) {

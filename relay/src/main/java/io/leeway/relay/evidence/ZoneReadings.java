@@ -67,6 +67,9 @@ final class ZoneReadings {
   private final IntArrayList ofReport = new IntArrayList();
   private final IntArrayList demands = new IntArrayList();
 
+  /** The columns that have been demanded. The slots of any other are left over from earlier digests. */
+  private final BitSet demanded = new BitSet();
+
   private ReadingSlots slots = new ReadingSlots(List.of(), 0);
   private int[] fields = {};
   private boolean[] isDemandedOf = {};
@@ -87,7 +90,7 @@ final class ZoneReadings {
     slots = next.columns.slots();
     kept.clear(next.keys());
     fields = IntArrays.grow(fields, FIELDS * slots.size());
-    Arrays.fill(fields, 0, FIELDS * slots.size(), 0);
+    demanded.clear();
     fields[FIELDS * NO_SERIES + OFFSET] = Readings.NOWHERE;
     isDemandedOf = BooleanArrays.grow(isDemandedOf, next.reports.slots());
     Arrays.fill(isDemandedOf, false);
@@ -99,12 +102,14 @@ final class ZoneReadings {
     if (column == Columns.NONE || !columns.get(column).isEvaluatedByAgents()) {
       return;
     }
+    open(column);
     for (int member = 0; member < sources.size(); member++) {
       isDemandedOf[sources.get(member)] = true;
       fields[FIELDS * slots.of(sources.get(member), column) + USES]++;
     }
     int screen = columns.screenOf(columns.get(column));
     for (int member = 0; screen != Columns.NONE && member < sources.size(); member++) {
+      open(screen);
       int uses = FIELDS * slots.of(sources.get(member), screen) + USES;
       fields[uses] = Math.max(1, fields[uses]);
     }
@@ -180,6 +185,13 @@ final class ZoneReadings {
     return requireNonNull(inputs);
   }
 
+  private void open(int column) {
+    if (!demanded.get(column)) {
+      demanded.set(column);
+      Arrays.fill(fields, FIELDS * slots.startOf(column), FIELDS * slots.startOf(column + 1), 0);
+    }
+  }
+
   private boolean hasRoomForKeys() {
     return inputs().keys.footprint() < inputs().budget.keyBytes() / 2;
   }
@@ -202,7 +214,7 @@ final class ZoneReadings {
     }
     for (int column : inputs().outliers.watchedColumns()) {
       int reading = slots.of(source, column);
-      if (fields[FIELDS * reading + STATE] > LACKING) {
+      if (demanded.get(column) && fields[FIELDS * reading + STATE] > LACKING) {
         inputs()
             .outliers
             .inspect(source, columns.get(column), rowsOf(source, reading), rowOf(reading));
@@ -269,7 +281,7 @@ final class ZoneReadings {
     @Override
     public boolean begin(long expression) {
       int index = columns.indexOf(expression);
-      if (index == Columns.NONE) {
+      if (index == Columns.NONE || !demanded.get(index)) {
         return false;
       }
       column = columns.get(index);

@@ -1,5 +1,7 @@
 package io.leeway.link.evidence;
 
+import java.util.Arrays;
+
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
@@ -118,7 +120,11 @@ public final class Layout {
   /** So many digests show how many keys a table needs, since a beat is likely to be among them. */
   private static final int FIRST_DIGESTS = 16;
 
-  private final List<@Nullable Entry> entries = new ArrayList<>();
+  /* These are by number. Every digest goes through the subjects, so they are not left in the entries alone. */
+  private @Nullable Entry[] entries = {};
+  private @Nullable Subject[] subjects = {};
+  private int size;
+
   private final Object2IntMap<Subject> numbers = new Object2IntOpenHashMap<>();
   private final IntSet oldestFirst = new IntLinkedOpenHashSet();
   private final Numbering<Question> questions = new Numbering<>();
@@ -174,7 +180,7 @@ public final class Layout {
 
   /** Returns a number that is above every subject's. */
   public int size() {
-    return entries.size();
+    return size;
   }
 
   /** Returns the numbers of the subjects, the oldest first. */
@@ -189,8 +195,7 @@ public final class Layout {
 
   /** Returns null if no subject has this number. */
   public @Nullable Subject subject(int number) {
-    Entry entry = number < entries.size() ? entries.get(number) : null;
-    return entry == null ? null : entry.subject;
+    return number < size ? subjects[number] : null;
   }
 
   public Question question(int number) {
@@ -385,8 +390,8 @@ public final class Layout {
       byQuestion[questionNumber(scale.subject())] = scale.factor();
     }
     steps += factors.isEmpty() ? 0 : size();
-    for (int number = 0; number < entries.size() && !factors.isEmpty(); number++) {
-      Entry entry = entries.get(number);
+    for (int number = 0; number < size && !factors.isEmpty(); number++) {
+      Entry entry = entries[number];
       if (entry != null && byQuestion[entry.questionNumber] > 0 && !entry.isExact) {
         scale(number, byQuestion[entry.questionNumber]);
       }
@@ -403,7 +408,7 @@ public final class Layout {
     require(told == changes.groups(), "a digest miscounts its groups");
     for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
       if (claims.subject(number) == null) {
-        require(entries.get(number) != null, "an unknown subject");
+        require(entries[number] != null, "an unknown subject");
         claims.copy(filters(number), number);
         steps += 1 + centres.size(number);
       }
@@ -441,12 +446,12 @@ public final class Layout {
 
   /** Returns the memory that a row's values take, in cells. */
   public static int cellsOf(Rows rows, int row) {
-    int size = rows.size(row);
+    int taken = rows.size(row);
     boolean mayBeLarge = rows.keys().largestFootprint() >= BYTES_PER_CELL;
     for (int cell = rows.start(row); mayBeLarge && cell < rows.end(row); cell++) {
-      size += rows.keyOf(cell).footprint() / BYTES_PER_CELL;
+      taken += rows.keyOf(cell).footprint() / BYTES_PER_CELL;
     }
-    return size;
+    return taken;
   }
 
   /** Returns how many groups the digest tells of. */
@@ -599,10 +604,13 @@ public final class Layout {
   private void add(int number, Entry entry) {
     require(number < MAX_SUBJECTS && subject(number) == null, "a subject's number is taken");
     checkNew(entry.subject);
-    while (entries.size() <= number) {
-      entries.add(null);
+    size = Math.max(size, number + 1);
+    if (size > entries.length) {
+      entries = Arrays.copyOf(entries, size + size / 2);
+      subjects = Arrays.copyOf(subjects, entries.length);
     }
-    entries.set(number, entry);
+    entries[number] = entry;
+    subjects[number] = entry.subject;
     numbers.put(entry.subject, number);
     oldestFirst.add(number);
     stale.set(number);
@@ -617,6 +625,7 @@ public final class Layout {
     numbers.removeInt(entry.subject);
     groups.release(entry.groupNumber);
     entry.setGroup(subject);
+    subjects[number] = entry.subject;
     numbers.put(entry.subject, number);
     if (centres.size(number) != 1 || centres.key(centres.start(number)) != KeyTable.NONE) {
       closeCentres(number, entry);
@@ -641,11 +650,12 @@ public final class Layout {
     numbers.removeInt(entry(number).subject);
     questions.release(entry(number).questionNumber);
     groups.release(entry(number).groupNumber);
-    entries.set(number, null);
+    entries[number] = null;
+    subjects[number] = null;
   }
 
   private Entry entry(int number) {
-    Entry entry = number < entries.size() ? entries.get(number) : null;
+    Entry entry = number < size ? entries[number] : null;
     require(entry != null, "an unknown subject");
     return requireNonNull(entry);
   }

@@ -80,6 +80,7 @@ public final class ReadingsDecoder {
     /** The offset of a reading that has no values, and is in no report. */
     public static final int NOWHERE = -1;
 
+    private final int footprint;
     private Bytes body;
     private Edition edition;
 
@@ -93,6 +94,7 @@ public final class ReadingsDecoder {
     private Readings(Bytes body, Edition edition) {
       this.body = body;
       this.edition = edition;
+      this.footprint = body.length() + edition.footprint();
     }
 
     /**
@@ -132,9 +134,9 @@ public final class ReadingsDecoder {
       return isCutShort || this == NO_ROOM;
     }
 
-    /** Returns about how much memory they keep, with their dictionaries. */
+    /** Returns about how much memory they kept when they came, with their dictionaries. */
     public int footprint() {
-      return body.length() + edition.footprint();
+      return footprint;
     }
 
     /**
