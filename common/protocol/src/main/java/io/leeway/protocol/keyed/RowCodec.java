@@ -199,21 +199,6 @@ public final class RowCodec {
     int possibly = 1;
     boolean arePlain = true;
     for (int cell = start; cell < end; cell++) {
-      long word = in.peekWord();
-      long stops = ~word & WireReader.CONTINUATIONS;
-      long second = stops & (stops - 1);
-      int headBytes = (Long.numberOfTrailingZeros(stops) + 1) >>> 3;
-      long both = WireReader.joinSevens(word & (second ^ (second - 1)));
-      long zig = both & ~(-1L << 7 * headBytes);
-      long h = (zig >>> 1) ^ -(zig & 1);
-      long p = point + (h >> HEAD_BITS);
-      long t = p + (both >>> 7 * headBytes);
-      if (second != 0 && (h & 7) == STEPS && p >= 0 && t < largest) {
-        in.skip((Long.numberOfTrailingZeros(second) + 1) >>> 3);
-        point = p;
-        into.setValid(cell, grid.magnitudeAt(p), grid.magnitudeAt(t), surely, possibly);
-        continue;
-      }
       long head = in.signed();
       int form = (int) head & FORM_MASK;
       double lo;

@@ -24,9 +24,6 @@ public final class WireReader {
   /** The JDK decodes a byte that is not UTF-8 to this character. */
   private static final int REPLACEMENT = 0xFFFD;
 
-  /** These bits of eight bytes say that a number goes on. */
-  public static final long CONTINUATIONS = 0x8080808080808080L;
-
   private static final byte[] NO_TEXT = {};
 
   private static final VarHandle WORDS =
@@ -300,25 +297,14 @@ public final class WireReader {
    * Reads a number of up to eight bytes without a branch on its length, which is hard to predict.
    */
   private long raw() {
-    long word = peekWord();
-    long lastBytes = ~word & CONTINUATIONS;
+    long word = limit - next < Long.BYTES ? -1 : (long) WORDS.get(bytes, next);
+    long lastBytes = ~word & 0x8080808080808080L;
     if (lastBytes == 0) {
       return rawByteByByte();
     }
     next += (Long.numberOfTrailingZeros(lastBytes) + 1) >>> 3;
-    return joinSevens(word & (lastBytes ^ (lastBytes - 1)));
-  }
-
-  /** Returns the next eight bytes, the first lowest, or all ones if there are fewer. */
-  public long peekWord() {
-    return limit - next < Long.BYTES ? -1 : (long) WORDS.get(bytes, next);
-  }
-
-  public void skip(int n) { next += n; }
-
-  /** Puts the lower seven bits of each byte together. */
-  public static long joinSevens(long word) {
-    long value = (word & 0x007F007F007F007FL) | (word & 0x7F007F007F007F00L) >>> 1;
+    long value = word & (lastBytes ^ (lastBytes - 1));
+    value = (value & 0x007F007F007F007FL) | (value & 0x7F007F007F007F00L) >>> 1;
     value = (value & 0x00003FFF00003FFFL) | (value & 0x3FFF00003FFF0000L) >>> 2;
     return (value & 0x000000000FFFFFFFL) | (value & 0x0FFFFFFF00000000L) >>> 4;
   }
