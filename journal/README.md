@@ -8,7 +8,7 @@ Unless a file says otherwise, traffic is in percent of streaming. `kestrel`, `no
 the reference workloads, with 60,000 sources. The *referee* is a judge written outside the project, and an *offence* is a broken
 promise. Other words are in the [glossary](../docs/glossary.md). Older entries speak of *the deadline* when it was a fixed 550 ms after the beat.
 
-Entries that [cells](cells.md) supersedes describe the code at the tag `three-pipelines`, and their commands need it checked out. They speak of *ticks*, the integers in which
+Entries that [cells](cells.md) supersedes describe the code at `4751128b`, and their commands need it checked out. They speak of *ticks*, the integers in which
 gauges were held, and of *pools*, a sum's members in one zone. [../docs/allocation.md](../docs/allocation.md) says how width is allocated today.
 
 An entry with no command was decided by argument, or measured with a temporary patch or script that was not kept.
@@ -162,6 +162,7 @@ These explain today's design.
 | [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which was the only memory of what is firing until [episodes](bugs/bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |
 | [ending-alerts](ending-alerts.md) | A tolerance never overlooks a server that reported when the condition last held, and a page told a restarted coordinator who those were, until [episodes](bugs/bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |
 | [pages](pages.md) | A page is one row of the catalog, missing members count as last heard, and the sender only mirrors rows. |
+| [rule-files](rule-files.md) | A rule is an ordinary query, a silent server pages with its last targets, and what is undecided pages once for each cause. |
 | [explain](explain.md) | A query's cost is predicted from its members' values and noise. |
 | [edges-fail-aloud](edges-fail-aloud.md) | Arguments are UTF-8, an autoscaler gets an error and never an empty interval, and discovery takes what Prometheus takes. |
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param alerts those that fire and then the unknown, each the oldest first. They may not be all
  */
 public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts) {
-  private static final AlertMessages MESSAGES = new AlertMessages(Map.of());
+  private static final AlertMessages MESSAGES = new AlertMessages(Map.of(), () -> "");
 
   /** The newest last, so that alerts which come and go do not move the others. */
   private static final Comparator<Found> ORDER =
@@ -125,9 +125,14 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
     if (fires) {
       annotations.putAll(
           MESSAGES
-              .page(query.id(), query.metadata(), page, known.facts().of(page, Map.of()), snapshot)
-              .annotations());
-      annotations.keySet().retainAll(query.metadata().annotations().keySet());
+              .page(
+                  query.id(),
+                  query.metadata(),
+                  page,
+                  known.facts().of(page, PageFacts.Facts.NONE),
+                  snapshot)
+              .written()
+              .get());
     }
     boolean hasFired = fires || page.isActive();
     return new Item(
@@ -137,10 +142,21 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
         found.entry().answer().timestampUs(),
         page.isActive() ? Long.valueOf(page.sinceUs()) : found.onset().firingUs(),
         found.onset().unknownUs(),
-        query.metadata().labels(),
+        labelsOf(query, page),
         annotations,
         hasFired ? PageFacts.serversOf(page) : List.of(),
         hasFired ? known.facts().serversInAll(page) : Integer.valueOf(0),
         known.facts().groupsInAll());
+  }
+
+  /** A rule's labels are filled in, and its server's are among them. */
+  private static Map<String, String> labelsOf(StandingQuery query, Page page) {
+    if (!query.metadata().isOfRuleFile()) {
+      return query.metadata().labels();
+    }
+    Map<String, String> labels = MESSAGES.labels(query.id(), query.metadata(), page);
+    labels.entrySet().removeAll(page.group().entrySet());
+    labels.remove(AlertmanagerAlert.QUERY_LABEL);
+    return labels;
   }
 }
