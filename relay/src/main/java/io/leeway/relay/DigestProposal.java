@@ -1,5 +1,7 @@
 package io.leeway.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Rule;
@@ -146,7 +148,7 @@ final class DigestProposal implements DigestChecker.Proposal {
           tallies.unknown(number),
           tallies.extraSeries(number),
           hasNewPeak(number) ? tallies.peak(number) : Double.NaN,
-          kind == Kind.PROBED ? RowCodec.MOST_BITS : bitsFor(rows, number));
+          kind == Kind.PROBED ? Math.min(requireNonNull(probe).valueBits(), RowCodec.MOST_BITS) : bitsFor(rows, number));
       if (!steady.get(number)) {
         updates.keepCentresOfLast();
       } else if (forecasts != null) {

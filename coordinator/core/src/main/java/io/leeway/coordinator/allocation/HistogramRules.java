@@ -22,10 +22,10 @@ import java.util.Set;
  */
 final class HistogramRules {
   /** A new window reaches this factor further on each side than filters can move the quantile. */
-  private static final double MARGIN = 1.1;
+  private static final double MARGIN = 1.4;
 
   /** A new window makes every group report, so one is kept until it reaches this factor too far. */
-  private static final double LARGEST_MARGIN = 2;
+  private static final double LARGEST_MARGIN = 3;
 
   private final LiveTerm term;
   private final double q;

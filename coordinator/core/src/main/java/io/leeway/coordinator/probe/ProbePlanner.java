@@ -1,5 +1,8 @@
 package io.leeway.coordinator.probe;
 
+import io.leeway.protocol.datagram.HalfWidth;
+import io.leeway.coordinator.answer.TermResult;
+
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.Feedback.Pass;
@@ -116,7 +119,9 @@ public final class ProbePlanner {
     // A histogram's window is of its buckets, which only relays have.
     Listing ownListing = listing.equals(Listing.NAMED) ? term.listing() : listing;
     own.onProbed(term, term.term().isOfHistogram() ? term.listing() : ownListing, nowUs);
-    for (Prober.Part part : new Prober(term, own, pass.target()).choose(width)) {
+    Prober prober = new Prober(term, own, pass.target());
+    boolean isFirstOfRanking = pass.number() == 1 && listing.equals(Listing.NAMED) && term.isCoarse();
+    for (Prober.Part part : isFirstOfRanking ? prober.chooseForWatchedKeys() : prober.choose(width)) {
       ask(part.session(), part.subject(), besideEarlier(listing, term, part));
     }
     attempts.put(term, new Attempt(pass.number(), nowUs + pacing.passUs()));
@@ -141,13 +146,24 @@ public final class ProbePlanner {
       return term.firstListing();
     }
     Listing planned = term.listing();
-    if (pass.number() == AnswerTimes.PROBE_PASSES) {
-      return Listing.ALL;
+    if (!planned.wanted().isEmpty() && (pass.number() == 1 || isWatchedLeaderTooWide(term, pass.target()))) {
+      return Listing.NAMED;
     }
-    return pass.number() == 1 && !planned.wanted().isEmpty()
-        ? Listing.NAMED
+    return pass.number() == AnswerTimes.PROBE_PASSES
+        ? Listing.ALL
         : Listing.of(term.firstListing().leaders(), planned.wanted(), Range.ALL)
             .withValueBits(planned.valueBits());
+  }
+
+  /** Returns whether a watched key that may lead is too wide, which no other key's value can mend. */
+  private static boolean isWatchedLeaderTooWide(LiveTerm term, ProbeTarget target) {
+    TermResult latest = term.statistics().latest();
+    Range lastLeader = latest == null ? null : term.pivotOf(latest.overReported());
+    Range value = target.interval();
+    HalfWidth allowed = term.allowance().byKey().get(target.key());
+    return lastLeader != null && allowed != null && term.listing().wanted().contains(target.key())
+        && value.hi() >= lastLeader.lo()
+        && value.width() > 2 * allowed.at(value.middle());
   }
 
   /**

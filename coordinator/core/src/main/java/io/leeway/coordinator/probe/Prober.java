@@ -1,5 +1,12 @@
 package io.leeway.coordinator.probe;
 
+import java.util.HashMap;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.model.keyed.KeyedSummary;
+import java.util.Map;
+import io.leeway.coordinator.answer.TermResult;
+import java.util.function.ToDoubleFunction;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
@@ -28,8 +35,16 @@ final class Prober {
   /** Rounding may give a value this share of itself as its width, at any instant alike. */
   private static final double ROUNDING = 0x1p-26;
 
-  /** A subject's tally, and where it has the key that is too wide, unless no source has that. */
-  record Part(RelaySession session, Subject subject, boolean isSharp, @Nullable Range value) {
+  /** A ranking's first pass sheds this share of the width of its watched keys. */
+  private static final double SHED_OF_WATCHED = 0.85;
+
+  /**
+   * A subject's tally, and where it has the key that is too wide, unless no source has that.
+   *
+   * @param hasRest whether it leaves some keys unlisted
+   * @param watchedWidth for a ranking, the sum of the shares that it takes of its watched keys' allowances
+   */
+  record Part(RelaySession session, Subject subject, boolean isSharp, @Nullable Range value, boolean hasRest, double watchedWidth) {
     double width() {
       return value == null ? 0 : value.hi() - value.lo();
     }
@@ -41,11 +56,19 @@ final class Prober {
 
   private final LiveTerm term;
   private final Range merged;
+  private final boolean isRanked;
+  private final Map<Key, Double> allowedWidths = new HashMap<>();
   private final List<Part> parts = new ArrayList<>();
 
   Prober(LiveTerm term, LocalAggregator own, ProbeTarget target) {
     this.term = term;
     this.merged = target.interval();
+    this.isRanked = term.isCoarse() && term.question().combination() == Combination.SUM;
+    TermResult latest = isRanked ? term.statistics().latest() : null;
+    for (int cell = 0; latest != null && cell < latest.overReported().size(); cell++) {
+      KeyedSummary result = latest.overReported();
+      allowedWidths.put(result.key(cell), term.allowance().widthOf(result, cell));
+    }
     own.forEachTally(
         term,
         (zone, number) -> {
@@ -57,14 +80,14 @@ final class Prober {
                   zone.relaySession(),
                   requireNonNull(tallies.subject(number)),
                   tallies.isSharp(number),
-                  cell == Rows.ABSENT ? null : values.range(cell)));
+                  cell == Rows.ABSENT ? null : values.range(cell), values.rest(number) != Rows.ABSENT, isRanked ? watchedWidthOf(values, number) : 0));
         });
   }
 
   /** Returns the tallies whose values should bring the merged result down to a width. */
   List<Part> choose(double width) {
     if (term.isCoarse()) {
-      return parts;
+      return parts.stream().filter(part -> !isRanked || part.hasRest() || !part.isSharp()).toList();
     }
     List<Part> blunt = parts.stream().filter(part -> !part.isSharp()).toList();
     Combination combination = term.question().combination();
@@ -74,6 +97,12 @@ final class Prober {
     return combination.adds()
         ? widestFirst(blunt, width)
         : blunt.stream().filter(part -> mayLead(part, width)).toList();
+  }
+
+  /** Returns the tallies that give a ranking's watched keys most of their width. One that has just been reported gives them little. */
+  List<Part> chooseForWatchedKeys() {
+    double toShed = SHED_OF_WATCHED * parts.stream().mapToDouble(Part::watchedWidth).sum();
+    return toShed > 0 ? shed(parts, Part::watchedWidth, toShed) : parts;
   }
 
   /**
@@ -93,12 +122,26 @@ final class Prober {
   private List<Part> widestFirst(List<Part> blunt, double width) {
     double toShed =
         parts.stream().mapToDouble(Part::width).sum() * (1 - AIM * width / merged.width());
+    return shed(blunt, Part::width, toShed);
+  }
+
+  private double watchedWidthOf(Rows values, int row) {
+    double shares = 0;
+    for (int cell = values.start(row); cell < values.end(row); cell++) {
+      double allowed = allowedWidths.getOrDefault(values.keyOf(cell), 0.0);
+      shares += allowed > 0 ? (values.hi(cell) - values.lo(cell)) / allowed : 0;
+    }
+    return shares;
+  }
+
+  private static List<Part> shed(List<Part> among, ToDoubleFunction<Part> widthOf, double excess) {
+    double toShed = excess;
     List<Part> chosen = new ArrayList<>();
     for (Part part :
-        blunt.stream().sorted(Comparator.comparingDouble(Part::width).reversed()).toList()) {
+        among.stream().sorted(Comparator.comparingDouble(widthOf).reversed()).toList()) {
       if (!(toShed <= 0)) {
         chosen.add(part);
-        toShed -= part.width();
+        toShed -= widthOf.applyAsDouble(part);
       }
     }
     return chosen;

@@ -32,14 +32,13 @@ public record Allowance(Map<Key, HalfWidth> byKey) {
             .at(Double.isFinite(middle) ? middle : 0);
   }
 
-  /** Returns whether each key that is allowed any width is allowed a share of its value. */
+  /** Returns whether most keys that are allowed any width are allowed a share of their values. A key at zero never is. */
   public boolean isRelative() {
+    int lead = 0;
     for (HalfWidth width : byKey.values()) {
-      if (!width.relative() && width.amount() > 0) {
-        return false;
-      }
+      lead += width.relative() ? 1 : width.amount() > 0 ? -1 : 0;
     }
-    return true;
+    return lead >= 0;
   }
 
   /** Returns one half-width that is within every key's. It is none if there are no keys. */
