@@ -1,6 +1,7 @@
 package io.leeway.model.formula;
 
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.RangeFunctions;
 import io.leeway.protocol.number.Range;
 import java.util.HashMap;
 import java.util.List;
@@ -9,8 +10,8 @@ import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of {@code + - * /}, or a comparison, between the groups that match. The labels of one operand
- * must include those of the other, and the groups match in those.
+ * One of {@code + - * / %}, or a comparison, between the groups that match. The labels of one
+ * operand must include those of the other, and the groups match in those.
  */
 public record Arithmetic(Operator operator, Formula left, Formula right, List<String> labels)
     implements Formula {
@@ -103,6 +104,7 @@ public record Arithmetic(Operator operator, Formula left, Formula right, List<St
       case MULTIPLY -> isOpenTimesZero(a, b) || isOpenTimesZero(b, a) ? Range.ALL : a.times(b);
       case DIVIDE ->
           a.isOpen() && b.isOpen() && b.smallestMagnitude() > 0 ? Range.ALL : a.dividedBy(b);
+      case MODULO -> RangeFunctions.modulo(a, b);
       default -> throw new IllegalStateException(operator + " cannot be applied to aggregates");
     };
   }

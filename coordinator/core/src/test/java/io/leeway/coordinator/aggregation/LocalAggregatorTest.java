@@ -4,6 +4,7 @@ import static io.leeway.coordinator.ScriptedRelay.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.leeway.coordinator.Fixtures;
 import io.leeway.coordinator.ScriptedRelay;
@@ -11,6 +12,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.OutlierRegistry;
+import io.leeway.coordinator.evidence.Summariser;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -38,7 +40,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LocalAggregatorTest {
@@ -139,23 +140,16 @@ class LocalAggregatorTest {
   void aLaterDigestAmendsOnlyTheTermsWhoseTalliesItChanges() {
     LiveTerm max = Fixtures.termOf(registry, "max(load) within 1");
     int other = relay.add(max, Slack.NONE);
-    LocalEvidence evidence = new LocalEvidence(BEAT_US, roster);
+    LocalEvidence evidence = newEvidence();
     evidence.add(relay.say(BEAT_US, true, update(number, 100), update(other, 60)));
-    evidence.amend(
-        Stream.of(sum, max)
-            .map(it -> new LocalEvidence.Request(it, Listing.ALL, false, 0))
-            .toList(),
-        new OutlierRegistry(),
-        FailureListener.RETHROW,
-        Progress.IGNORED);
+    evidence.takeRecounted(term -> {});
     Digest late = relay.digest(BEAT_US, false, relay.everyone(), List.of(), update(other, 70));
     late.covered().clear(number);
 
     evidence.add(relay.session.apply(late));
 
-    List<Object> amended = new ArrayList<>();
-    evidence.forEachAmended(0, amended::add);
-    assertThat(amended).containsExactly(max);
+    assertThat(List.of(sum, max)).filteredOn(evidence::isSharpened).containsExactly(max);
+    evidence.takeRecounted(term -> fail("no member has changed"));
   }
 
   @Test
@@ -232,6 +226,10 @@ class LocalAggregatorTest {
 
   private LocalAggregator newAggregator() {
     return new LocalAggregator(
-        BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+        newEvidence(), new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+  }
+
+  private LocalEvidence newEvidence() {
+    return new LocalEvidence(BEAT_US, roster, registry.index(), new Summariser());
   }
 }
