@@ -42,9 +42,6 @@ final class SumRules {
   /** A key that has no budget has no more than this share of its value as its slack. */
   private static final float MOST_FOR_OTHERS = 0.25f;
 
-  /** A key behind a ranking's leaders weighs as if it were allowed at most so many times the last leader's width. More would save no report, and its budget would hold the stretch down. */
-  private static final double WIDEST_RIVAL = 2;
-
   private static final Rule OF_ONE_CELL = new Rule(Map.of(), Slack.weighing(1), Listing.ALL);
 
   private final LiveTerm term;
@@ -154,16 +151,11 @@ final class SumRules {
   private Rule shapeOfKeys(Slack others) {
     Growth growth = allowance.isRelative() ? Growth.TAPERED : Growth.FIXED;
     int zones = members.slices().size();
-    int[] leaders = watched == null ? new int[0] : term.foremostFirst(latest);
-    int last = leaders.length == 0 ? -1 : leaders[Math.min(leaders.length, term.leadersNeeded()) - 1];
-    double lastLeader = last < 0 ? Double.NEGATIVE_INFINITY : latest.lo(last);
-    double widestRival = last < 0 ? 0 : WIDEST_RIVAL * allowance.widthOf(latest, last);
     Map<Key, Slack> wanted = new HashMap<>();
     for (int cell = 0; cell < latest.size(); cell++) {
       if (matters(latest.key(cell))) {
-        double widest = latest.hi(cell) < lastLeader ? widestRival : Double.POSITIVE_INFINITY;
         double weight =
-Math.min(widest, allowance.widthOf(latest, cell)) / 2 / zones / growth.at(latest.middle(cell) / zones);
+            allowance.widthOf(latest, cell) / 2 / zones / growth.at(latest.middle(cell) / zones);
         wanted.put(latest.key(cell), Slack.weighing(Double.isFinite(weight) ? weight : 0));
       }
     }
