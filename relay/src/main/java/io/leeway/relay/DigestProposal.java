@@ -39,12 +39,12 @@ final class DigestProposal implements DigestChecker.Proposal {
   private static final int SPARE_BITS = 6;
 
   /** A cell is sent along with its group once it has used this share of its slack. */
-  private static final double USED = 0.5;
+  private static final double USED = 0.8;
 
   /**
    * A cell that is in a budget is sent sooner, since the width that it frees is given out again.
    */
-  private static final double USED_IF_BUDGETED = 0.2;
+  private static final double USED_IF_BUDGETED = 0;
 
   /** A new centre is at most this share of its slack away from the value that is sent. */
   private static final double FURTHEST_LEAN = 0.7;

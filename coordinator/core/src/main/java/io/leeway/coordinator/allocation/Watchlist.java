@@ -50,7 +50,7 @@ final class Watchlist {
    * The bounds that the coordinators put on the keys which they leave out may overstate one by this
    * share of the gap.
    */
-  private static final double AT_COORDINATORS = 0.65;
+  private static final double AT_COORDINATORS = 0.75;
 
   /** The set has this many keys for each leader when it is chosen. */
   private static final int KEYS_PER_LEADER = 3;
