@@ -8,9 +8,7 @@ import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.Readings;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +20,7 @@ final class Root {
   private static final Key[] NO_KEYS = {};
 
   private final ServerExpression expression;
+  private final List<String> metrics;
   private final Labels server;
   private final ResultLog log;
 
@@ -42,12 +41,21 @@ final class Root {
   /** Why those keys cannot be reported, if they cannot. */
   private @Nullable Unknown problemWithKeys;
 
+  /** The ends of the last result's values, and whether that result is known and fits a tape. */
+  private double[] ends = {};
+
+  private boolean hasPlainValues;
+
+  /** Older expressions have lower ranks. */
+  int rank;
+
   private boolean logged;
   private boolean hasHadAValue;
 
   Root(ServerExpression expression, List<Node> nodes, Labels server, ResultLog log) {
     this.expression = expression;
     this.nodes = nodes.toArray(Node[]::new);
+    this.metrics = List.copyOf(expression.metrics());
     this.server = server;
     this.log = log;
   }
@@ -58,6 +66,38 @@ final class Root {
 
   ResultLog log() {
     return log;
+  }
+
+  Node top() {
+    return nodes[nodes.length - 1];
+  }
+
+  List<String> metrics() {
+    return metrics;
+  }
+
+  /** Counts the values of its last result. */
+  int size() {
+    return keys.length;
+  }
+
+  double[] ends() {
+    return ends;
+  }
+
+  boolean hasPlainValues() {
+    return hasPlainValues;
+  }
+
+  boolean hasSeries() {
+    return Arrays.stream(nodes)
+        .anyMatch(
+            node -> node.series.length > 1 || (node instanceof SelectorNode && node.cells() > 0));
+  }
+
+  /** Whether some feed has a bearing on its last result. */
+  boolean readsAFeed() {
+    return top().freshUntilUs != Long.MAX_VALUE;
   }
 
   boolean isSuspended() {
@@ -76,6 +116,8 @@ final class Root {
     keys = NO_KEYS;
     problemWithKeys = null;
     logged = false;
+    ends = new double[0];
+    hasPlainValues = false;
     hasHadAValue = false;
     suspendedUntilUs = untilUs;
     awaitsInput = orUntilInput;
@@ -93,11 +135,12 @@ final class Root {
     if (isSuspended()) {
       return;
     }
-    Node top = nodes[nodes.length - 1];
+    Node top = top();
     if (logged && !top.changed) {
       return;
     }
     logged = true;
+    hasPlainValues = false;
     if (top.problem == null) {
       logValues(top, graph);
     } else {
@@ -107,8 +150,8 @@ final class Root {
 
   /** Logs only the series that are present, so that the log holds no more than a report can. */
   private void logValues(Node top, Graph graph) {
-    if (top.series != series || !top.values.arePresentJustAt(present)) {
-      int[] indexes = IntStream.range(0, top.series.length).filter(top.values::isPresent).toArray();
+    int[] indexes = top.values.presentIndexes();
+    if (top.series != series || !Arrays.equals(indexes, present)) {
       if (indexes.length > ExpressionReading.MAX_KEYS) {
         log.addUnknown(Unknown.TOO_MANY_KEYS);
         return;
@@ -119,7 +162,14 @@ final class Root {
       log.addUnknown(problemWithKeys);
     } else {
       Operands operands = top.readsGauge() ? new Operands(expression, top, graph.nowUs()) : null;
-      log.add(keys, present, top.values, top.freshUntilUs, operands);
+      ends = new double[2 * keys.length];
+      hasPlainValues = true;
+      for (int i = 0; i < keys.length; i++) {
+        ends[2 * i] = top.values.lo(present[i]);
+        ends[2 * i + 1] = top.values.hi(present[i]);
+        hasPlainValues &= Tape.canHold(ends[2 * i], ends[2 * i + 1]);
+      }
+      log.add(keys, ends, top.freshUntilUs, operands);
       hasHadAValue = true;
     }
   }
@@ -132,8 +182,10 @@ final class Root {
     Arrays.setAll(found, i -> origins[i] < 0 ? keyOf(labels.get(i)) : keys[origins[i]]);
     series = next;
     present = indexes;
+    boolean areDistinct =
+        Origins.areDistinct(
+            Arrays.asList(found), Arrays.asList(problemWithKeys == null ? keys : NO_KEYS));
     keys = found;
-    boolean areDistinct = new HashSet<>(Arrays.asList(keys)).size() == keys.length;
     problemWithKeys = areDistinct ? Readings.problemWith(Arrays.asList(keys)) : Unknown.AMBIGUOUS;
   }
 
