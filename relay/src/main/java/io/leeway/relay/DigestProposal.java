@@ -148,7 +148,9 @@ final class DigestProposal implements DigestChecker.Proposal {
           tallies.unknown(number),
           tallies.extraSeries(number),
           hasNewPeak(number) ? tallies.peak(number) : Double.NaN,
-          kind == Kind.PROBED ? Math.min(requireNonNull(probe).valueBits(), RowCodec.MOST_BITS) : bitsFor(rows, number));
+          kind == Kind.PROBED
+              ? Math.min(requireNonNull(probe).valueBits(), RowCodec.MOST_BITS)
+              : bitsFor(rows, number));
       if (!steady.get(number)) {
         updates.keepCentresOfLast();
       } else if (forecasts != null) {

@@ -17,7 +17,6 @@ final class ReadingSlots {
   private final long[] asked;
   private final int[] firsts;
 
-
   ReadingSlots(List<BitSet> sourcesByColumn, int sources) {
     wordsPerColumn = sources / Long.SIZE + 1;
     asked = new long[wordsPerColumn * sourcesByColumn.size()];

@@ -67,7 +67,9 @@ final class ZoneReadings {
   private final IntArrayList ofReport = new IntArrayList();
   private final IntArrayList demands = new IntArrayList();
 
-  /** The columns that have been demanded. The slots of any other are left over from earlier digests. */
+  /**
+   * The columns that have been demanded. The slots of any other are left over from earlier digests.
+   */
   private final BitSet demanded = new BitSet();
 
   private ReadingSlots slots = new ReadingSlots(List.of(), 0);

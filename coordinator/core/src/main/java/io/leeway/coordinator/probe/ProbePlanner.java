@@ -1,9 +1,7 @@
 package io.leeway.coordinator.probe;
 
-import io.leeway.protocol.datagram.HalfWidth;
-import io.leeway.coordinator.answer.TermResult;
-
 import io.leeway.coordinator.aggregation.LocalAggregator;
+import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.Feedback.Pass;
 import io.leeway.coordinator.frame.ProbeTarget;
@@ -14,6 +12,7 @@ import io.leeway.link.evidence.Subject;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.reduction.Quantile;
+import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
@@ -120,8 +119,10 @@ public final class ProbePlanner {
     Listing ownListing = listing.equals(Listing.NAMED) ? term.listing() : listing;
     own.onProbed(term, term.term().isOfHistogram() ? term.listing() : ownListing, nowUs);
     Prober prober = new Prober(term, own, pass.target());
-    boolean isFirstOfRanking = pass.number() == 1 && listing.equals(Listing.NAMED) && term.isCoarse();
-    for (Prober.Part part : isFirstOfRanking ? prober.chooseForWatchedKeys() : prober.choose(width)) {
+    boolean isFirstOfRanking =
+        pass.number() == 1 && listing.equals(Listing.NAMED) && term.isCoarse();
+    for (Prober.Part part :
+        isFirstOfRanking ? prober.chooseForWatchedKeys() : prober.choose(width)) {
       ask(part.session(), part.subject(), besideEarlier(listing, term, part));
     }
     attempts.put(term, new Attempt(pass.number(), nowUs + pacing.passUs()));
@@ -146,7 +147,8 @@ public final class ProbePlanner {
       return term.firstListing();
     }
     Listing planned = term.listing();
-    if (!planned.wanted().isEmpty() && (pass.number() == 1 || isWatchedLeaderTooWide(term, pass.target()))) {
+    if (!planned.wanted().isEmpty()
+        && (pass.number() == 1 || isWatchedLeaderTooWide(term, pass.target()))) {
       return Listing.NAMED;
     }
     return pass.number() == AnswerTimes.PROBE_PASSES
@@ -155,13 +157,17 @@ public final class ProbePlanner {
             .withValueBits(planned.valueBits());
   }
 
-  /** Returns whether a watched key that may lead is too wide, which no other key's value can mend. */
+  /**
+   * Returns whether a watched key that may lead is too wide, which no other key's value can mend.
+   */
   private static boolean isWatchedLeaderTooWide(LiveTerm term, ProbeTarget target) {
     TermResult latest = term.statistics().latest();
     Range lastLeader = latest == null ? null : term.pivotOf(latest.overReported());
     Range value = target.interval();
     HalfWidth allowed = term.allowance().byKey().get(target.key());
-    return lastLeader != null && allowed != null && term.listing().wanted().contains(target.key())
+    return lastLeader != null
+        && allowed != null
+        && term.listing().wanted().contains(target.key())
         && value.hi() >= lastLeader.lo()
         && value.width() > 2 * allowed.at(value.middle());
   }

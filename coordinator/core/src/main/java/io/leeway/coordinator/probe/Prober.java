@@ -1,26 +1,25 @@
 package io.leeway.coordinator.probe;
 
-import java.util.HashMap;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.model.keyed.KeyedSummary;
-import java.util.Map;
-import io.leeway.coordinator.answer.TermResult;
-import java.util.function.ToDoubleFunction;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
+import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.ProbeTarget;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +41,16 @@ final class Prober {
    * A subject's tally, and where it has the key that is too wide, unless no source has that.
    *
    * @param hasRest whether it leaves some keys unlisted
-   * @param watchedWidth for a ranking, the sum of the shares that it takes of its watched keys' allowances
+   * @param watchedWidth for a ranking, the sum of the shares that it takes of its watched keys'
+   *     allowances
    */
-  record Part(RelaySession session, Subject subject, boolean isSharp, @Nullable Range value, boolean hasRest, double watchedWidth) {
+  record Part(
+      RelaySession session,
+      Subject subject,
+      boolean isSharp,
+      @Nullable Range value,
+      boolean hasRest,
+      double watchedWidth) {
     double width() {
       return value == null ? 0 : value.hi() - value.lo();
     }
@@ -80,7 +86,9 @@ final class Prober {
                   zone.relaySession(),
                   requireNonNull(tallies.subject(number)),
                   tallies.isSharp(number),
-                  cell == Rows.ABSENT ? null : values.range(cell), values.rest(number) != Rows.ABSENT, isRanked ? watchedWidthOf(values, number) : 0));
+                  cell == Rows.ABSENT ? null : values.range(cell),
+                  values.rest(number) != Rows.ABSENT,
+                  isRanked ? watchedWidthOf(values, number) : 0));
         });
   }
 
@@ -99,7 +107,10 @@ final class Prober {
         : blunt.stream().filter(part -> mayLead(part, width)).toList();
   }
 
-  /** Returns the tallies that give a ranking's watched keys most of their width. One that has just been reported gives them little. */
+  /**
+   * Returns the tallies that give a ranking's watched keys most of their width. One that has just
+   * been reported gives them little.
+   */
   List<Part> chooseForWatchedKeys() {
     double toShed = SHED_OF_WATCHED * parts.stream().mapToDouble(Part::watchedWidth).sum();
     return toShed > 0 ? shed(parts, Part::watchedWidth, toShed) : parts;

@@ -34,7 +34,10 @@ public record Allowance(Map<Key, HalfWidth> byKey) {
             .at(Double.isFinite(middle) ? middle : 0);
   }
 
-  /** Returns whether most keys that are allowed any width are allowed a share of their values. A key at zero never is. */
+  /**
+   * Returns whether most keys that are allowed any width are allowed a share of their values. A key
+   * at zero never is.
+   */
   public boolean isRelative() {
     int lead = 0;
     for (HalfWidth width : byKey.values()) {
