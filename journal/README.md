@@ -83,6 +83,8 @@ These explain today's design.
 | [two-readings](two-readings.md) | A window's interval holds both readings of a counter that appears or slips, and of the scaling of `increase`. Samples keep their own timestamps. |
 | [one-doubt-for-a-page](one-doubt-for-a-page.md) | Agents cancel the doubt about a reading's time, and report the differences that ties and high quantiles need. |
 | [empty-and-nan](empty-and-nan.md) | A count of none decides no comparison, and a NaN travels beyond all numbers. |
+| [open-labels](open-labels.md) | Labels that a query does not name are packed into one key, so `without` and matching across servers need nothing of relays. |
+| [partial-windows](partial-windows.md) | A relay tells an agent that its id is new, and one more term counts the partial members. |
 | [promql-fuzzer](promql-fuzzer.md) | Random queries are compared with a real Prometheus, and what differed was mended, refused or listed. |
 
 ## Time and long links
@@ -132,6 +134,7 @@ These explain today's design.
 | [living-series-in-real-processes](living-series-in-real-processes.md) | 60,000 servers collapsed while their queries were put. 20,000 ran, and missed every target. |
 | [shared-terms](shared-terms.md) | A thousand customers' alerts read one keyed term, and keep their own members. |
 | [snapshots-off-the-thread](snapshots-off-the-thread.md) | A snapshot of a million servers no longer holds a coordinator's thread. |
+| [A million in the catalog](a-million-in-the-catalog.md) | Few entries for many changes, and a start in short turns. |
 | [roster-changes](roster-changes.md) | A server keeps its slot, a session outlasts changes of the roster, and a change goes only to the selectors that it touches. |
 | [age-of-answers](age-of-answers.md) | Zones report at different times, and a coordinator builds only the answers that it can finish. |
 | [cost-of-a-beat](cost-of-a-beat.md) | A coordinator answers in batches on one thread, and selectors share their work. |
