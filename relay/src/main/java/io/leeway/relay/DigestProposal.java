@@ -1,5 +1,7 @@
 package io.leeway.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Rule;
@@ -37,12 +39,12 @@ final class DigestProposal implements DigestChecker.Proposal {
   private static final int SPARE_BITS = 6;
 
   /** A cell is sent along with its group once it has used this share of its slack. */
-  private static final double USED = 0.5;
+  private static final double USED = 0.8;
 
   /**
    * A cell that is in a budget is sent sooner, since the width that it frees is given out again.
    */
-  private static final double USED_IF_BUDGETED = 0.2;
+  private static final double USED_IF_BUDGETED = 0;
 
   /** A new centre is at most this share of its slack away from the value that is sent. */
   private static final double FURTHEST_LEAN = 0.7;
@@ -146,7 +148,9 @@ final class DigestProposal implements DigestChecker.Proposal {
           tallies.unknown(number),
           tallies.extraSeries(number),
           hasNewPeak(number) ? tallies.peak(number) : Double.NaN,
-          kind == Kind.PROBED ? RowCodec.MOST_BITS : bitsFor(rows, number));
+          kind == Kind.PROBED
+              ? Math.min(requireNonNull(probe).valueBits(), RowCodec.MOST_BITS)
+              : bitsFor(rows, number));
       if (!steady.get(number)) {
         updates.keepCentresOfLast();
       } else if (forecasts != null) {
