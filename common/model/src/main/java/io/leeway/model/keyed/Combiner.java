@@ -57,7 +57,7 @@ public final class Combiner {
         count(rows.lo(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
       }
     } else {
-      totals.addListed(rows, row);
+      totals.addRow(rows, row);
     }
   }
 
@@ -79,11 +79,7 @@ public final class Combiner {
 
   /** Adds the combined values of some other servers. */
   public void add(Rows rows, int row) {
-    totals.addListed(rows, row);
-    int rest = rows.rest(row);
-    if (rest != Rows.ABSENT) {
-      totals.addToUnlisted(rows.lo(rest), rows.hi(rest), rows.possibly(rest));
-    }
+    totals.addRow(rows, row);
   }
 
   /** Adds the combined value of some other servers, which have no key. */
@@ -100,6 +96,7 @@ public final class Combiner {
   /** Returns how many keys it has. */
   public int size() {
     contenders.settle(served);
+    totals.settle();
     return totals.size();
   }
 
@@ -125,6 +122,7 @@ public final class Combiner {
   /** Writes a row with every key, which may be more than one on the wire can hold. */
   public void writeAll(Rows into, int row) {
     contenders.settle(served);
+    totals.settle();
     totals.writeAll(into, row);
   }
 

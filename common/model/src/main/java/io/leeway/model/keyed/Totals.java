@@ -1,5 +1,7 @@
 package io.leeway.model.keyed;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -29,6 +31,16 @@ final class Totals {
   /** By slot, the last of the {@link #rowsAdded} that listed its key. */
   private int[] lastListedBy = {0};
 
+  /*
+   * A rest of a sum that reaches up from zero is put off, and added to a key together with the
+   * others that the key has missed. So a row costs its own cells, and not all the keys so far.
+   */
+  private final DoubleArrayList restHis = new DoubleArrayList();
+  private final IntArrayList restHolders = new IntArrayList();
+
+  /** By slot, how many of those rests it is past. */
+  private int[] restsPassed = {0};
+
   private int rowsAdded;
   private int size;
 
@@ -40,6 +52,8 @@ final class Totals {
     }
     size = 0;
     rowsAdded = 0;
+    restHis.clear();
+    restHolders.clear();
     lo[REST] = 0;
     hi[REST] = 0;
     possibly[REST] = 0;
@@ -106,18 +120,63 @@ final class Totals {
     fold(slotOf(key), partLo, partHi, partSurely, partPossibly);
   }
 
-  void addListed(Rows rows, int row) {
+  /** Adds a row with its rest. Nothing may be read until it has been {@linkplain #settle settled}. */
+  void addRow(Rows rows, int row) {
+    int rest = rows.rest(row);
+    boolean isPutOff = rest != Rows.ABSENT && combination == Combination.SUM && rows.lo(rest) == 0;
+    int earlier = restHis.size();
+    int passed = isPutOff ? earlier + 1 : earlier;
     rowsAdded++;
     KeyTable from = rows.keys();
     for (int cell = rows.start(row), end = rows.end(row); cell < end; cell++) {
       int slot = slotOf(keys.numberOf(from, rows.key(cell)));
+      if (restsPassed[slot] < earlier) {
+        catchUp(slot);
+      }
       fold(slot, rows.lo(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
       lastListedBy[slot] = rowsAdded;
+      restsPassed[slot] = passed;
+    }
+    if (isPutOff) {
+      fold(REST, 0, rows.hi(rest), 0, rows.possibly(rest));
+      restHis.add(rows.hi(rest));
+      restHolders.add(rows.possibly(rest));
+    } else if (rest != Rows.ABSENT) {
+      addToUnlisted(rows.lo(rest), rows.hi(rest), rows.possibly(rest));
     }
   }
 
+  /** Adds to each key the rests that have been put off since it was last listed. */
+  void settle() {
+    int count = restHis.size();
+    double[] his = restHis.elements();
+    int[] holders = restHolders.elements();
+    for (int rest = count - 2; rest >= 0; rest--) {
+      his[rest] = combination.upper(his[rest], his[rest + 1]);
+      holders[rest] = Math.min(KeyedValue.MAX_HOLDERS, holders[rest] + holders[rest + 1]);
+    }
+    for (int slot = 1; count > 0 && slot <= size; slot++) {
+      if (restsPassed[slot] < count) {
+        fold(slot, 0, his[restsPassed[slot]], 0, holders[restsPassed[slot]]);
+      }
+      restsPassed[slot] = 0;
+    }
+    restHis.clear();
+    restHolders.clear();
+  }
+
+  private void catchUp(int slot) {
+    double most = 0;
+    int holders = 0;
+    for (int rest = restsPassed[slot]; rest < restHis.size(); rest++) {
+      most = combination.upper(most, restHis.getDouble(rest));
+      holders = Math.min(KeyedValue.MAX_HOLDERS, holders + restHolders.getInt(rest));
+    }
+    fold(slot, 0, most, 0, holders);
+  }
+
   /** Adds the rest of the row that was added last to each key that the row did not list. */
-  void addToUnlisted(double restLo, double restHi, int holders) {
+  private void addToUnlisted(double restLo, double restHi, int holders) {
     if (combination.keepsServersApart()) {
       cover(restLo, restHi, holders);
       return;
@@ -188,6 +247,7 @@ final class Totals {
     surely[slot] = 0;
     possibly[slot] = combination.keepsServersApart() ? 0 : possibly[REST];
     lastListedBy[slot] = 0;
+    restsPassed[slot] = restHis.size();
     return slot;
   }
 
@@ -201,6 +261,7 @@ final class Totals {
       hi = Arrays.copyOf(hi, 2 * size);
       surely = Arrays.copyOf(surely, 2 * size);
       possibly = Arrays.copyOf(possibly, 2 * size);
+      restsPassed = Arrays.copyOf(restsPassed, 2 * size);
       lastListedBy = Arrays.copyOf(lastListedBy, 2 * size);
     }
   }

@@ -267,6 +267,11 @@ public final class Rows {
     keys = other;
   }
 
+  /** Turns to the table by whose numbers the cells were added before it was at hand. */
+  public void nameKeysBy(KeyTable table) {
+    keys = table;
+  }
+
   /** Gives every key the number that it has in another table, which makes later copies quicker. */
   public void renumber(KeyTable other) {
     for (int cell = ABSENT + 1; cell < nextCell; cell++) {

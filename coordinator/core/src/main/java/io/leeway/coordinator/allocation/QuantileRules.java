@@ -43,9 +43,7 @@ final class QuantileRules {
     double allowed = term.allowance().widthOf(KeyedValue.of(Key.NONE, recent.lo(), recent.hi()));
     double margin = MARGIN * recent.width() + allowed / 2;
     Range needed =
-        latest.missing() > QuantileWindows.MOST_MISSING
-            ? recent
-            : QuantileWindows.withMissing(recent, latest);
+        QuantileWindows.neededFor(recent, latest);
     Range window = widened(needed, margin);
     Listing listing =
         Listing.ofBins(

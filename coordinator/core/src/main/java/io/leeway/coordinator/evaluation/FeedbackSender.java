@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.model.keyed.Distribution;
+import io.leeway.coordinator.terms.QuantileWindows;
+import io.leeway.protocol.number.Range;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.PartialMerger;
@@ -30,6 +33,8 @@ import java.util.TreeSet;
  */
 final class FeedbackSender {
   private static final long NEVER = Long.MAX_VALUE;
+
+  private static final int FEW_BINS = 4;
 
   private static final class Batch {
     final Map<LiveTerm, Merged> terms = new LinkedHashMap<>();
@@ -65,7 +70,7 @@ final class FeedbackSender {
     }
     TermStatistics.Untold untold = term.statistics().untold(term.combination() != Combination.SUM);
     TermStatistics.Width width = term.statistics().latestWidth();
-    TermSummary summary = term.trim(result.summary());
+    TermSummary summary = essentialsOf(term, result);
     List<String> ids = tooWide.stream().map(query -> query.standing().id()).toList();
     long dueAtUs = ids.isEmpty() ? nowUs + SharingTimes.FEEDBACK_BATCH_US : nowUs;
     for (String peer : peers) {
@@ -132,6 +137,17 @@ final class FeedbackSender {
   /** Returns a number that changes with its {@link #planners}, and is quicker to find. */
   private int hashOfPlanners(LiveTerm term) {
     return context.subscribers().changesOfSharers() + merger.hashOfContributors(term);
+  }
+
+  /** Of a quantile's bins, a plan needs only those that the result may be in. */
+  private static TermSummary essentialsOf(LiveTerm term, TermResult result) {
+    TermSummary summary = result.summary();
+    Range reported = result.reportedValue();
+    if (term.combination() != Combination.DISTRIBUTION || reported == null || summary.values().size() <= FEW_BINS) {
+      return term.trim(summary);
+    }
+    Range needed = QuantileWindows.neededFor(reported, result);
+    return summary.withValues(Distribution.coarsenedOutside(needed, summary.values()));
   }
 
   private boolean isSenderFor(LiveTerm term) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import java.util.stream.IntStream;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.membership.UndescribedRuns;
@@ -53,10 +54,17 @@ public record Partial(
     }
   }
 
-  /** With only some terms' entries. Whoever merges it counts none of the other terms' members. */
-  public Partial only(LongPredicate terms) {
-    Summaries kept = summaries.only(row -> terms.test(summaries.term(row)));
+  /**
+   * Returns one with only some terms' entries, which must be the next that a peer is sent. The peer
+   * counts none of the other terms' members.
+   */
+  public Partial forPeer(LongPredicate terms, SentKeys sent) {
+    Summaries kept = summaries.forReader(row -> terms.test(summaries.term(row)), sent);
     return new Partial(instantUs, rosterVersion, first, zonesInAll, zones, kept);
+  }
+
+  public boolean hasAny(LongPredicate terms) {
+    return IntStream.range(0, summaries.size()).mapToLong(summaries::term).anyMatch(terms);
   }
 
   /** Says nothing, in place of all that the sender has said of this instant. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.protocol.keyed.Key;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
 import io.leeway.model.keyed.KeyedSummary;
@@ -123,11 +124,13 @@ final class PublishedSummaries {
     IntArrays.stableSort(large, (one, other) -> Long.compare(sizes[one], sizes[other]));
     List<ResolvedTerm> overflow = new ArrayList<>();
     WireWriter out = new WireWriter();
-    Summaries.Writer writer = new Summaries.Writer(out);
+    SentKeys sent = new SentKeys();
     for (int entry : large) {
       Summaries table = tables.get(entry);
       if (table != null && out.size() <= MAX_BYTES) {
-        writer.write(table, rows.getInt(entry));
+        int row = rows.getInt(entry);
+        SentKeys.Spelling spelling = sent.spell(table.values(), row, row + 1);
+        table.writeRow(row, spelling.onWire(), out.list(spelling.added(), Key::writeFrontCoded));
       } else {
         overflow.add(terms.get(entry));
       }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import org.jspecify.annotations.Nullable;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.coordinator.answer.Absence;
@@ -75,6 +76,12 @@ public final class Summaries {
   private Remarks[] remarks;
   private int size;
 
+  /** How it is to be written. If this is null, it spells all its keys. */
+  private SentKeys.@Nullable Spelling toWrite;
+
+  /** How it was written, from when it has been read until its keys have been named. */
+  private SentKeys.@Nullable Spelling unnamed;
+
   public Summaries() {
     this(new KeyTable(), 0, 0);
   }
@@ -104,7 +111,7 @@ public final class Summaries {
         reporting[row],
         remarks[row].extraSeries,
         combination(row),
-        KeyedSummary.of(values, row),
+        KeyedSummary.of(values(), row),
         remarks[row].peak,
         isSharp(row),
         remarks[row].sharpWidth,
@@ -120,22 +127,46 @@ public final class Summaries {
   }
 
   public void write(WireWriter out) {
+    SentKeys.Spelling spelling = toWrite == null ? new SentKeys().spell(values(), 0, size) : toWrite;
+    out.unsigned(spelling.known()).list(spelling.added(), Key::writeFrontCoded);
     out.unsigned(size).unsigned(values.cells());
-    Writer writer = new Writer(out);
     for (int row = 0; row < size; row++) {
-      writer.write(this, row);
+      writeRow(row, spelling.onWire(), out);
     }
   }
 
+  /** If they use keys of earlier messages, their values cannot be read until {@link #nameKeys}. */
   public static Summaries read(WireReader in) {
+    int known = in.index();
+    List<Key> added = in.list(Key::readFrontCoded);
+    IntUnaryOperator fromWire = number -> number - added.size() <= known ? number : -1;
     int rows = in.length();
-    KeyTable keys = new KeyTable();
-    Summaries read = new Summaries(keys, rows, Math.min(in.index(), MAX_CELLS_ANNOUNCED));
-    IntUnaryOperator fromWire = number -> number < keys.size() ? number : -1;
+    Summaries read = new Summaries(new KeyTable(), rows, Math.min(in.index(), MAX_CELLS_ANNOUNCED));
     for (int row = 0; row < rows; row++) {
       read.readRow(in, fromWire);
     }
+    read.unnamed = new SentKeys.Spelling(known, added, fromWire);
+    if (known == 0) {
+      read.nameKeys(read.values.keys());
+    }
     return read;
+  }
+
+  /**
+   * Takes the table that the last message of the same sender has left, and returns the one that this
+   * leaves.
+   */
+  public KeyTable nameKeys(KeyTable told) {
+    if (unnamed != null) {
+      require(unnamed.known() == told.size() - 1, "some keys were never spelt");
+      unnamed.added().forEach(key -> require(told.size() == told.numberOf(key), "a key is spelt twice"));
+      values.nameKeysBy(told);
+      for (int row = 0; row < size; row++) {
+        require(KeyedSummary.weightOf(values, row) <= KeyedSummary.MAX_WEIGHT, "a summary lists too much");
+      }
+      unnamed = null;
+    }
+    return values.keys();
   }
 
   @Override
@@ -148,6 +179,7 @@ public final class Summaries {
   }
 
   Rows values() {
+    require(unnamed == null, "some keys were never spelt");
     return values;
   }
 
@@ -190,7 +222,7 @@ public final class Summaries {
   }
 
   void add(Summaries from, int row) {
-    values.copy(from.values, row, size);
+    values.copy(from.values(), row, size);
     add(
         from.terms[row],
         from.combination(row),
@@ -222,6 +254,13 @@ public final class Summaries {
     return some;
   }
 
+  /** Returns a copy of some of the rows, which must be the next that one reader is sent. */
+  Summaries forReader(IntPredicate wanted, SentKeys sent) {
+    Summaries some = only(wanted);
+    some.toWrite = sent.spell(some.values, 0, some.size);
+    return some;
+  }
+
   /** Returns whether two rows say the same of their members, whatever their demands. */
   boolean isSame(int row, Summaries other, int otherRow) {
     return flags[row] == other.flags[otherRow]
@@ -246,52 +285,22 @@ public final class Summaries {
     int members = in.index();
     float demand = in.float32();
     Remarks said = (head & HAS_REMARKS) == 0 ? Remarks.NONE : Remarks.read(in);
-    KeyTable keys = values.keys();
-    for (int left = in.length(); left > 0; left--) {
-      require(keys.size() == keys.numberOf(Key.readFrontCoded(in)), "a key is spelt twice");
-    }
     RowCodec.read(in, fromWire, values);
     RowCodec.readRest(in, values, size);
-    require(
-        KeyedSummary.weightOf(values, size) <= KeyedSummary.MAX_WEIGHT, "a summary lists too much");
     add(term, COMBINATIONS[head >> FLAG_BITS], members, (head & IS_SHARP) != 0, said, demand);
   }
 
-  /** Writes the rows of one message, which all have one table. It spells each key once. */
-  static final class Writer {
-    private final WireWriter out;
-    private final Int2IntOpenHashMap onWire = new Int2IntOpenHashMap();
-    private final IntUnaryOperator toWire = onWire::get;
-    private final List<Key> unspelt = new ArrayList<>();
-
-    Writer(WireWriter out) {
-      this.out = out;
+  @SuppressWarnings("ReferenceEquality") // All empty remarks are one object.
+  void writeRow(int row, IntUnaryOperator toWire, WireWriter out) {
+    boolean hasRemarks = remarks[row] != Remarks.NONE;
+    out.fixed64(terms[row]).octet(flags[row] | (hasRemarks ? HAS_REMARKS : 0));
+    out.unsigned(reporting[row]).float32(demands[row]);
+    if (hasRemarks) {
+      remarks[row].write(out);
     }
-
-    @SuppressWarnings("ReferenceEquality") // All empty remarks are one object.
-    void write(Summaries from, int row) {
-      boolean hasRemarks = from.remarks[row] != Remarks.NONE;
-      out.fixed64(from.terms[row]).octet(from.flags[row] | (hasRemarks ? HAS_REMARKS : 0));
-      out.unsigned(from.reporting[row]).float32(from.demands[row]);
-      if (hasRemarks) {
-        from.remarks[row].write(out);
-      }
-      spellNewKeys(from.values, row);
-      // Only one end of a max may matter, however wide the value is, so both are kept as they are.
-      int leastBits = from.combination(row).adds() ? RowCodec.COARSEST_BITS : RowCodec.MOST_BITS;
-      RowCodec.write(from.values, row, leastBits, RowCodec.MOST_BITS, toWire, out);
-      RowCodec.writeRest(from.values, row, out);
-    }
-
-    private void spellNewKeys(Rows values, int row) {
-      for (int cell = values.start(row); cell < values.end(row); cell++) {
-        int key = values.key(cell);
-        if (key != KeyTable.NONE && onWire.putIfAbsent(key, onWire.size() + 1) == KeyTable.NONE) {
-          unspelt.add(values.keyOf(cell));
-        }
-      }
-      out.list(unspelt, Key::writeFrontCoded);
-      unspelt.clear();
-    }
+    // Only one end of a max may matter, however wide the value is, so both are kept as they are.
+    int leastBits = combination(row).adds() ? RowCodec.COARSEST_BITS : RowCodec.MOST_BITS;
+    RowCodec.write(values, row, leastBits, RowCodec.MOST_BITS, toWire, out);
+    RowCodec.writeRest(values, row, out);
   }
 }

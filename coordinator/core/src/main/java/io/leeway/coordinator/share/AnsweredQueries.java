@@ -160,11 +160,13 @@ public final class AnsweredQueries {
         // The whole catalog may have been replaced, and its pages with it.
         unreviewed.or(registry.numbers());
       }
+      BitSet homesBefore = homes.numbers();
+      reviewDue |= placementChanged || homesRegistryVersion != registry.version() || !times.get().hasTimeForFeedback();
       placementChanged = false;
       homesRegistryVersion = registry.version();
       homesRosterVersion = roster.version();
       unreviewed.or(homes.update(roster, placement));
-      reviewDue = true;
+      reviewDue |= !homes.numbers().equals(homesBefore) || subscribedVersion != registry.groupChanges();
     }
     boolean wantsAll = isSmall || interest.includesAll(nowUs);
     if (!reviewDue && requested.isEmpty() && wantsAll == areAll()) {

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.share;
 
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.coordinator.evidence.SentKeys;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.frame.Subscription;
@@ -20,6 +22,10 @@ public final class Subscribers {
   /** Only for the peers that do not want every term. */
   private final Map<String, LongSet> termsByPeer = new HashMap<>();
 
+  /* These are the keys that each peer has been told on its link, and that it has told. */
+  private final Map<String, SentKeys> sentByPeer = new HashMap<>();
+  private final Map<String, KeyTable> toldByPeer = new HashMap<>();
+
   private int changesOfSharers;
 
   Subscribers(Peers peers) {
@@ -35,12 +41,13 @@ public final class Subscribers {
   public void onSubscription(
       String peer, Subscription subscription, Function<LongPredicate, List<Partial>> published) {
     LongSet before = termsByPeer.get(peer);
+    List<Partial> missed = List.of();
     if (before != null && subscription.kind() == Subscription.Kind.ALL) {
-      catchUp(peer, published.apply(term -> !before.contains(term)));
+      missed = published.apply(term -> !before.contains(term));
     } else if (before != null && !subscription.added().isEmpty()) {
-      LongSet missed = new LongOpenHashSet(subscription.added());
-      missed.removeIf(before::contains);
-      catchUp(peer, published.apply(missed::contains));
+      LongSet added = new LongOpenHashSet(subscription.added());
+ added.removeIf(before::contains);
+ missed = published.apply(added::contains);
     }
     changesOfSharers += subscription.kind() == Subscription.Kind.CHANGE ? 0 : 1;
     switch (subscription.kind()) {
@@ -53,7 +60,8 @@ public final class Subscribers {
         }
       }
     }
-    termsByPeer.keySet().retainAll(peers.ids());
+    missed.forEach(partial -> sendUnlessEmpty(peer, partial.asAmendment()));
+    List.of(termsByPeer, sentByPeer, toldByPeer).forEach(byPeer -> byPeer.keySet().retainAll(peers.ids()));
   }
 
   /** For a partial with news of its zones, which every peer needs. */
@@ -63,21 +71,33 @@ public final class Subscribers {
 
   /** For a partial that only has new summaries. */
   public void sendToSubscribers(Partial partial) {
-    peers.ids().forEach(peer -> sendUnlessEmpty(peer, select(peer, partial)));
+    peers.ids().forEach(peer -> sendUnlessEmpty(peer, partial));
   }
 
-  /** The partial with only the summaries that this peer wants. */
-  Partial select(String peer, Partial partial) {
+  /** Returns the partials that are the first to be sent to a peer on a new link. */
+  List<Partial> onNewLink(String peer, List<Partial> published) {
+    sentByPeer.remove(peer);
+    return published.stream().map(partial -> select(peer, partial)).toList();
+  }
+
+  /** Names the keys of a partial. It must be given every one that a peer sends, in order. */
+  public void onPartial(String peer, Partial partial) {
+    KeyTable told = toldByPeer.computeIfAbsent(peer, first -> new KeyTable());
+    toldByPeer.put(peer, partial.summaries().nameKeys(told));
+  }
+
+  private Partial select(String peer, Partial partial) {
+    return partial.forPeer(wantedBy(peer), sentByPeer.computeIfAbsent(peer, first -> new SentKeys()));
+  }
+
+  private LongPredicate wantedBy(String peer) {
     LongSet terms = termsByPeer.get(peer);
-    return terms == null ? partial : partial.only(terms::contains);
+    return term -> terms == null || terms.contains(term);
   }
 
   /** Shows each peer, with a test of whether it wants the term that has some key. */
   public void forEach(BiConsumer<String, LongPredicate> action) {
-    for (String peer : peers.ids()) {
-      LongSet terms = termsByPeer.get(peer);
-      action.accept(peer, term -> terms == null || terms.contains(term));
-    }
+    peers.ids().forEach(peer -> action.accept(peer, wantedBy(peer)));
   }
 
   /** Whether some peer answers only a share of the queries, and so needs feedback. */
@@ -98,13 +118,9 @@ public final class Subscribers {
     peers.send(peer, frame);
   }
 
-  private void catchUp(String peer, List<Partial> published) {
-    published.forEach(partial -> sendUnlessEmpty(peer, partial.asAmendment()));
-  }
-
   private void sendUnlessEmpty(String peer, Partial partial) {
-    if (partial.summaries().size() > 0) {
-      peers.send(peer, partial);
+    if (partial.hasAny(wantedBy(peer))) {
+      peers.send(peer, select(peer, partial));
     }
   }
 }

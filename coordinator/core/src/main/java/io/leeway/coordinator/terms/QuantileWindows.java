@@ -35,4 +35,9 @@ public final class QuantileWindows {
         .mapToObj(Range::exactly)
         .reduce(window, Range::hull);
   }
+
+  /** Returns the range that a plan must count finely, if the quantile has been in this one. */
+  public static Range neededFor(Range window, TermResult result) {
+    return result.missing() > MOST_MISSING ? window : withMissing(window, result);
+  }
 }

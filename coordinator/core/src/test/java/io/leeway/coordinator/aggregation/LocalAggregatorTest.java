@@ -111,6 +111,18 @@ class LocalAggregatorTest {
   }
 
   @Test
+  void aTermThatGetsAnotherOnesNumberDuringABeatDoesNotGetItsTotal() {
+    own.add(relay.say(BEAT_US, true, update(number, 100)), 0);
+    registry.remove("sum(load) within 1");
+    LiveTerm max = Fixtures.termOf(registry, "max(load) within 1");
+
+    own.amend(registry.terms(), 0);
+
+    assertThat(own.summaryOf(max).reporting()).isZero();
+    assertThat(own.summaryOf(max).accountedFor()).isEqualTo(2);
+  }
+
+  @Test
   void aZoneWhoseDigestThrowsCountsAsNotHeard() {
     own.add(relay.say(BEAT_US, true, update(number, 100)), 0);
     var absent = new UnknownSources(Unknown.INPUT_FAILED, Positions.only(1));

@@ -1,0 +1,62 @@
+package io.leeway.model.keyed;
+
+import static java.util.Objects.requireNonNull;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+import java.math.BigDecimal;
+import java.util.Random;
+import io.leeway.protocol.keyed.Key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+
+/** Each shortcut gives what the long way gives. The values are whole, so every sum is exact. */
+class ShortcutsTest {
+  private final Random random = new Random(1);
+
+  @Test
+  void restsThatArePutOffAddUpAsThoseThatAreAddedAtOnce() {
+    for (int trial = 0; trial < 1_000; trial++) {
+      Combiner late = new Combiner(Combination.SUM);
+      Combiner atOnce = new Combiner(Combination.SUM);
+      for (int rows = random.nextInt(12); rows >= 0; rows--) {
+        KeyedSummary row = anyRow();
+        late.add(row);
+        atOnce.add(row);
+        assertThat(atOnce.size()).isGreaterThanOrEqualTo(row.size());
+      }
+
+      assertThat(late.uncut()).isEqualTo(atOnce.uncut());
+    }
+  }
+
+  @Test
+  void aQuantileIsTheSameOnceTheOtherBinsAreJoined() {
+    for (int trial = 0; trial < 1_000; trial++) {
+      Combiner counts = new Combiner(Combination.DISTRIBUTION);
+      random.doubles(1 + random.nextInt(50), -9, 9).forEach(one -> counts.addServer(0, one, one));
+      BigDecimal q = BigDecimal.valueOf(random.nextInt(101), 2);
+      KeyedValue quantile = requireNonNull(new Distribution(counts.uncut()).quantile(q));
+
+      KeyedSummary fewer = Distribution.coarsenedOutside(quantile.range(), counts.uncut());
+
+      assertThat(fewer.size()).isLessThanOrEqualTo(5);
+      assertThat(new Distribution(fewer).quantile(q)).isEqualTo(quantile);
+    }
+  }
+
+  private KeyedSummary anyRow() {
+    List<KeyedValue> listed = new ArrayList<>();
+    for (int key = 0; key < 8; key++) {
+      if (random.nextInt(3) == 0) {
+        int lo = random.nextInt(-5, 20);
+        int possibly = random.nextInt(3);
+        listed.add(possibly == 0 ? KeyedValue.absent(Key.of("k" + key)) :
+            new KeyedValue(Key.of("k" + key), lo, lo + random.nextInt(4), random.nextInt(possibly + 1), possibly));
+      }
+    }
+    int restLo = random.nextInt(4) == 0 ? random.nextInt(-2, 3) : 0;
+    return new KeyedSummary(listed, new KeyedValue(Key.NONE, restLo, restLo + random.nextInt(5), 0, random.nextInt(4)));
+  }
+}

@@ -1,0 +1,99 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.protocol.keyed.KeyedValue;
+import java.util.stream.Stream;
+import io.leeway.model.keyed.Combination;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.coordinator.answer.TermSummary;
+import java.nio.ByteBuffer;
+import io.leeway.protocol.keyed.KeyTable;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.protocol.wire.WireReader;
+import org.junit.jupiter.api.Test;
+import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.coordinator.Fixtures;
+import io.leeway.protocol.wire.WireWriter;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+
+/** A partial leaves out the keys and the zones that earlier ones have told. */
+class PartialsOnALinkTest {
+  private final ResolvedTerm term = Fixtures.resolve("topk(1, sum by (path) (requests))");
+  private final SentKeys sent = new SentKeys();
+  private KeyTable ofSender = new KeyTable();
+  private KeyTable told = new KeyTable();
+
+  @Test
+  void aKeyIsSpeltOnce() {
+    byte[] first = write("/basket", "/search");
+    byte[] second = write("/login", "/basket");
+
+    assertThat(read(first)).containsExactly("/basket", "/search");
+    assertThat(read(second)).containsExactly("/login", "/basket");
+    assertThat(new String(second, StandardCharsets.ISO_8859_1)).contains("login").doesNotContain("basket");
+  }
+
+  @Test
+  void aSendersNewTableIsSpeltAfresh() {
+    read(write("/basket", "/search"));
+    ofSender = new KeyTable();
+
+    assertThat(read(write("/search"))).containsExactly("/search");
+    assertThat(read(write("/basket", "/search"))).containsExactly("/basket", "/search");
+  }
+
+  @Test
+  void aReaderThatHasMissedSomeKeysTakesNoMoreValues() {
+    read(write("/basket"));
+    write("/search");
+    byte[] third = write("/login", "/search");
+
+    assertThatThrownBy(() -> read(third)).isInstanceOf(MalformedMessageException.class);
+    assertThatThrownBy(() -> decode(third).get(0)).isInstanceOf(MalformedMessageException.class);
+  }
+
+  @Test
+  void anAmendmentCountsNothingUnlessAllItsZonesAreKnown() {
+    Partial.Covered zone = new Partial.Covered(0, new BitSet(), List.of());
+    Partial first = new Partial(0, 1, true, List.of(zone), new Summaries());
+    Partial amendment = new Partial(0, 1, false, 1, List.of(), summaries("/basket"));
+
+    assertThat(reportingAfter(first, amendment)).isOne();
+    assertThat(reportingAfter(first.withdrawn(), amendment)).isZero();
+  }
+
+  private int reportingAfter(Partial first, Partial second) {
+    PartialMerger merger = new PartialMerger(new Summariser());
+    merger.add("a", first);
+    merger.add("a", second);
+    merger.choose(1, (sender, zone) -> true, "a");
+    return merger.merge(term).reporting();
+  }
+
+  private Summaries summaries(String... paths) {
+    KeyedSummary values =
+        new KeyedSummary(Stream.of(paths).map(path -> KeyedValue.of(Key.of(path), 1, 1)).toList(), null);
+    return new Summaries(ofSender, 0, 0)
+        .add(term.key(), new TermSummary(1, Combination.SUM, values, Double.NaN, true, List.of()));
+  }
+
+  private byte[] write(String... paths) {
+    WireWriter out = new WireWriter();
+    summaries(paths).forReader(row -> true, sent).write(out);
+    return out.toBytes();
+  }
+
+  private List<String> read(byte[] bytes) {
+    Summaries read = decode(bytes);
+    told = read.nameKeys(told);
+    return read.get(0).values().listed().stream().map(one -> one.key().values().get(0)).toList();
+  }
+
+  private static Summaries decode(byte[] bytes) {
+    return WireReader.decode(ByteBuffer.wrap(bytes), Summaries::read);
+  }
+}
