@@ -139,7 +139,7 @@ public final class Combiner {
     boolean leavesOut =
         size() > listing.leaders()
             || (totals.possibly(Totals.REST) > 0 && !listing.equals(Listing.ALL))
-            || !listing.window().contains(Range.ALL)
+            || (combination != Combination.DISTRIBUTION && !listing.window().contains(Range.ALL))
             || totals.weight() > room;
     if (leavesOut) {
       lister.write(listing, wantedKeys, room, into, row);

@@ -40,10 +40,10 @@ public final class Distribution {
   private record Share(BigDecimal exactly, double roughly) {}
 
   /* For each bin: its edges, and how many values it surely and possibly has. */
-  private final DoubleList lows;
-  private final DoubleList highs;
-  private final LongList sure;
-  private final LongList possible;
+  private final DoubleArrayList lows;
+  private final DoubleArrayList highs;
+  private final LongArrayList sure;
+  private final LongArrayList possible;
 
   private long allSure;
   private long allPossible;
@@ -159,7 +159,7 @@ public final class Distribution {
    * kind of count, and those beyond it another. The test must pass at the highest edge.
    */
   private static double firstEdge(
-      DoubleList edges, LongList ifBelow, LongList ifAbove, long allIfAbove, RankTest test) {
+      DoubleArrayList edges, LongArrayList ifBelow, LongArrayList ifAbove, long allIfAbove, RankTest test) {
     int[] bins = new int[edges.size()];
     Arrays.setAll(bins, bin -> bin);
     double first = Double.NaN;

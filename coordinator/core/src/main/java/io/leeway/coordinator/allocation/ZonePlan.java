@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.model.keyed.Combination;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -57,6 +58,7 @@ public final class ZonePlan {
   private final Map<LiveTerm, PlannedSubject> byTerm = new HashMap<>();
   private final List<@Nullable PlannedSubject> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
+  private final BitSet ofSums = new BitSet();
 
   /** The numbers of the subjects that may have no term. */
   private final BitSet doubtful = new BitSet();
@@ -194,6 +196,7 @@ public final class ZonePlan {
       subjects.put(subject, planned);
       numbers.set(number);
       doubtful.set(number);
+      ofSums.set(number, term.combination() == Combination.SUM);
       if (number == byNumber.size()) {
         byNumber.add(null);
       }
@@ -433,7 +436,7 @@ public final class ZonePlan {
   }
 
   private void onRecentred(int number, Rows centres, Rows values) {
-    PlannedSubject subject = number < byNumber.size() ? byNumber.get(number) : null;
+    PlannedSubject subject = ofSums.get(number) ? byNumber.get(number) : null;
     if (subject != null) {
       subject.onRecentred(centres, values, index, session.instantUs());
     }

@@ -46,8 +46,8 @@ public final class LocalEvidence {
   public record Request(ResolvedTerm term, Listing listing, boolean isCoarse, float demand) {}
 
   private interface PartReader {
-    /** Takes a term's subject in one zone, and the number of its tally or else -1. */
-    void read(ZoneEvidence zone, int number, Subject subject, int members);
+    /** Takes the number of a term's tally in one zone, and how many sources its subject has. */
+    void onTally(ZoneEvidence zone, int number, int members);
   }
 
   /**
@@ -164,11 +164,13 @@ public final class LocalEvidence {
       if (known == null || digest.first()) {
         put(zone, new ZoneEvidence(claims));
       } else {
-        BitSet changed = known.changesMembers(claims) ? recounted : sharpened;
+        boolean changesMembers = known.changesMembers(claims);
+        if (changesMembers || known.changesDescription(claims)) {
+          renewedZones.set(zone);
+        }
         known.add(claims);
-        renewedZones.set(zone);
         if (parts != null) {
-          parts.onAmended(known, changed);
+          parts.onAmended(known, changesMembers ? recounted : sharpened);
         }
       }
     } catch (RuntimeException e) {
@@ -205,13 +207,7 @@ public final class LocalEvidence {
 
   /** Shows each of a term's tallies, by its number in its zone's evidence. */
   public void forEachTally(ResolvedTerm term, ObjIntConsumer<ZoneEvidence> action) {
-    forEachPart(
-        term,
-        (zone, number, subject, members) -> {
-          if (number >= 0) {
-            action.accept(zone, number);
-          }
-        });
+    forEachPart(term, (zone, number, members) -> action.accept(zone, number), absent -> {});
   }
 
   /** Summarises some terms anew. Returns what has changed since the last call, or null. */
@@ -328,8 +324,7 @@ public final class LocalEvidence {
     }
     summariser.begin(term.combination());
     if (!isFolded(term) || !requireNonNull(parts).addTotal(term.number, summariser)) {
-      forEachPart(
-          term, (zone, number, subject, members) -> add(term, zone, number, subject, members));
+      forEachPart(term, (zone, number, members) -> add(term, zone, number, members), summariser::addAbsent);
     }
     if (isOverLimit()) {
       giveUp(term, Reason.OVER_LIMIT, into);
@@ -348,37 +343,46 @@ public final class LocalEvidence {
     return summariser.cellsAdded() > TermSummary.ORDINARY_KEYS && extraKeys > MAX_EXTRA_KEYS;
   }
 
-  private void add(ResolvedTerm term, ZoneEvidence zone, int number, Subject subject, int members) {
-    if (parts == null && roster.versionOf(zone.zone()).version() != zone.zone().version()) {
-      // Between beats, the relay may have checked the agents against the next roster.
-      int at = zone.zone().number();
-      Positions all = requireNonNull(term.resolveMembers(roster).slice(at)).positions();
-      if (members < all.size()) {
-        summariser.addAbsent(
-            List.of(new Absence(at, all.without(subject.sources()), Reason.SOURCE_SILENT, false)));
-      }
-    }
-    if (number < 0) {
-      summariser.addAbsent(members == 0 ? List.of() : zone.explainUncovered(subject));
-    } else if (!isOverLimit()) {
+  private void add(ResolvedTerm term, ZoneEvidence zone, int number, int members) {
+    if (!isOverLimit()) {
       zone.summarise(term, number, members, summariser);
     }
   }
 
-  private void forEachPart(ResolvedTerm term, PartReader reader) {
-    if (parts != null && isFolded(term)) {
-      for (int part = parts.first(term.number); part != TermParts.END; part = parts.next(part)) {
-        ZoneEvidence zone = byZone[parts.zone(part)];
-        if (zone != null) {
-          reader.read(zone, parts.findTally(part, zone), parts.subject(part), parts.members(part));
-        }
-      }
+  /** Shows each of a term's tallies, and its members in the heard zones that are in no tally. */
+  private void forEachPart(ResolvedTerm term, PartReader reader, Consumer<List<Absence>> others) {
+    if (parts == null || !isFolded(term)) {
+      term.resolveMembers(roster).slicesIn(heardZones).forEach(slice -> search(term, slice, reader, others));
       return;
     }
-    for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
-      ZoneEvidence zone = heard(slice.zone().number());
-      Subject subject = term.subjectOf(zone.zone(), zone.zone().unchangedOf(slice));
-      reader.read(zone, zone.numberOf(subject), subject, subject.sources().size());
+    for (int part = parts.first(term.number); part != TermParts.END; part = parts.next(part)) {
+      ZoneEvidence zone = byZone[parts.zone(part)];
+      if (zone == null) {
+        continue;
+      }
+      int number = parts.findTally(part, zone);
+      if (number >= 0) {
+        reader.onTally(zone, number, parts.members(part));
+      } else {
+        others.accept(zone.explainUncovered(parts.subject(part)));
+      }
+    }
+  }
+
+  private void search(ResolvedTerm term, Slice slice, PartReader reader, Consumer<List<Absence>> others) {
+    ZoneEvidence zone = heard(slice.zone().number());
+    Positions sources = zone.zone().unchangedOf(slice);
+    if (sources.size() < slice.positions().size()) {
+      // Between beats, the relay may have checked the agents against the next roster.
+      Positions changed = slice.positions().without(sources);
+      others.accept(List.of(new Absence(slice.zone().number(), changed, Reason.SOURCE_SILENT, false)));
+    }
+    Subject subject = term.subjectOf(zone.zone(), sources);
+    int number = zone.numberOf(subject);
+    if (number >= 0) {
+      reader.onTally(zone, number, sources.size());
+    } else if (sources.size() > 0) {
+      others.accept(zone.explainUncovered(subject));
     }
   }
 

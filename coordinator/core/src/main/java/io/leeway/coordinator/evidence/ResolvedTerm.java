@@ -281,23 +281,19 @@ public class ResolvedTerm {
   }
 
   /** Returns whether a tally's sources could have made its keys, and a gauge's counts. */
-  final boolean accepts(Tallies tallies, int number, Zone zone) {
+  final boolean accepts(Tallies tallies, int number, int members, Zone zone) {
     Rows values = tallies.values();
     boolean speaksOfSeries = speaksOfSeriesForGauge(tallies, number);
     if (hasOneCell && !speaksOfSeries && values.size(number) == 1) {
       return values.key(values.start(number)) == KeyTable.NONE;
     }
-    Subject subject = requireNonNull(tallies.subject(number));
-    if (speaksOfSeries && (term.gaugeLabels() == null || subject.variants().isEmpty())) {
+    if (speaksOfSeries && (term.gaugeLabels() == null || requireNonNull(tallies.subject(number)).variants().isEmpty())) {
       return false;
     }
-    if (reduction instanceof Quantile
-        && term.isOfGauge()
-        && Distribution.fewestValues(values, number)
-            > (long) subject.sources().size() + tallies.extraSeries(number)) {
-      return false;
+    if (combination == Combination.DISTRIBUTION) {
+      return !isOfGauge || Distribution.fewestValues(values, number) <= (long) members + tallies.extraSeries(number);
     }
-    return keys.accepts(values, number, question, zone, subject.sources());
+    return keys.accepts(values, number, question, zone, requireNonNull(tallies.subject(number)).sources());
   }
 
   private boolean speaksOfSeriesForGauge(Tallies tallies, int number) {

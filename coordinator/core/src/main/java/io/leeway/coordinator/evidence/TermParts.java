@@ -51,6 +51,9 @@ final class TermParts {
   /** The terms whose running totals do not stand for all their parts. */
   private final BitSet untotalled = new BitSet();
 
+  /** The zones that have had another digest since they were folded. */
+  private final BitSet amendedZones = new BitSet();
+
   private final BitSet blunt = new BitSet();
   private double[] terms = {};
   private int[] parts = {};
@@ -92,6 +95,7 @@ final class TermParts {
 
   /** Notes that a zone has other evidence or none, and adds the numbers of its terms to a set. */
   void onReplaced(int zone, BitSet changed) {
+    amendedZones.set(zone);
     for (int part = starts[zone]; part < ends[zone]; part++) {
       onChanged(part, changed);
     }
@@ -100,9 +104,10 @@ final class TermParts {
   /** Adds to a set the numbers of the terms that a zone's later digest may have changed. */
   void onAmended(ZoneEvidence evidence, BitSet changed) {
     int zone = evidence.zone().number();
+    amendedZones.set(zone);
     for (int part = starts[zone]; part < ends[zone]; part++) {
       int tally = parts[PART_FIELDS * part + TALLY];
-      if (!evidence.has(tally, subjects[part]) || evidence.isAmended(tally)) {
+      if (tally < 0 || evidence.isAmended(tally)) {
         onChanged(part, changed);
       }
     }
@@ -143,7 +148,7 @@ final class TermParts {
   /** Returns the number of a part's tally in its zone's evidence, or -1 if that has none. */
   int findTally(int part, ZoneEvidence evidence) {
     int at = PART_FIELDS * part + TALLY;
-    if (!evidence.has(parts[at], subjects[part])) {
+    if (amendedZones.get(zone(part)) && !evidence.has(parts[at], subjects[part])) {
       parts[at] = evidence.numberOf(subjects[part]);
       subjects[part] = parts[at] < 0 ? subjects[part] : evidence.subject(parts[at]);
     }

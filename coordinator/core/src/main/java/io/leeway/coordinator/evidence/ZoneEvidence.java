@@ -119,6 +119,13 @@ public final class ZoneEvidence {
     return false;
   }
 
+  /** Returns whether a digest says anything new of the zone's ranges or its undescribed runs. */
+  boolean changesDescription(Claims claims) {
+    return latestHasValues != claims.hasValues()
+        || !latest.ranges().equals(claims.digest().ranges())
+        || !latest.undescribed().equals(claims.digest().undescribed());
+  }
+
   /** Returns whether the tally with a number is of this very object, which takes no search. */
   @SuppressWarnings("ReferenceEquality")
   boolean has(int number, Subject subject) {
@@ -237,7 +244,7 @@ public final class ZoneEvidence {
   void summarise(ResolvedTerm term, int number, int members, Summariser sum) {
     List<Absence> absences = lacking.get(number) ? absencesOf(number) : List.of();
     int reporting = members - Absence.count(absences);
-    if (!term.accepts(tallies, number, zone)) {
+    if (!term.accepts(tallies, number, members, zone)) {
       sum.addAbsent(allMissing(subject(number).sources(), Reason.of(Unknown.INVALID_KEY), false));
     } else if (term.lacksLeaders(tallies.values(), number, reporting)) {
       // The tally was made for a shorter ranking, and the plan for this one is on its way.

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.membership;
 
+import io.leeway.model.query.Term;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.query.Expression;
@@ -14,29 +15,36 @@ import org.jspecify.annotations.Nullable;
 public final class PinnedOutZones {
   private final Expression expression;
   private final BitSet numbers = new BitSet();
-  private @Nullable Map<String, Pins> foundIn;
+  private final ZonePins zonePins;
+  private @Nullable Pins[] foundIn = {};
 
-  public PinnedOutZones(Expression expression) {
+  public PinnedOutZones(Expression expression, ZonePins zonePins) {
+    this.zonePins = zonePins;
     this.expression = expression;
   }
 
   /** Returns the zones' numbers. The caller must not change the set. */
-  @SuppressWarnings("ReferenceEquality") // The catalog replaces the map whenever a pin changes.
+  @SuppressWarnings("ReferenceEquality") // Pins that have not changed are the same objects.
   public BitSet in(Catalog catalog) {
-    Map<String, Pins> pins = catalog.fleet().runs().pins();
+    @Nullable Pins[] pins = zonePins.in(catalog);
     if (pins != foundIn) {
+      numbers.clear(pins.length, Math.max(pins.length, foundIn.length));
+      for (int zone = 0; zone < pins.length; zone++) {
+        if (zone >= foundIn.length || pins[zone] != foundIn[zone]) {
+          numbers.set(zone, ruleOut(pins[zone]));
+        }
+      }
       foundIn = pins;
-      numbers.clear();
-      pins.forEach(
-          (name, ofZone) -> {
-            Zone zone = catalog.rosters().zoneNamed(name);
-            if (zone != null
-                && expression.terms().stream()
-                    .noneMatch(term -> ofZone.allowsMemberOf(term.selector()))) {
-              numbers.set(zone.number());
-            }
-          });
     }
     return numbers;
+  }
+
+  private boolean ruleOut(@Nullable Pins pins) {
+    for (Term term : expression.terms()) {
+      if (pins == null || pins.allowsMemberOf(term.selector())) {
+        return false;
+      }
+    }
+    return pins != null;
   }
 }

@@ -48,7 +48,7 @@ public final class LiveQuery {
     this.number = number;
     this.standing = standing;
     this.registry = registry;
-    this.pinnedOut = new PinnedOutZones(standing.query().expression());
+    this.pinnedOut = new PinnedOutZones(standing.query().expression(), registry.pins());
     this.grouping = registry.newGrouping(expression());
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.coordinator.membership.ZonePins;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -48,6 +49,7 @@ public final class TermRegistry {
   private final RosterScanner scanner;
   private long version;
   private long groupChanges;
+  private final ZonePins pins = new ZonePins();
   private boolean isShared;
 
   /** Those that are too slow to answer here, and keep their terms for the peers' sake. */
@@ -207,6 +209,10 @@ public final class TermRegistry {
 
   boolean isOnlySummarised(LiveQuery query) {
     return !onlySummarised.isEmpty() && onlySummarised.contains(query.standing().id());
+  }
+
+  ZonePins pins() {
+    return pins;
   }
 
   Grouping newGrouping(Expression expression) {
