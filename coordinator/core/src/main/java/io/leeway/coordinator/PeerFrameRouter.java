@@ -50,6 +50,7 @@ record PeerFrameRouter(
       peers.onHeartbeat(peer, heartbeat, wallClock.wallClockOnly());
       replica.onPeersHistory(heartbeat.history());
     } else if (frame instanceof Partial partial) {
+      sharing.subscribers().onPartial(peer, partial);
       // In another history the same roster version is another roster.
       boolean comparable = replica.sharesHistory(peers.historyOf(peer));
       rounds.onPartial(peer, comparable ? partial : partial.withdrawn(), now);

@@ -76,11 +76,10 @@ public final class Summaries {
   private Remarks[] remarks;
   private int size;
 
-  /** How it is to be written. If this is null, it spells all its keys. */
-  private SentKeys.@Nullable Spelling toWrite;
+  /** How it was read, or is to be written. If this is null, it spells all its keys. */
+  private SentKeys.@Nullable Spelling spelt;
 
-  /** How it was written, from when it has been read until its keys have been named. */
-  private SentKeys.@Nullable Spelling unnamed;
+  private boolean awaitsNames;
 
   public Summaries() {
     this(new KeyTable(), 0, 0);
@@ -127,7 +126,7 @@ public final class Summaries {
   }
 
   public void write(WireWriter out) {
-    SentKeys.Spelling spelling = toWrite == null ? new SentKeys().spell(values(), 0, size) : toWrite;
+    SentKeys.Spelling spelling = spelt == null ? new SentKeys().spell(values(), 0, size) : spelt;
     out.unsigned(spelling.known()).list(spelling.added(), Key::writeFrontCoded);
     out.unsigned(size).unsigned(values.cells());
     for (int row = 0; row < size; row++) {
@@ -145,7 +144,8 @@ public final class Summaries {
     for (int row = 0; row < rows; row++) {
       read.readRow(in, fromWire);
     }
-    read.unnamed = new SentKeys.Spelling(known, added, fromWire);
+    read.spelt = new SentKeys.Spelling(known, added, fromWire);
+ read.awaitsNames = true;
     if (known == 0) {
       read.nameKeys(read.values.keys());
     }
@@ -157,14 +157,14 @@ public final class Summaries {
    * leaves.
    */
   public KeyTable nameKeys(KeyTable told) {
-    if (unnamed != null) {
-      require(unnamed.known() == told.size() - 1, "some keys were never spelt");
-      unnamed.added().forEach(key -> require(told.size() == told.numberOf(key), "a key is spelt twice"));
+    if (awaitsNames && spelt != null) {
+      require(spelt.known() == told.size() - 1, "some keys were never spelt");
+      spelt.added().forEach(key -> require(told.size() == told.numberOf(key), "a key is spelt twice"));
       values.nameKeysBy(told);
       for (int row = 0; row < size; row++) {
         require(KeyedSummary.weightOf(values, row) <= KeyedSummary.MAX_WEIGHT, "a summary lists too much");
       }
-      unnamed = null;
+      awaitsNames = false;
     }
     return values.keys();
   }
@@ -179,7 +179,7 @@ public final class Summaries {
   }
 
   Rows values() {
-    require(unnamed == null, "some keys were never spelt");
+    require(!awaitsNames, "some keys were never spelt");
     return values;
   }
 
@@ -257,7 +257,7 @@ public final class Summaries {
   /** Returns a copy of some of the rows, which must be the next that one reader is sent. */
   Summaries forReader(IntPredicate wanted, SentKeys sent) {
     Summaries some = only(wanted);
-    some.toWrite = sent.spell(some.values, 0, some.size);
+    some.spelt = sent.spell(some.values, 0, some.size);
     return some;
   }
 
