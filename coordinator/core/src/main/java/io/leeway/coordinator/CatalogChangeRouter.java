@@ -26,7 +26,6 @@ import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Clock;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -93,13 +92,9 @@ record CatalogChangeRouter(
     pages.onReplaced();
     syncPlacement();
     // In the order in which they were put, since a server at its limit keeps the older expressions.
-    Stream<String> queries =
-        replica.catalog().queries().values().stream()
-            .sorted(Comparator.comparingLong(StandingQuery::revision))
-            .map(StandingQuery::id);
+    Stream<String> queries = replica.catalog().queryIdsByAge().stream();
     return Stream.concat(queries, replica.catalog().questions().keySet().stream())
-        .filter(id -> registry.query(id) == null)
-        .<Runnable>map(id -> () -> syncQuery(id))
+        .<Runnable>map(id -> () -> addIfNew(id))
         .iterator();
   }
 
@@ -108,6 +103,12 @@ record CatalogChangeRouter(
     Zone zone = replica.catalog().rosters().zoneNamed(name);
     if (zone != null && replica.catalog().knownRelays().of(name).isEmpty()) {
       rounds.zoneLists().forget(zone.number());
+    }
+  }
+
+  private void addIfNew(String id) {
+    if (registry.query(id) == null) {
+      syncQuery(id);
     }
   }
 
