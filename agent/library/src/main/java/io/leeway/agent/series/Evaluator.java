@@ -4,6 +4,8 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +60,7 @@ final class Evaluator {
   private final Graph graph;
   private final Lock lock = new ReentrantLock();
   private final List<Root> roots = new ArrayList<>();
+  private Block[] blocks = {};
   private volatile Request requested = new Request(List.of());
   private @Nullable Request adopted = requested;
   private LostTime lost;
@@ -107,13 +111,18 @@ final class Evaluator {
   }
 
   void add(Feed feed) {
-    change(() -> graph.add(feed));
+    change(
+        () -> {
+          wakeAll();
+          graph.add(feed);
+        });
   }
 
   /** Takes new labels of the server. Each expression is unknown until a feed is next read. */
   void relabel(Labels next) {
     change(
         () -> {
+          dropBlocks();
           server = next;
           graph.relabel(next);
           roots.forEach(root -> root.log().addUnknown(Unknown.NOT_EVALUATED));
@@ -125,8 +134,10 @@ final class Evaluator {
   void remove(Feed feed) {
     change(
         () -> {
+          wakeAll();
           graph.remove(feed);
           feed.onClose();
+          adoptRequest();
           evaluate(feed, leaf -> leaf.onFailure(feed));
         });
   }
@@ -136,8 +147,16 @@ final class Evaluator {
         () -> {
           if (!feed.isClosed()) {
             graph.beforeScrape(feed);
+            if (!feed.keepsItsMetricsIn(scrape)) {
+              wakeAll();
+              feed.noteMetricsOf(scrape);
+            }
             feed.onRead(scrape, context, clock.monotonicUs());
             keepRecordingsWithinMemory();
+            adoptRequest();
+            for (Block block : blocks) {
+              block.take(scrape, context);
+            }
             evaluate(feed, leaf -> leaf.take(feed, scrape, context));
           }
         });
@@ -145,7 +164,11 @@ final class Evaluator {
 
   List<byte[]> save() {
     List<byte[]> parts = new ArrayList<>();
-    change(() -> parts.addAll(graph.save()));
+    change(
+        () -> {
+          Arrays.stream(blocks).forEach(Block::settle);
+          parts.addAll(graph.save());
+        });
     return parts;
   }
 
@@ -154,6 +177,7 @@ final class Evaluator {
     List<Feed> earlier = WireReader.ofTrusted(parts.next()).list(in -> Feed.read(in, parts, this));
     change(
         () -> {
+          wakeAll();
           earlier.forEach(graph::add);
           earlier.forEach(graph::remove);
           long lastReadUs = earlier.stream().mapToLong(Feed::readAtUs).max().orElse(lost.fromUs());
@@ -177,7 +201,11 @@ final class Evaluator {
   void fail(Feed feed) {
     change(
         () -> {
-          feed.onFailure();
+          Arrays.stream(blocks).forEach(block -> block.onFailure(feed));
+          if (feed.onFailure()) {
+            wakeAll();
+          }
+          adoptRequest();
           evaluate(feed, leaf -> leaf.onFailure(feed));
         });
   }
@@ -187,6 +215,7 @@ final class Evaluator {
     lock.lock();
     try {
       if (isChanging) {
+        blocks = new Block[0];
         roots.clear();
         graph.keepOnly(List.of());
         feeds().forEach(Feed::forgetRecording);
@@ -201,16 +230,32 @@ final class Evaluator {
   }
 
   /**
-   * Tells each leaf of a change to a feed, and recomputes what depends on those that it affects.
+   * Tells the leaves of each block that is awake of a change to a feed, and recomputes what depends
+   * on those that it affects.
    */
   private void evaluate(Feed feed, Consumer<SelectorNode> change) {
-    adoptRequest();
     if (isIdNew && !lost.isOfNewServer() && lost.fromUs() == Long.MIN_VALUE) {
       lost = new LostTime(lost.fromUs(), lost.untilUs(), true);
     }
+    List<Block> awake = new ArrayList<>();
+    List<Root> due = new ArrayList<>();
+    for (Block block : blocks) {
+      if (block.isAwake()) {
+        awake.add(block);
+        due.addAll(block.roots());
+      }
+    }
+    if (!due.isEmpty()) {
+      due.sort(Comparator.comparingInt(root -> root.rank));
+      evaluate(due, feed, change);
+      awake.forEach(block -> block.tryToCompile(lost, clock));
+    }
+  }
+
+  private void evaluate(List<Root> due, Feed feed, Consumer<SelectorNode> change) {
     budget.beginEvaluation(feed.isOfGauges());
     long nowUs = clock.monotonicUs();
-    for (Root root : roots) {
+    for (Root root : due) {
       root.resumeIfDue(graph, nowUs, feed.isOfGauges());
       budget.beginTurn(root.hasHadAValue(), nowUs);
       try {
@@ -224,7 +269,7 @@ final class Evaluator {
         suspend(root, Unknown.TOO_MUCH_WORK, nowUs + waitUs, budget.isCutToAllowance());
       }
     }
-    for (Root root : roots) {
+    for (Root root : due) {
       for (Node node : root.nodes()) {
         node.endEvaluation();
       }
@@ -255,10 +300,13 @@ final class Evaluator {
   private void keepWithinMemory(long nowUs) {
     cells = Node.cellsOf(graph.nodes());
     while (cells > SeriesLimits.CELLS) {
+      List<Root> sharing = roots.stream().filter(Root::hasSeries).toList();
+      ToLongFunction<Root> cellsOf = root -> Node.cellsOf(List.of(root.nodes()));
+      long most = roots.stream().mapToLong(cellsOf).max().orElseThrow();
+      long share = Math.min(most - 1, SeriesLimits.CELLS / Math.max(1, sharing.size()));
       Root newest =
           roots.stream()
-              .filter(
-                  root -> Node.cellsOf(List.of(root.nodes())) > SeriesLimits.CELLS / roots.size())
+              .filter(root -> cellsOf.applyAsLong(root) > share)
               .reduce((older, newer) -> newer)
               .orElseThrow();
       suspend(newest, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
@@ -279,8 +327,12 @@ final class Evaluator {
   }
 
   private void suspend(Root root, Unknown reason, long untilUs, boolean orUntilInput) {
+    Block block =
+        Arrays.stream(blocks).filter(it -> it.roots().contains(root)).findAny().orElseThrow();
+    block.wake();
     root.suspend(reason, untilUs, orUntilInput);
     graph.keepOnly(roots);
+    graph.offerLoans(block);
   }
 
   private void adoptRequest() {
@@ -288,6 +340,7 @@ final class Evaluator {
     if (request == adopted) {
       return;
     }
+    boolean hasUnusedNodes = adopted == null;
     adopted = request;
     Set<ResultLog> running = roots.stream().map(Root::log).collect(Collectors.toSet());
     Set<ResultLog> wanted = new HashSet<>();
@@ -298,7 +351,23 @@ final class Evaluator {
                 demand.expression(), graph.nodesOf(demand.expression()), server, demand.log()));
       }
     }
-    roots.removeIf(root -> !wanted.contains(root.log()));
-    graph.keepOnly(roots);
+    hasUnusedNodes |= roots.removeIf(root -> !wanted.contains(root.log()));
+    for (int rank = 0; rank < roots.size(); rank++) {
+      roots.get(rank).rank = rank;
+    }
+    blocks = Block.divide(roots, blocks);
+    if (hasUnusedNodes) {
+      graph.keepOnly(roots);
+    }
+    Arrays.stream(blocks).filter(Block::isAwake).forEach(graph::offerLoans);
+  }
+
+  private void wakeAll() {
+    Arrays.stream(blocks).forEach(Block::wake);
+  }
+
+  private void dropBlocks() {
+    wakeAll();
+    blocks = new Block[0];
   }
 }
