@@ -1,16 +1,14 @@
 package io.leeway.model.keyed;
 
-import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import it.unimi.dsi.fastutil.doubles.DoubleList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +98,12 @@ public final class Distribution {
     for (int cell = 0; cell < counts.size(); cell++) {
       Range bin = Bins.rangeOf(counts.key(cell));
       Key key = bin.hi() < kept.lo() ? below : bin.lo() > kept.hi() ? above : counts.key(cell);
-      rows.add(rows.keys().numberOf(key), counts.lo(cell), counts.hi(cell), counts.surely(cell), counts.possibly(cell));
+      rows.add(
+          rows.keys().numberOf(key),
+          counts.lo(cell),
+          counts.hi(cell),
+          counts.surely(cell),
+          counts.possibly(cell));
     }
     int rest = counts.rest();
     rows.close(0, counts.lo(rest), counts.hi(rest), counts.possibly(rest));
@@ -159,7 +162,11 @@ public final class Distribution {
    * kind of count, and those beyond it another. The test must pass at the highest edge.
    */
   private static double firstEdge(
-      DoubleArrayList edges, LongArrayList ifBelow, LongArrayList ifAbove, long allIfAbove, RankTest test) {
+      DoubleArrayList edges,
+      LongArrayList ifBelow,
+      LongArrayList ifAbove,
+      long allIfAbove,
+      RankTest test) {
     int[] bins = new int[edges.size()];
     Arrays.setAll(bins, bin -> bin);
     double first = Double.NaN;

@@ -1,11 +1,11 @@
 package io.leeway.model.keyed;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
@@ -120,7 +120,9 @@ final class Totals {
     fold(slotOf(key), partLo, partHi, partSurely, partPossibly);
   }
 
-  /** Adds a row with its rest. Nothing may be read until it has been {@linkplain #settle settled}. */
+  /**
+   * Adds a row with its rest. Nothing may be read until it has been {@linkplain #settle settled}.
+   */
   void addRow(Rows rows, int row) {
     int rest = rows.rest(row);
     boolean isPutOff = rest != Rows.ABSENT && combination == Combination.SUM && rows.lo(rest) == 0;

@@ -1,15 +1,15 @@
 package io.leeway.model.keyed;
 
 import static java.util.Objects.requireNonNull;
-import io.leeway.protocol.keyed.KeyedValue;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
-import java.math.BigDecimal;
-import java.util.Random;
-import io.leeway.protocol.keyed.Key;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 
 /** Each shortcut gives what the long way gives. The values are whole, so every sum is exact. */
 class ShortcutsTest {
@@ -52,11 +52,19 @@ class ShortcutsTest {
       if (random.nextInt(3) == 0) {
         int lo = random.nextInt(-5, 20);
         int possibly = random.nextInt(3);
-        listed.add(possibly == 0 ? KeyedValue.absent(Key.of("k" + key)) :
-            new KeyedValue(Key.of("k" + key), lo, lo + random.nextInt(4), random.nextInt(possibly + 1), possibly));
+        listed.add(
+            possibly == 0
+                ? KeyedValue.absent(Key.of("k" + key))
+                : new KeyedValue(
+                    Key.of("k" + key),
+                    lo,
+                    lo + random.nextInt(4),
+                    random.nextInt(possibly + 1),
+                    possibly));
       }
     }
     int restLo = random.nextInt(4) == 0 ? random.nextInt(-2, 3) : 0;
-    return new KeyedSummary(listed, new KeyedValue(Key.NONE, restLo, restLo + random.nextInt(5), 0, random.nextInt(4)));
+    return new KeyedSummary(
+        listed, new KeyedValue(Key.NONE, restLo, restLo + random.nextInt(5), 0, random.nextInt(4)));
   }
 }

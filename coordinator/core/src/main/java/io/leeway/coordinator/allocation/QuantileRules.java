@@ -42,8 +42,7 @@ final class QuantileRules {
     }
     double allowed = term.allowance().widthOf(KeyedValue.of(Key.NONE, recent.lo(), recent.hi()));
     double margin = MARGIN * recent.width() + allowed / 2;
-    Range needed =
-        QuantileWindows.neededFor(recent, latest);
+    Range needed = QuantileWindows.neededFor(recent, latest);
     Range window = widened(needed, margin);
     Listing listing =
         Listing.ofBins(

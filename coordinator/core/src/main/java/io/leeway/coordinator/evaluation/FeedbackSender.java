@@ -1,8 +1,5 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.model.keyed.Distribution;
-import io.leeway.coordinator.terms.QuantileWindows;
-import io.leeway.protocol.number.Range;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.PartialMerger;
@@ -12,9 +9,12 @@ import io.leeway.coordinator.frame.Feedback.Pass;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.QuantileWindows;
 import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Distribution;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.SharingTimes;
 import io.leeway.protocol.time.Timetable;
@@ -143,7 +143,9 @@ final class FeedbackSender {
   private static TermSummary essentialsOf(LiveTerm term, TermResult result) {
     TermSummary summary = result.summary();
     Range reported = result.reportedValue();
-    if (term.combination() != Combination.DISTRIBUTION || reported == null || summary.values().size() <= FEW_BINS) {
+    if (term.combination() != Combination.DISTRIBUTION
+        || reported == null
+        || summary.values().size() <= FEW_BINS) {
       return term.trim(summary);
     }
     Range needed = QuantileWindows.neededFor(reported, result);

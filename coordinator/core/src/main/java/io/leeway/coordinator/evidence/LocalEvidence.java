@@ -324,7 +324,8 @@ public final class LocalEvidence {
     }
     summariser.begin(term.combination());
     if (!isFolded(term) || !requireNonNull(parts).addTotal(term.number, summariser)) {
-      forEachPart(term, (zone, number, members) -> add(term, zone, number, members), summariser::addAbsent);
+      forEachPart(
+          term, (zone, number, members) -> add(term, zone, number, members), summariser::addAbsent);
     }
     if (isOverLimit()) {
       giveUp(term, Reason.OVER_LIMIT, into);
@@ -352,7 +353,9 @@ public final class LocalEvidence {
   /** Shows each of a term's tallies, and its members in the heard zones that are in no tally. */
   private void forEachPart(ResolvedTerm term, PartReader reader, Consumer<List<Absence>> others) {
     if (parts == null || !isFolded(term)) {
-      term.resolveMembers(roster).slicesIn(heardZones).forEach(slice -> search(term, slice, reader, others));
+      term.resolveMembers(roster)
+          .slicesIn(heardZones)
+          .forEach(slice -> search(term, slice, reader, others));
       return;
     }
     for (int part = parts.first(term.number); part != TermParts.END; part = parts.next(part)) {
@@ -369,13 +372,15 @@ public final class LocalEvidence {
     }
   }
 
-  private void search(ResolvedTerm term, Slice slice, PartReader reader, Consumer<List<Absence>> others) {
+  private void search(
+      ResolvedTerm term, Slice slice, PartReader reader, Consumer<List<Absence>> others) {
     ZoneEvidence zone = heard(slice.zone().number());
     Positions sources = zone.zone().unchangedOf(slice);
     if (sources.size() < slice.positions().size()) {
       // Between beats, the relay may have checked the agents against the next roster.
       Positions changed = slice.positions().without(sources);
-      others.accept(List.of(new Absence(slice.zone().number(), changed, Reason.SOURCE_SILENT, false)));
+      others.accept(
+          List.of(new Absence(slice.zone().number(), changed, Reason.SOURCE_SILENT, false)));
     }
     Subject subject = term.subjectOf(zone.zone(), sources);
     int number = zone.numberOf(subject);

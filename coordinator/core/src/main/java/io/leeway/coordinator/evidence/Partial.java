@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import java.util.stream.IntStream;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.membership.UndescribedRuns;
@@ -9,6 +8,7 @@ import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /**
  * One coordinator's part of the answers for an instant.

@@ -1,9 +1,9 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.protocol.keyed.Key;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.wire.WireWriter;

@@ -287,13 +287,18 @@ public class ResolvedTerm {
     if (hasOneCell && !speaksOfSeries && values.size(number) == 1) {
       return values.key(values.start(number)) == KeyTable.NONE;
     }
-    if (speaksOfSeries && (term.gaugeLabels() == null || requireNonNull(tallies.subject(number)).variants().isEmpty())) {
+    if (speaksOfSeries
+        && (term.gaugeLabels() == null
+            || requireNonNull(tallies.subject(number)).variants().isEmpty())) {
       return false;
     }
     if (combination == Combination.DISTRIBUTION) {
-      return !isOfGauge || Distribution.fewestValues(values, number) <= (long) members + tallies.extraSeries(number);
+      return !isOfGauge
+          || Distribution.fewestValues(values, number)
+              <= (long) members + tallies.extraSeries(number);
     }
-    return keys.accepts(values, number, question, zone, requireNonNull(tallies.subject(number)).sources());
+    return keys.accepts(
+        values, number, question, zone, requireNonNull(tallies.subject(number)).sources());
   }
 
   private boolean speaksOfSeriesForGauge(Tallies tallies, int number) {

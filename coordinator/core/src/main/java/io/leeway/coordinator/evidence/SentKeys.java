@@ -1,13 +1,13 @@
 package io.leeway.coordinator.evidence;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntUnaryOperator;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
-import io.leeway.protocol.keyed.Rows;
-import io.leeway.protocol.keyed.Key;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that one reader of summaries has been told, so that none is spelt twice. The reader

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import org.jspecify.annotations.Nullable;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.coordinator.answer.Absence;
@@ -13,12 +12,12 @@ import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Many terms' summaries, as the rows of a table. Each row has what a {@link TermSummary} has, its
@@ -145,7 +144,7 @@ public final class Summaries {
       read.readRow(in, fromWire);
     }
     read.spelt = new SentKeys.Spelling(known, added, fromWire);
- read.awaitsNames = true;
+    read.awaitsNames = true;
     if (known == 0) {
       read.nameKeys(read.values.keys());
     }
@@ -153,16 +152,20 @@ public final class Summaries {
   }
 
   /**
-   * Takes the table that the last message of the same sender has left, and returns the one that this
-   * leaves.
+   * Takes the table that the last message of the same sender has left, and returns the one that
+   * this leaves.
    */
   public KeyTable nameKeys(KeyTable told) {
     if (awaitsNames && spelt != null) {
       require(spelt.known() == told.size() - 1, "some keys were never spelt");
-      spelt.added().forEach(key -> require(told.size() == told.numberOf(key), "a key is spelt twice"));
+      spelt
+          .added()
+          .forEach(key -> require(told.size() == told.numberOf(key), "a key is spelt twice"));
       values.nameKeysBy(told);
       for (int row = 0; row < size; row++) {
-        require(KeyedSummary.weightOf(values, row) <= KeyedSummary.MAX_WEIGHT, "a summary lists too much");
+        require(
+            KeyedSummary.weightOf(values, row) <= KeyedSummary.MAX_WEIGHT,
+            "a summary lists too much");
       }
       awaitsNames = false;
     }

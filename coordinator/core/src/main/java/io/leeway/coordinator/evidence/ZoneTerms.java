@@ -92,7 +92,8 @@ final class ZoneTerms {
     int kept = 0;
     for (int entry = 0; entry < size; entry++) {
       int number = termNumbers[entry];
-      if (!changed.get(number) && (removals == index.removals() || index.withNumber(number) == terms[entry])) {
+      if (!changed.get(number)
+          && (removals == index.removals() || index.withNumber(number) == terms[entry])) {
         terms[kept] = terms[entry];
         subjects[kept] = subjects[entry];
         termNumbers[kept] = number;

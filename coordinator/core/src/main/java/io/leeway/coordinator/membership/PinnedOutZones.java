@@ -1,12 +1,10 @@
 package io.leeway.coordinator.membership;
 
-import io.leeway.model.query.Term;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.query.Expression;
-import io.leeway.model.roster.Zone;
+import io.leeway.model.query.Term;
 import java.util.BitSet;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

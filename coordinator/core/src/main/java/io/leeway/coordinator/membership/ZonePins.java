@@ -1,13 +1,13 @@
 package io.leeway.coordinator.membership;
 
-import java.util.Map;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.roster.Zone;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog's pins by the numbers of their zones, which all queries share. */
 public final class ZonePins {

@@ -161,12 +161,16 @@ public final class AnsweredQueries {
         unreviewed.or(registry.numbers());
       }
       BitSet homesBefore = homes.numbers();
-      reviewDue |= placementChanged || homesRegistryVersion != registry.version() || !times.get().hasTimeForFeedback();
+      reviewDue |=
+          placementChanged
+              || homesRegistryVersion != registry.version()
+              || !times.get().hasTimeForFeedback();
       placementChanged = false;
       homesRegistryVersion = registry.version();
       homesRosterVersion = roster.version();
       unreviewed.or(homes.update(roster, placement));
-      reviewDue |= !homes.numbers().equals(homesBefore) || subscribedVersion != registry.groupChanges();
+      reviewDue |=
+          !homes.numbers().equals(homesBefore) || subscribedVersion != registry.groupChanges();
     }
     boolean wantsAll = isSmall || interest.includesAll(nowUs);
     if (!reviewDue && requested.isEmpty() && wantsAll == areAll()) {

@@ -1,11 +1,11 @@
 package io.leeway.coordinator.share;
 
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.coordinator.evidence.SentKeys;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.SentKeys;
 import io.leeway.coordinator.frame.Subscription;
 import io.leeway.link.Frame;
+import io.leeway.protocol.keyed.KeyTable;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
@@ -46,8 +46,8 @@ public final class Subscribers {
       missed = published.apply(term -> !before.contains(term));
     } else if (before != null && !subscription.added().isEmpty()) {
       LongSet added = new LongOpenHashSet(subscription.added());
- added.removeIf(before::contains);
- missed = published.apply(added::contains);
+      added.removeIf(before::contains);
+      missed = published.apply(added::contains);
     }
     changesOfSharers += subscription.kind() == Subscription.Kind.CHANGE ? 0 : 1;
     switch (subscription.kind()) {
@@ -61,7 +61,8 @@ public final class Subscribers {
       }
     }
     missed.forEach(partial -> sendUnlessEmpty(peer, partial.asAmendment()));
-    List.of(termsByPeer, sentByPeer, toldByPeer).forEach(byPeer -> byPeer.keySet().retainAll(peers.ids()));
+    List.of(termsByPeer, sentByPeer, toldByPeer)
+        .forEach(byPeer -> byPeer.keySet().retainAll(peers.ids()));
   }
 
   /** For a partial with news of its zones, which every peer needs. */
@@ -87,7 +88,8 @@ public final class Subscribers {
   }
 
   private Partial select(String peer, Partial partial) {
-    return partial.forPeer(wantedBy(peer), sentByPeer.computeIfAbsent(peer, first -> new SentKeys()));
+    return partial.forPeer(
+        wantedBy(peer), sentByPeer.computeIfAbsent(peer, first -> new SentKeys()));
   }
 
   private LongPredicate wantedBy(String peer) {

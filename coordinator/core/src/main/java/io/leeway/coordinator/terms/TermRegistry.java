@@ -1,12 +1,12 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.coordinator.membership.ZonePins;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.evidence.TermIndex;
+import io.leeway.coordinator.membership.ZonePins;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;

@@ -1,24 +1,24 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.protocol.keyed.KeyedValue;
-import java.util.stream.Stream;
-import io.leeway.model.keyed.Combination;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.coordinator.answer.TermSummary;
-import java.nio.ByteBuffer;
-import io.leeway.protocol.keyed.KeyTable;
-import java.nio.charset.StandardCharsets;
-import java.util.BitSet;
-import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.protocol.wire.WireReader;
-import org.junit.jupiter.api.Test;
-import io.leeway.protocol.wire.MalformedMessageException;
-import io.leeway.coordinator.Fixtures;
-import io.leeway.protocol.wire.WireWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.coordinator.Fixtures;
+import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** A partial leaves out the keys and the zones that earlier ones have told. */
 class PartialsOnALinkTest {
@@ -34,7 +34,9 @@ class PartialsOnALinkTest {
 
     assertThat(read(first)).containsExactly("/basket", "/search");
     assertThat(read(second)).containsExactly("/login", "/basket");
-    assertThat(new String(second, StandardCharsets.ISO_8859_1)).contains("login").doesNotContain("basket");
+    assertThat(new String(second, StandardCharsets.ISO_8859_1))
+        .contains("login")
+        .doesNotContain("basket");
   }
 
   @Test
@@ -76,7 +78,8 @@ class PartialsOnALinkTest {
 
   private Summaries summaries(String... paths) {
     KeyedSummary values =
-        new KeyedSummary(Stream.of(paths).map(path -> KeyedValue.of(Key.of(path), 1, 1)).toList(), null);
+        new KeyedSummary(
+            Stream.of(paths).map(path -> KeyedValue.of(Key.of(path), 1, 1)).toList(), null);
     return new Summaries(ofSender, 0, 0)
         .add(term.key(), new TermSummary(1, Combination.SUM, values, Double.NaN, true, List.of()));
   }
