@@ -2,14 +2,13 @@ package io.leeway.model.keyed;
 
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import it.unimi.dsi.fastutil.doubles.DoubleList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +38,10 @@ public final class Distribution {
   private record Share(BigDecimal exactly, double roughly) {}
 
   /* For each bin: its edges, and how many values it surely and possibly has. */
-  private final DoubleList lows;
-  private final DoubleList highs;
-  private final LongList sure;
-  private final LongList possible;
+  private final DoubleArrayList lows;
+  private final DoubleArrayList highs;
+  private final LongArrayList sure;
+  private final LongArrayList possible;
 
   private long allSure;
   private long allPossible;
@@ -85,6 +84,33 @@ public final class Distribution {
     Range window = listing.window();
     return values <= MOST_BINS
         || (!window.isOpen() && listing.bits() <= bitsFor(window, 0, values));
+  }
+
+  /** Returns the same counts, with one bin for all that are below a range and one for all above. */
+  public static KeyedSummary coarsenedOutside(Range kept, KeyedSummary counts) {
+    Range all = kept;
+    for (int cell = 0; cell < counts.size(); cell++) {
+      all = all.hull(Bins.rangeOf(counts.key(cell)));
+    }
+    Key below = Key.NONE.withEdges(all.lo(), kept.lo());
+    Key above = Key.NONE.withEdges(kept.hi(), all.hi());
+    Rows rows = new Rows(new KeyTable(), 1, counts.size() + 1);
+    for (int cell = 0; cell < counts.size(); cell++) {
+      Range bin = Bins.rangeOf(counts.key(cell));
+      Key key = bin.hi() < kept.lo() ? below : bin.lo() > kept.hi() ? above : counts.key(cell);
+      rows.add(
+          rows.keys().numberOf(key),
+          counts.lo(cell),
+          counts.hi(cell),
+          counts.surely(cell),
+          counts.possibly(cell));
+    }
+    int rest = counts.rest();
+    rows.close(0, counts.lo(rest), counts.hi(rest), counts.possibly(rest));
+    Combiner combiner = new Combiner();
+    combiner.begin(rows.keys(), Combination.DISTRIBUTION, Listing.ALL);
+    combiner.add(rows, 0);
+    return combiner.uncut();
   }
 
   /** Adds some values, of which so many certainly exist and so many may. */
@@ -136,7 +162,11 @@ public final class Distribution {
    * kind of count, and those beyond it another. The test must pass at the highest edge.
    */
   private static double firstEdge(
-      DoubleList edges, LongList ifBelow, LongList ifAbove, long allIfAbove, RankTest test) {
+      DoubleArrayList edges,
+      LongArrayList ifBelow,
+      LongArrayList ifAbove,
+      long allIfAbove,
+      RankTest test) {
     int[] bins = new int[edges.size()];
     Arrays.setAll(bins, bin -> bin);
     double first = Double.NaN;
