@@ -228,7 +228,7 @@ class PlacementTest {
               : new Adopt(by, owners().get(zone), zone);
       Placement afresh = Placement.read(WireReader.ofTrusted(bytesOf(catalog.placement())));
 
-      afresh.apply(command, zones(), new Catalog.Effect(0, nowUs, 0), nowUs);
+      afresh.apply(command, zones(), new RosterHistory.Effect(0, nowUs, 0), nowUs);
       apply(command);
 
       assertThat(bytesOf(catalog.placement())).isEqualTo(bytesOf(afresh));
