@@ -22,3 +22,7 @@ A digest now lists every run that was heard before the relay knew that the insta
 
 Seeds 3100516 with `--large` at `0ebf0a57`, and 3101052 with `--series` at `12ef2693`, failed `WhoCounts` alike. A coordinator that had just started had no link to the peer that heard a zone, and left out a server that was joining there. The second answer was bounded.
 We first took the check to be wrong, since no relay of that zone was reachable from there. But the coordinator's other peers knew of the server. They now hand on the lists in force when they greet a peer, and an owner does so for a zone that has no relay.
+
+Seeds 2100128 with `--series` at `f152507e`, and 2300030 with freezes at `f40e6863`, failed `LivingWithMissing` with true answers, and the check was wrong. An agent with a declared clock reported values from 13 and 33 ms after the instant, where the check allowed 10.
+The first had slept for 21 ms, and so allowed for either time. The second had been told a wrong time by a relay that lagged, which refuted its clock for good. The guarantees state both.
+The check now allows the doubt of round trips to an agent whose host or relay has stood still. That one pause of a relay costs its agents their declared clocks until they restart is a real loss of sharpness, and is not mended.

@@ -2,6 +2,7 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.link.evidence.Digest;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -76,6 +77,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final RunReporter runReporter;
   private final StandbyCheck standbyCheck;
   private final StallWatch stalls;
+  private final TrafficCeiling ceiling;
 
   /** The latest one. Agents are still served by it while the link is down. */
   private @Nullable Assignment assignment;
@@ -101,6 +103,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.provable = new ProvableTime(clock, time, uplink);
     this.collectors = new ReportCollectors(clock, provable::begun, uplink::roundTripUs, port);
     this.standbyCheck = new StandbyCheck(port);
+    this.ceiling = new TrafficCeiling(clock.monotonicUs());
     this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
     this.runs = new HeardRuns(sourceTable::describes, clock.monotonicUs());
@@ -194,12 +197,15 @@ public final class Relay implements StateMachine, Link.Listener {
             : standbyCheck.hearing(nowUs));
     nextUs = Math.min(nextUs, uplink.poll(now, nowUs));
     if (now != null && assignment != null && assignment.active()) {
-      nextUs = Math.min(nextUs, collectors.poll(now, provable::send));
+      nextUs = Math.min(nextUs, collectors.poll(now, this::sendDigest));
       nextUs = Math.min(nextUs, provable.poll(nowUs));
     }
     failingInputs.poll(nowUs, uplink::send);
-    if (moves != null) {
-      nextUs = Math.min(nextUs, moves.poll(nowUs, uplink::send));
+    if (moves != null && session != null) {
+      int groups = session.checker().layout().groups();
+      ceiling.advance(session.roster().size(), groups, session.assignment().timetable().beatUs(), nowUs);
+      moves.setHeldBack(!ceiling.allowsMoves());
+      nextUs = Math.min(nextUs, moves.poll(nowUs, this::sendMoves));
     }
     if (assignment != null && assignedOnThisLink) {
       nextUs = Math.min(nextUs, sourceTable.poll(assignment.timetable(), nowUs, uplink::send));
@@ -266,6 +272,19 @@ public final class Relay implements StateMachine, Link.Listener {
   /** Hangs up on every coordinator. The relay must not be used afterwards. */
   public void closeLinks() {
     uplink.closeLinks();
+  }
+
+  /** Instants between beats have budgets of their own. */
+  private void sendDigest(Digest digest) {
+    if (requireNonNull(assignment).timetable().isBeat(digest.instantUs())) {
+      ceiling.onSent(digest.reports());
+    }
+    provable.send(digest);
+  }
+
+  private void sendMoves(Frame news) {
+    ceiling.onSent(news.reports());
+    uplink.send(news);
   }
 
   private static Member memberOf(Hello hello, long salt) {
@@ -528,7 +547,9 @@ public final class Relay implements StateMachine, Link.Listener {
       if (probe.requests().isEmpty()) {
         provable.onUnproved();
       }
-      collectors.onProbe(probe, provable::send);
+      if (probe.requests().isEmpty() || ceiling.allowsProbes()) {
+        collectors.onProbe(probe, this::sendDigest);
+      }
     } else if (frame instanceof Recall asked) {
       uplink.send(current.checker().recall(asked));
     } else if (frame instanceof GaugeRequest request) {

@@ -66,6 +66,8 @@ public final class TrackedZone {
   private final MoveLimiter limiter = new MoveLimiter(0);
   private TokenBucket allowance = new TokenBucket(0, 0, 0);
   private final TokenBucket batches;
+  private final TokenBucket alarmsWhileHeld;
+  private boolean isHeldBack;
   private Assignment assignment;
   private List<TrackedSource> sources = List.of();
   private double noiseMultiple;
@@ -81,6 +83,7 @@ public final class TrackedZone {
 
   /** Takes the assignment's sources, by position. */
   public TrackedZone(Assignment assignment, List<TrackedSource> sources, long nowUs) {
+    this.alarmsWhileHeld = new TokenBucket(1, 1, nowUs);
     this.batches = new TokenBucket(BATCHES_AT_ONCE, BATCHES_PER_SECOND, nowUs);
     this.assignment = assignment;
 
@@ -108,6 +111,11 @@ public final class TrackedZone {
     for (int metric = 0; metric < commonMoves.size(); metric++) {
       commonMoves.get(metric).sampleFrom(values(metric, occupied.stream()));
     }
+  }
+
+  /** Sets whether to pass on nothing but one alarm a second. */
+  public void setHeldBack(boolean isOverCeiling) {
+    isHeldBack = isOverCeiling;
   }
 
   public boolean isPlanned() {
@@ -176,7 +184,7 @@ public final class TrackedZone {
     if (value != null && Double.isFinite(move.value())) {
       CommonMove commonMove = commonMoves.get(value.metric());
       value.onMove(move, now.time().latestUs(), commonMove.factor());
-      if (move.isAlarm()) {
+      if (move.isAlarm() && (!isHeldBack || alarmsWhileHeld.tryTake(now.monotonicUs()))) {
         ofSources.add(value.passOn(move, beatUs));
       }
       passOn(commonMove);
@@ -275,7 +283,7 @@ public final class TrackedZone {
   }
 
   private void passOn(CommonMove commonMove) {
-    Moves.OfZone move = commonMove.takeMove(beatUs);
+    Moves.OfZone move = isHeldBack ? null : commonMove.takeMove(beatUs);
     if (move != null) {
       ofZone.add(move);
     }
@@ -287,7 +295,7 @@ public final class TrackedZone {
     while (!unchecked.isEmpty()) {
       TrackedValue value = unchecked.remove().nextToPassOn(beatUs, noiseMultiple);
       if (value != null) {
-        if (!allowance.tryTake(nowUs)) {
+        if (isHeldBack || !allowance.tryTake(nowUs)) {
           return;
         }
         ofSources.add(value.passOn(beatUs));

@@ -12,6 +12,7 @@ public final class HostClock implements Clock {
   private long monotonicDriftPpm;
   private long wallOffsetUs;
   private long wallDriftPpm;
+  private boolean wasHalted;
 
   HostClock(Timeline timeline, long monotonicAtBirthUs) {
     this.timeline = timeline;
@@ -41,8 +42,14 @@ public final class HostClock implements Clock {
 
   /** The host sleeps. Returns what wakes it, with its monotonic clock where it was left. */
   public Runnable halt() {
+    wasHalted = true;
     long haltedAtUs = monotonicUs();
     return () -> restartMonotonicAt(haltedAtUs);
+  }
+
+  /** Returns whether the host has ever slept or been frozen. */
+  public boolean wasHalted() {
+    return wasHalted;
   }
 
   /**
