@@ -14,6 +14,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +61,10 @@ final class UdpSocket {
     return hasLargeBuffer;
   }
 
+  LongSupplier kernelStamps() {
+    return KernelStamps.of(channel);
+  }
+
   int port() {
     return channel.socket().getLocalPort();
   }
@@ -97,15 +102,18 @@ final class UdpSocket {
     }
   }
 
-  /** Delivers up to so many of the datagrams that have arrived. */
-  void read(int most) {
+  /**
+   * Delivers up to so many of the datagrams that have arrived, and returns whether those were all.
+   */
+  boolean read(int most) {
     try {
       for (int left = most; left > 0 && channel.isOpen(); left--) {
         if (!(channel.receive(received.clear()) instanceof InetSocketAddress from)) {
-          return;
+          return true;
         }
         receiver.accept(from, received.flip());
       }
+      return false;
     } catch (IOException e) {
       throw new UncheckedIOException("the socket on UDP port " + port() + " has failed", e);
     }
