@@ -99,6 +99,7 @@ These explain today's design.
 | [spread](spread.md) | The operator can spread a fleet's reports over up to 350 ms. |
 | [time-is-proved](time-is-proved.md) | A digest counts only once a frame's arrival proves that its readings began before the instant. |
 | [covers-and-clocks](covers-and-clocks.md) | A report says how much lag it covers, and one relay's chronyd serves its site unasked. |
+| [traffic-ceiling](traffic-ceiling.md) | A zone that sends as much as it would with no filters gives up its moves, and then its probes. |
 
 ## Failover
 

@@ -26,7 +26,8 @@ The unused part of the 15 ms used to be a margin too. In its place an owner asks
 
 A replay of `planet` (6,000 sources, seed 11) had reports of 2.29, with the flat data path too. The 2.12 and 2.56 from before and after the proof of time are of another seed.
 
-An agent that believes its own wall clock still covers 15 ms, since its lag can hide in the drift since its last round trip. Readings of series also do, and claim no more.
+An agent that believed its own wall clock at first still covered 15 ms, since its lag could hide in the drift since its last round trip. It now dates a report by the wall clock and that round trip's lead over it, and covers as little as any other.
+A replay of `kestrel` with 14,000 sources then needed no retries: sources sent 11.31 against 11.51, and reports were 1.42 against 1.51. Readings of series cover 15 ms, and claim no more.
 
 ## Two wrong answers on the way
 
@@ -48,6 +49,4 @@ That would have given up, by default, what the proof of time had won. So a measu
 
 A zone's owner makes a standby active, once, if only that one has a clock. **An agent's clock does not serve its site,** since one server could then misplace all the others' readings.
 
-## A ceiling on traffic: not built
-
-A zone sends at most one report a beat for each of its groups, and probes beside them. With series a zone has about 0.75 groups for each source, so a ceiling under 10% would have to withhold groups that have left their filters, and their answers would be unusable.
+[The ceiling on traffic](traffic-ceiling.md) came later.

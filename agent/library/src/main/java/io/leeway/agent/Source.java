@@ -439,7 +439,7 @@ public final class Source implements StateMachine {
   private void report(TimeFix now, long instantUs, boolean wantsTime) {
     TimeFix then = time.forInstant(instantUs, now);
     boolean isRedated = time.isConfirmedSince(instantUs, now);
-    long coverUs = isRedated ? ClockTimes.UNSEEN_LAG_US : coverUs();
+    long coverUs = isRedated ? ClockTimes.UNSEEN_LAG_US : cover.lengthUs();
     long beforeUs = time.beforeInstantUs(instantUs, now);
     long fromUs = beforeUs - coverUs;
     // If the host has slept or stood still since the instant, that was at a later reading than it
@@ -493,15 +493,10 @@ public final class Source implements StateMachine {
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
   }
 
-  /** A lag of a believed wall clock can hide in the drift since the last round trip. */
-  private long coverUs() {
-    return time.believesWall() ? ClockTimes.UNSEEN_LAG_US : cover.lengthUs();
-  }
-
   /** The filters are polled first, so that a spike which has just happened is in this report. */
   private void recentreFilters(TimeFix now) {
     pollFilters(now);
-    long fromUs = time.beforeInstantUs(lastBeatUs, now) - coverUs();
+    long fromUs = time.beforeInstantUs(lastBeatUs, now) - cover.lengthUs();
     long untilUs = now.monotonicAfter(lastBeatUs);
     filters.forEach(filter -> filter.onBeat(fromUs, untilUs, now.monotonicUs()));
   }

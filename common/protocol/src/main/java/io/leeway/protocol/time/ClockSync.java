@@ -69,6 +69,9 @@ public final class ClockSync {
   /** How far the latest time has been raised as a precaution since the last round trip. */
   private long raisedUs;
 
+  /** How far the latest round trip put the time after the wall clock's earliest. */
+  private long echoLeadUs;
+
   private long latestAskedAtUs;
   private boolean doubted;
   private boolean wallRefuted;
@@ -215,7 +218,7 @@ public final class ClockSync {
   }
 
   private void onEcho(Echo echo, boolean isOfRelay) {
-    readWall();
+    TimeFix own = readWall();
     long nowUs = clock.monotonicUs();
     if (echo.askedAtUs() < awakeSinceUs || echo.askedAtUs() > nowUs || !isPlausible(echo.time())) {
       return;
@@ -225,6 +228,7 @@ public final class ClockSync {
     knownSinceUs = measured == null ? nowUs : knownSinceUs;
     latestEcho = new TimeFix(nowUs, fresh);
     latestAskedAtUs = echo.askedAtUs();
+    echoLeadUs = Math.max(0, fresh.latestUs() - own.at(nowUs).earliestUs());
     earliestOfTeller = echo.time().earliestUs() + fresh.latestUs() - echo.time().latestUs();
     if (isOfRelay
         && fresh.earliestUs() - known.earliestUs() > ClockTimes.UNSEEN_LAG_US
@@ -261,15 +265,11 @@ public final class ClockSync {
     return doubted;
   }
 
-  /**
-   * Returns whether the latest round trip took much longer on its way out than an earlier one. That
-   * widens no reading that rests on the wall clock, so more is tolerated then.
-   */
+  /** Whether the latest round trip took much longer on its way out than an earlier one. */
   public boolean wasLatestEchoSlow() {
-    long toleratedUs = believesWall() ? ClockTimes.UNSEEN_LAG_US : ClockTimes.SLIGHT_LAG_US;
     return measured != null
         && latestEcho != null
-        && latestEcho.time().latestUs() - measured.time().latestUs() > toleratedUs;
+        && latestEcho.time().latestUs() - measured.time().latestUs() > ClockTimes.SLIGHT_LAG_US;
   }
 
   /** Widens a fix for use on an instant, to allow for each correction that may have followed it. */
@@ -323,9 +323,11 @@ public final class ClockSync {
     TimeInterval told =
         new TimeFix(echo.monotonicUs(), new TimeInterval(earliestOfTeller, echo.time().latestUs()))
             .at(sentAtUs);
-    TimeInterval sent =
-        new TimeInterval(
-            Math.min(now.at(sentAtUs).earliestUs(), told.earliestUs()), told.latestUs());
+    TimeInterval own = now.at(sentAtUs);
+    // A believed wall clock does not drift, so its lag must not hide in the round trip's drift.
+    long latestUs =
+        believesWall() ? Math.min(told.latestUs(), own.latestUs() + echoLeadUs) : told.latestUs();
+    TimeInterval sent = new TimeInterval(Math.min(own.earliestUs(), told.earliestUs()), latestUs);
     if (isConfirmedSince(instantUs, now)) {
       return new Dating(sent, Dating.Basis.CONFIRMED);
     }
