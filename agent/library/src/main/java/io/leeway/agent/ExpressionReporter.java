@@ -2,6 +2,7 @@ package io.leeway.agent;
 
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
+import io.leeway.agent.series.Sheet;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
@@ -9,21 +10,27 @@ import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.keyed.ReadingsEncoder;
 import io.leeway.protocol.wire.MalformedMessageException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the server expressions that relays have ordered, and reads them for reports. */
 final class ExpressionReporter {
-  private record Ordered(long id, int token, Reader reader) {}
 
   /** Agents that share a thread make one report at a time, and so need only one set of rows. */
   private static final ThreadLocal<Readings> READINGS = ThreadLocal.withInitial(Readings::new);
+
+  /** Agents that share a process share one copy of each expression. */
+  private static final Map<ServerExpression, WeakReference<ServerExpression>> IN_USE =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   private final SeriesStore store;
   private final GaugeSeries gauges;
@@ -35,7 +42,7 @@ final class ExpressionReporter {
   /** By id, the number of the token that each is charged to. */
   private final Map<Long, Integer> tokens = new HashMap<>();
 
-  private final List<Ordered> readers = new ArrayList<>();
+  private Sheet sheet = new Sheet(List.of());
 
   private final DroppedWindows droppedWindows = new DroppedWindows();
 
@@ -80,14 +87,15 @@ final class ExpressionReporter {
         expressions.values().stream().flatMap(Optional::stream).toList();
     store.setExpressions(Stream.concat(decoded.stream(), droppedWindows.stream()).toList());
     gauges.atInstant().setExpressions(decoded);
-    readers.clear();
+    List<Sheet.Line> lines = new ArrayList<>();
     expressions.forEach(
         (id, expression) ->
-            readers.add(
-                new Ordered(
+            lines.add(
+                new Sheet.Line(
                     id,
                     tokens.getOrDefault(id, 0),
                     expression.map(gauges::readerOf).orElse(Reader.NOT_EVALUATED))));
+    sheet = new Sheet(lines);
   }
 
   /** The relay lacks names that earlier reports spelt out. */
@@ -107,15 +115,15 @@ final class ExpressionReporter {
     gauges.atInstant().evaluate(fromUs, untilUs);
     Readings readings = READINGS.get();
     readings.clear(encoder.keys());
-    for (Ordered one : readers) {
-      readings.close(one.id(), one.token(), one.reader().read(fromUs, untilUs, readings.values()));
-    }
+    sheet.read(fromUs, untilUs, readings);
     return encoder.encode(readings);
   }
 
   private static Optional<ServerExpression> decode(EncodedExpression encoded) {
     try {
-      return Optional.of(encoded.decode());
+      ServerExpression own = encoded.decode();
+      ServerExpression shared = IN_USE.computeIfAbsent(own, WeakReference::new).get();
+      return Optional.of(shared == null ? own : shared);
     } catch (MalformedMessageException e) {
       return Optional.empty();
     }

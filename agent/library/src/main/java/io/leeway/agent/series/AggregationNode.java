@@ -4,8 +4,10 @@ import static io.leeway.protocol.expression.NumericLabels.EDGE;
 
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -41,22 +43,50 @@ final class AggregationNode extends Node {
 
   @Override
   void bind() {
-    Groups groups = new Groups(by);
-    int[] origins = Origins.of(Arrays.asList(operand.series), Arrays.asList(grouped));
-    int[] next = new int[origins.length];
+    int[] next = Origins.of(Arrays.asList(operand.series), Arrays.asList(grouped));
+    List<Labels> ofNew = new ArrayList<>();
+    Groups added = new Groups(by);
     for (int i = 0; i < next.length; i++) {
-      next[i] =
-          groups.numberOf(
-              origins[i] < 0 ? groups.groupOf(operand.series[i]) : series[groupOf[origins[i]]]);
+      if (next[i] < 0) {
+        ofNew.add(added.groupOf(operand.series[i]));
+      }
+    }
+    // The groups that there were keep their numbers for now, and the new ones follow them.
+    int[] known = Origins.of(ofNew, Arrays.asList(series));
+    for (int i = 0, n = 0; i < next.length; i++) {
+      if (next[i] >= 0) {
+        next[i] = groupOf[next[i]];
+      } else {
+        next[i] = known[n] < 0 ? series.length + added.numberOf(ofNew.get(n)) : known[n];
+        n++;
+      }
     }
     grouped = operand.series;
     groupOf = next;
-    counts = new int[groups.count()];
-    Labels[] labels = groups.labels();
-    if (!Arrays.equals(labels, series)) {
-      setSeries(labels);
-      boolean hasBuckets = Arrays.stream(labels).anyMatch(it -> !it.get(EDGE).isEmpty());
-      histogramOf = hasBuckets ? new Groups(HISTOGRAM).assign(labels) : NO_HISTOGRAMS;
+    renumber(added.labels());
+  }
+
+  /** Numbers the groups that have series in the order of those, given the new groups. */
+  private void renumber(Labels[] added) {
+    int[] numbers = new int[series.length + added.length];
+    Arrays.fill(numbers, -1);
+    Labels[] labels = new Labels[numbers.length];
+    int count = 0;
+    for (int i = 0; i < groupOf.length; i++) {
+      int group = groupOf[i];
+      if (numbers[group] < 0) {
+        labels[count] = group < series.length ? series[group] : added[group - series.length];
+        numbers[group] = count++;
+      }
+      groupOf[i] = numbers[group];
+    }
+    counts = new int[count];
+    if (!Arrays.equals(labels, 0, count, series, 0, series.length)) {
+      setSeries(Arrays.copyOf(labels, count));
+      boolean hasBuckets =
+          Arrays.stream(histogramOf.length > 0 ? series : added)
+              .anyMatch(it -> !it.get(EDGE).isEmpty());
+      histogramOf = hasBuckets ? new Groups(HISTOGRAM).assign(series) : NO_HISTOGRAMS;
     }
   }
 
@@ -90,6 +120,43 @@ final class AggregationNode extends Node {
     if (keepsEachApart && Arrays.stream(counts).anyMatch(n -> n > 1)) {
       problem = Unknown.AMBIGUOUS;
     }
+  }
+
+  @Override
+  int[] trace(Trace trace) {
+    int[] members = trace.of(operand);
+    int[] ends = new int[series.length + 1];
+    for (int i = 0; i < members.length; i++) {
+      ends[groupOf[i] + 1] += members[i] == Trace.ABSENT ? 0 : 1;
+    }
+    Arrays.setAll(ends, group -> group == 0 ? 0 : ends[group - 1] + ends[group]);
+    int[] byGroup = new int[members.length];
+    for (int i = 0; i < members.length; i++) {
+      if (members[i] != Trace.ABSENT) {
+        byGroup[ends[groupOf[i]]++] = members[i];
+      }
+    }
+    int[] symbols = new int[series.length];
+    Arrays.setAll(symbols, i -> traceGroup(trace, byGroup, i == 0 ? 0 : ends[i - 1], ends[i]));
+    return symbols;
+  }
+
+  private int traceGroup(Trace trace, int[] members, int from, int until) {
+    if (from == until) {
+      return Trace.ABSENT;
+    }
+    Range count = Range.exactly(until - from);
+    return switch (function) {
+      case SUM -> trace.sum(members, from, until);
+      case AVG ->
+          trace.apply(
+              Operator.DIVIDE, trace.sum(members, from, until), trace.constant(count), true);
+      case MIN -> trace.extreme(Program.MIN, members, from, until);
+      case MAX -> trace.extreme(Program.MAX, members, from, until);
+      case COUNT -> trace.constant(count);
+      case GROUP -> trace.constant(Arithmetic.ONE);
+      case STDDEV, STDVAR -> throw new Trace.Refused();
+    };
   }
 
   private void fold(BinaryOperator<Range> combine) {
@@ -139,7 +206,8 @@ final class AggregationNode extends Node {
       case SUM -> cancelDoubts(group);
       case COUNT -> values.set(group, Range.exactly(counts[group]));
       case GROUP -> values.set(group, Arithmetic.ONE);
-      case AVG, STDVAR -> values.set(group, mean(group));
+      case AVG -> average(group);
+      case STDVAR -> values.set(group, mean(group));
       case STDDEV -> values.set(group, Arithmetic.standardDeviation(mean(group)));
     }
   }
@@ -149,6 +217,16 @@ final class AggregationNode extends Node {
     Span span = values.spanOf(group);
     if (span != null && counts[group] > 1) {
       values.setQuotient(group, values.amountOf(group), span, values.get(group));
+    }
+  }
+
+  private void average(int group) {
+    Span span = values.spanOf(group);
+    if (span == null) {
+      values.set(group, mean(group));
+    } else {
+      Range amount = Arithmetic.dividedBy(values.amountOf(group), Range.exactly(counts[group]));
+      values.setQuotient(group, amount, span, mean(group));
     }
   }
 

@@ -9,6 +9,7 @@ import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -175,10 +176,12 @@ public final class SeriesStore {
   public void setExpressions(Collection<ServerExpression> expressions) {
     IdentityHashMap<ServerExpression, Demand> next = new IdentityHashMap<>(expressions.size());
     List<Demand> inOrder = new ArrayList<>(expressions.size());
+    Map<Demand, Demand> known = new HashMap<>();
+    demands.values().forEach(demand -> known.put(demand, demand));
     for (ServerExpression expression : expressions) {
       Demand demand = demands.get(expression);
       if (demand == null) {
-        demand = new Demand(expression, clock).orEqualAmong(demands.values()).orEqualAmong(inOrder);
+        demand = known.computeIfAbsent(new Demand(expression, clock), first -> first);
       }
       next.put(expression, demand);
       inOrder.add(demand);
@@ -213,10 +216,9 @@ public final class SeriesStore {
     Demand demand = demands.get(expression);
     if (demand == null) {
       Demand unasked = new Demand(expression, clock);
-      demand = unasked.orEqualAmong(demands.values());
+      demand = demands.values().stream().filter(unasked::equals).findAny().orElse(unasked);
     }
-    ResultLog log = demand.log();
-    return (fromUs, untilUs, into) -> log.read(fromUs, untilUs, reading, into);
+    return new ResultLog.Reader(demand.log(), reading);
   }
 
   private Feed add(Feed feed) {
