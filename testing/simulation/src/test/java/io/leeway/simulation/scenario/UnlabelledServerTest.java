@@ -11,10 +11,9 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.number.Range;
-import io.leeway.relay.evidence.Columns;
 import io.leeway.simulation.world.SourceHost;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,15 +23,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One server lacks a label or a gauge that more queries name than it can have expressions. */
 class UnlabelledServerTest {
-  private static final int QUERIES = Columns.MAX_DEFERRED + 44;
+  private static final int QUERIES = EncodedReadings.MAX_EXPRESSIONS + 44;
 
-  private final ExporterFleet fleet = new ExporterFleet(2);
+  /**
+   * Only the first racks have a server. The queries list two values, so that they share no term.
+   */
+  private static final int RACKS = 300;
+
+  /** Several coordinators would share out so many queries, and each answer only some. */
+  private final ExporterFleet fleet = new ExporterFleet(1);
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "sum(load{rack='r%d'})",
-        "sum(requests{rack='r%d'})",
+        "sum(requests{rack=~'r%d|none'})",
         "max(avg_over_time(requests{rack=~'r%d|none'}[4s]))"
       })
   void itWidensNoQueryOfOtherServers(String text) {
@@ -57,22 +62,22 @@ class UnlabelledServerTest {
   void itCountsOrIsMissingWhileItsSeriesHaveTheLabel() {
     addRacks();
     for (int rack = 0; rack < QUERIES; rack++) {
-      put("q" + rack, "sum(requests{rack='r%d'}) within 0.1".formatted(rack));
+      put("q" + rack, "sum(requests{rack=~'r%d|none'}) within 0.1".formatted(rack));
     }
     SourceHost unlabelled = fleet.addServer("new", "a");
     fleet.runBeats(6);
     assertRacksAreBounded();
 
-    Map<String, Double> byRack = new HashMap<>();
-    IntStream.range(0, QUERIES).forEach(rack -> byRack.put("r" + rack, 1000.0));
-    fleet.show(unlabelled, "requests", "rack", byRack);
+    fleet.show(unlabelled, "requests", "rack", Map.of("r7", 1000.0));
     fleet.runBeats(1);
     int[] counted =
         IntStream.range(0, QUERIES)
             .filter(rack -> fleet.latest("q" + rack).reason() != Reason.OVER_LIMIT)
             .toArray();
-    assertThat(counted).hasSize(Columns.MAX_DEFERRED - 1);
-    IntStream.of(counted).forEach(rack -> assertBounded("q" + rack, 1000 + rack));
+    assertThat(counted).hasSize(EncodedReadings.MAX_EXPRESSIONS - 1);
+    IntStream.of(counted)
+        .filter(rack -> rack < RACKS)
+        .forEach(rack -> assertBounded("q" + rack, rack == 7 ? 1007 : rack));
 
     fleet.show(unlabelled, Scrape.EMPTY);
     fleet.runBeats(2);
@@ -98,7 +103,7 @@ class UnlabelledServerTest {
 
   private void addRacks() {
     fleet.declare(new Metric("load", "", 0, 1000, 0.01));
-    for (int rack = 0; rack < QUERIES; rack++) {
+    for (int rack = 0; rack < RACKS; rack++) {
       addServerOfRack(rack);
     }
     fleet.runBeats(5);
@@ -117,7 +122,7 @@ class UnlabelledServerTest {
   }
 
   private void assertRacksAreBounded() {
-    IntStream.range(0, QUERIES).forEach(rack -> assertBounded("q" + rack, rack));
+    IntStream.range(0, RACKS).forEach(rack -> assertBounded("q" + rack, rack));
   }
 
   private void assertBounded(String id, double truth) {
