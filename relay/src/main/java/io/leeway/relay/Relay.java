@@ -2,7 +2,6 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.link.evidence.Digest;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -12,6 +11,7 @@ import io.leeway.link.OverheardRuns;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.RunRecords;
+import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Recall;
 import io.leeway.model.membership.RunState;
@@ -203,7 +203,8 @@ public final class Relay implements StateMachine, Link.Listener {
     failingInputs.poll(nowUs, uplink::send);
     if (moves != null && session != null) {
       int groups = session.checker().layout().groups();
-      ceiling.advance(session.roster().size(), groups, session.assignment().timetable().beatUs(), nowUs);
+      ceiling.advance(
+          session.roster().size(), groups, session.assignment().timetable().beatUs(), nowUs);
       moves.setHeldBack(!ceiling.allowsMoves());
       nextUs = Math.min(nextUs, moves.poll(nowUs, this::sendMoves));
     }

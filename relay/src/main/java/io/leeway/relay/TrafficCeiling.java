@@ -4,8 +4,8 @@ package io.leeway.relay;
  * Limits what a zone sends beyond the digests that its answers need, whatever its data, clocks and
  * bounds. Moves give way first, and then probes. See journal/traffic-ceiling.md.
  *
- * <p>The unit is the zone's quota: what it would send in a beat with no filters, which is one report
- * for each group.
+ * <p>The unit is the zone's quota: what it would send in a beat with no filters, which is one
+ * report for each group.
  */
 final class TrafficCeiling {
   /** A zone with few groups may still send 6% of what its sources would stream. */
