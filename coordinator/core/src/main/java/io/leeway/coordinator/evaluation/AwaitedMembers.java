@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -14,6 +15,9 @@ import java.util.BitSet;
 final class AwaitedMembers {
   private final PartialMerger merger;
   private final BitSet darkZones = new BitSet();
+
+  /** By a term's key, at least how many more members must come before it is worth a look. */
+  private final Long2IntOpenHashMap stillNeeded = new Long2IntOpenHashMap();
 
   AwaitedMembers(PartialMerger merger) {
     this.merger = merger;
@@ -32,9 +36,26 @@ final class AwaitedMembers {
   /** Whether a term awaits no more members than it lacked at the last beat. */
   boolean areAsManyInAsLastTime(LiveTerm term, Roster roster) {
     TermResult last = term.statistics().latest();
-    return last != null
-        && term.existsIn(roster)
-        && merger.accountsFor(term) + last.missing() >= term.resolveMembers(roster).members();
+    if (last == null || !term.existsIn(roster)) {
+      return false;
+    }
+    int needed = term.resolveMembers(roster).members() - last.missing() - merger.accountsFor(term);
+    stillNeeded.put(term.key(), needed);
+    return needed <= 0;
+  }
+
+  /** Takes in a summary, and returns true if its term surely has fewer members in than last time. */
+  boolean areStillTooFewIn(long term, int accountedFor) {
+    int needed = stillNeeded.get(term);
+    if (needed > 0) {
+      stillNeeded.put(term, needed - accountedFor);
+    }
+    return needed > accountedFor;
+  }
+
+  /** Is called when other partials count, or another roster does. */
+  void forgetCounts() {
+    stillNeeded.clear();
   }
 
   boolean isAnyAwaited(LiveQuery query, Roster roster) {

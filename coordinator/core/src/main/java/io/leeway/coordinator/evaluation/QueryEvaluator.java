@@ -117,8 +117,11 @@ public final class QueryEvaluator {
     reconsiderAll();
   }
 
-  /** The merger has a new summary of the term with this key. */
-  public void onSummary(long key) {
+  /** The merger has a new summary of the term with this key, which accounts for so many members. */
+  public void onSummary(long key, int accountedFor) {
+    if (!deadline.isEvidenceDue() && members.areStillTooFewIn(key, accountedFor)) {
+ return;
+}
     LiveTerm term = context.answered().needs(key) ? registry.withKey(key) : null;
     if (term != null && isWorthDrafting(term)) {
       term.groups().forEach(group -> reconsider(group.query()));
@@ -194,6 +197,7 @@ public final class QueryEvaluator {
   }
 
   public void reconsiderAll() {
+    members.forgetCounts();
     reconsider(context.answered().numbers());
   }
 

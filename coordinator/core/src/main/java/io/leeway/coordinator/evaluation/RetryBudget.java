@@ -1,5 +1,10 @@
 package io.leeway.coordinator.evaluation;
 
+import java.util.Set;
+import java.util.HashSet;
+import io.leeway.coordinator.terms.LiveGroup;
+import java.util.List;
+import io.leeway.model.roster.MemberSet;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.model.roster.MemberSet.Slice;
@@ -29,13 +34,16 @@ final class RetryBudget {
   /** Added to the size of the fleet, so that a small one is not held back. */
   private static final int SPARE_SOURCES = 200;
 
-  /** The positions of the sources that are polled for this beat's retries, by zone. */
-  private final Map<Integer, BitSet> polled = new HashMap<>();
+  /** The {@linkplain MemberSet#edition editions} of the members that this beat's retries poll. */
+  private final Set<Object> polled = new HashSet<>();
+
+  private int polledSources;
 
   private double savedFleets;
 
   void onBeat() {
     polled.clear();
+    polledSources = 0;
     savedFleets = Math.min(CAPACITY, savedFleets + SHARE_PER_BEAT);
   }
 
@@ -51,28 +59,30 @@ final class RetryBudget {
 
   void charge(LiveQuery query, Roster roster) {
     savedFleets = Math.max(-CAPACITY, savedFleets - costInFleets(query, roster));
-    addMembers(query, roster, polled);
+    polledSources += countNewSources(query, roster);
+    query.terms().forEach(term -> polled.add(term.resolveMembers(roster).edition()));
   }
 
-  /** A source that is polled already costs nothing more. */
   private double costInFleets(LiveQuery query, Roster roster) {
-    Map<Integer, BitSet> members = new HashMap<>();
-    addMembers(query, roster, members);
-    int sources = 0;
-    for (Map.Entry<Integer, BitSet> zone : members.entrySet()) {
-      zone.getValue().andNot(polled.getOrDefault(zone.getKey(), new BitSet()));
-      sources += zone.getValue().cardinality();
-    }
-    return (double) sources / (roster.sources() + SPARE_SOURCES);
+    return (double) countNewSources(query, roster) / (roster.sources() + SPARE_SOURCES);
   }
 
-  private static void addMembers(LiveQuery query, Roster roster, Map<Integer, BitSet> byZone) {
-    for (LiveTerm term : query.terms()) {
-      for (Slice slice : term.resolveMembers(roster).slices()) {
-        slice
-            .positions()
-            .addTo(byZone.computeIfAbsent(slice.zone().number(), zone -> new BitSet()));
+  /**
+   * Estimates from counts alone, since finding who the members are would search every zone. Members
+   * that are polled already are free, and a query's terms that have as many in the same zones are
+   * taken to have the same ones.
+   */
+  private int countNewSources(LiveQuery query, Roster roster) {
+    long sources = 0;
+    for (LiveGroup group : query.groups()) {
+      Set<List<Object>> counted = new HashSet<>();
+      for (LiveTerm term : group.terms()) {
+        MemberSet members = term.resolveMembers(roster);
+        if (!polled.contains(members.edition()) && counted.add(List.of(members.members(), members.zoneNumbers()))) {
+          sources += members.members();
+        }
       }
     }
+    return (int) Math.min(sources, Math.max(0, roster.sources() - polledSources));
   }
 }

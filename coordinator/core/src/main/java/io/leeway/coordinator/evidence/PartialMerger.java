@@ -158,8 +158,7 @@ public final class PartialMerger {
   public int accountsFor(ResolvedTerm term) {
     int members = 0;
     for (int entry = byTerm.first(term); entry != END; entry = byTerm.next(entry)) {
-      Summaries table = byTerm.table(entry);
-      members += table.reporting(byTerm.row(entry)) + table.givenUp(byTerm.row(entry));
+      members += byTerm.table(entry).accountedFor(byTerm.row(entry));
     }
     return members;
   }

@@ -194,9 +194,9 @@ public final class Summaries {
     return reporting[row];
   }
 
-  /** Returns how many members are known not to be coming. */
-  int givenUp(int row) {
-    return givenUp[row];
+  /** Returns how many members have reported, or are known not to be coming. */
+  public int accountedFor(int row) {
+    return reporting[row] + givenUp[row];
   }
 
   boolean isSharp(int row) {

@@ -186,7 +186,7 @@ final class Round {
     }
     evaluator.onPartial();
     for (int row = 0; row < partial.summaries().size(); row++) {
-      evaluator.onSummary(partial.summaries().term(row));
+      evaluator.onSummary(partial.summaries().term(row), partial.summaries().accountedFor(row));
     }
   }
 
