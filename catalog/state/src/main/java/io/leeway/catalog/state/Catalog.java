@@ -31,6 +31,7 @@ import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -118,6 +119,11 @@ public final class Catalog {
   /** By id, each compiled for the metrics that are declared now. */
   public SortedMap<String, StandingQuery> queries() {
     return queries.byId();
+  }
+
+  /** Returns the queries that are alerts, and those that find the servers behind them. */
+  public Collection<StandingQuery> alertsAndRankings() {
+    return queries.alertsAndRankings();
   }
 
   /** Returns the queries' ids in the order in which they were last put. */
