@@ -1,11 +1,11 @@
 package io.leeway.coordinator.evaluation;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.model.roster.Roster;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
 
 /**
@@ -44,7 +44,9 @@ final class AwaitedMembers {
     return needed <= 0;
   }
 
-  /** Takes in a summary, and returns true if its term surely has fewer members in than last time. */
+  /**
+   * Takes in a summary, and returns true if its term surely has fewer members in than last time.
+   */
   boolean areStillTooFewIn(long term, int accountedFor) {
     int needed = stillNeeded.get(term);
     if (needed > 0) {

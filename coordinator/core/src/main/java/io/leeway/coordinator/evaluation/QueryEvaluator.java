@@ -120,8 +120,8 @@ public final class QueryEvaluator {
   /** The merger has a new summary of the term with this key, which accounts for so many members. */
   public void onSummary(long key, int accountedFor) {
     if (!deadline.isEvidenceDue() && members.areStillTooFewIn(key, accountedFor)) {
- return;
-}
+      return;
+    }
     LiveTerm term = context.answered().needs(key) ? registry.withKey(key) : null;
     if (term != null && isWorthDrafting(term)) {
       term.groups().forEach(group -> reconsider(group.query()));

@@ -1,17 +1,13 @@
 package io.leeway.coordinator.evaluation;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.leeway.coordinator.terms.LiveGroup;
-import java.util.List;
-import io.leeway.model.roster.MemberSet;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * How many sources may be polled for {@link Retries}. It is one budget for the cluster: every
@@ -78,7 +74,8 @@ final class RetryBudget {
       Set<List<Object>> counted = new HashSet<>();
       for (LiveTerm term : group.terms()) {
         MemberSet members = term.resolveMembers(roster);
-        if (!polled.contains(members.edition()) && counted.add(List.of(members.members(), members.zoneNumbers()))) {
+        if (!polled.contains(members.edition())
+            && counted.add(List.of(members.members(), members.zoneNumbers()))) {
           sources += members.members();
         }
       }
