@@ -53,5 +53,6 @@ Now there is one chain, with no cases. The readings began a stated time before s
 | --- | --- |
 | The owner is busiest when digests come, and would time them late. | A stamp goes in a datagram just before the digest, and a thread of the owner's only reads and times datagrams (`ArrivalTimer`). Moving the streams to that thread would have needed no stamp, but changes how every link is written. |
 | One stamp can be lost or slow. `aDigestThatIsOnlyLateCostsNoAnswer` and `lostPacketsNeitherCostNorDelayAnswers` failed with one that went both ways at once. | A relay repeats it after 30 and 150 ms, while that is quicker than being asked. Both tests pass unchanged. A far zone sends three messages where it sent two. |
+| A quiet relay then had one acknowledgement a beat, and after a few losses took its datagrams to be blocked for 30 s. At 3% loss, 12 beats in 2,400 came a round trip late. | Stamps are acknowledged on long paths, and 1 beat in 2,400 was late. |
 
 **What stays assumed.** A declared clock error is true, and a monotonic clock gains at most 200 ppm. A relay that declares its clock is still checked, to within its trip to the owner.

@@ -128,8 +128,8 @@ public final class LinkEndpoint {
     sockets.onDatagramArrival(frame, bytes.remaining());
     if (frame instanceof Shard shard) {
       onShard(shard);
-    } else if (frame instanceof Stamp) {
-      deliver(frame);
+    } else if (frame instanceof Stamp stamp && role == Role.ACCEPTING) {
+      onStamp(stamp);
     } else if (frame instanceof Ack ack && role == Role.DIALLING) {
       sender.onAck(ack);
       path.onAck(ack, clock.monotonicUs());
@@ -191,6 +191,14 @@ public final class LinkEndpoint {
       highestAcknowledged = Math.max(highestAcknowledged, shard.frame());
       sendDatagram(new Ack(shard.frame(), receiver.delivered(), shard.sentAtUs(), path.inbound()));
     }
+  }
+
+  /** With only its digests acknowledged, a quiet relay would often take its path to be blocked. */
+  private void onStamp(Stamp stamp) {
+    if (path.chooseRoute(clock.monotonicUs()) != Route.STREAM && highestAcknowledged >= 0) {
+      sendDatagram(new Ack(highestAcknowledged, receiver.delivered(), stamp.sentAtUs(), path.inbound()));
+    }
+    deliver(stamp);
   }
 
   private void deliverInOrder() {
