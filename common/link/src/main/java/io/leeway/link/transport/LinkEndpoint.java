@@ -196,7 +196,8 @@ public final class LinkEndpoint {
   /** With only its digests acknowledged, a quiet relay would often take its path to be blocked. */
   private void onStamp(Stamp stamp) {
     if (path.chooseRoute(clock.monotonicUs()) != Route.STREAM && highestAcknowledged >= 0) {
-      sendDatagram(new Ack(highestAcknowledged, receiver.delivered(), stamp.sentAtUs(), path.inbound()));
+      sendDatagram(
+          new Ack(highestAcknowledged, receiver.delivered(), stamp.sentAtUs(), path.inbound()));
     }
     deliver(stamp);
   }
