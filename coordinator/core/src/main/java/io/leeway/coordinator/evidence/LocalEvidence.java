@@ -56,10 +56,7 @@ public final class LocalEvidence {
    */
   private static final int MAX_EXTRA_KEYS = 2_000_000;
 
-  /** Each term is matched with every named run, so beyond this many a zone may name only a few. */
-  private static final int MOST_NAMED = 2 * UndescribedRuns.MAX_NAMED;
-
-  private static final int LEAST_NAMED_IN_ZONE = 5;
+  
 
   private final long instantUs;
   private final Roster roster;
@@ -290,7 +287,7 @@ public final class LocalEvidence {
   /** Returns a zone's list, which names as many runs as the partial has room for. */
   private UndescribedRuns listOf(int zone) {
     UndescribedRuns list = heard(zone).undescribedIn(roster.zones().get(zone));
-    if (list.named().size() <= LEAST_NAMED_IN_ZONE) {
+    if (list.named().size() <= UndescribedRuns.ALWAYS_NAMED) {
       return list;
     }
     int elsewhere =
@@ -298,7 +295,7 @@ public final class LocalEvidence {
             .filter(other -> other.zone() != zone)
             .mapToInt(other -> other.undescribed().named().size())
             .sum();
-    return list.namingAtMost(Math.max(LEAST_NAMED_IN_ZONE, MOST_NAMED - elsewhere));
+    return list.beside(elsewhere);
   }
 
   private void summariseOrGiveUp(Request request, Summaries into, FailureListener failures) {

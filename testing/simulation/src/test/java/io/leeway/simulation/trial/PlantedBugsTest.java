@@ -398,7 +398,7 @@ layout.apply(
         "OwnershipSettles",
         new Patch(
             "catalog.state.Balancer",
-            "coordinator.equals(of(zone).owner()) ? load(zone) : 0",
+            "coordinator.equals(of(zone).owner()) ? Loads.of(zone) : 0",
             "0")),
     AN_ESTIMATE_HIDES_A_MISSING_MEMBER(
         "EstimatesFollowAnswers",
