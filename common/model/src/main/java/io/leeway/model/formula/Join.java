@@ -75,6 +75,12 @@ public record Join(Operator operator, Formula left, Formula right, Matching matc
     return List.of(left, right);
   }
 
+  /** Returns whether listed groups alone may have several partners, or results with one name. */
+  public boolean isAmbiguous(Inputs inputs) {
+    return evaluate(inputs).equals(UNKNOWN)
+        && operands().stream().allMatch(side -> side.evaluate(inputs).unlisted() == null);
+  }
+
   /** Pairs each group of the side that has many with its partner, or with two if it has several. */
   List<Pair> pairs(Vector lefts, Vector rights) {
     Map<Labels, List<Labels>> partners = new HashMap<>();

@@ -198,7 +198,8 @@ public final class AnswerAssembler {
       return Result.unavailable(
           coverage.members() == 0 ? Reason.NO_MEMBERS : coverage.missing().reason(), coverage);
     }
-    return Result.unavailable(Reason.NO_SERIES, coverage);
+    Reason ofUnlisted = coverage.isComplete() ? unlisted.reason() : null;
+    return Result.unavailable(ofUnlisted == null ? Reason.NO_SERIES : ofUnlisted, coverage);
   }
 
   private static Coverage coverageOf(List<Part> parts) {

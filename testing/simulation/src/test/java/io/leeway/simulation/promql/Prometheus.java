@@ -145,7 +145,8 @@ final class Prometheus implements AutoCloseable {
   }
 
   private long instantOf(RandomFleet fleet) {
-    int seconds = fleet.servers().get(0).history().size();
+    // A history is followed by a gap as long, so that no partial window reaches the one before.
+    int seconds = 2 * fleet.servers().get(0).history().size();
     return FIRST_INSTANT_S + (APART_S + seconds) * seeds.indexOf(fleet.seed());
   }
 

@@ -1,5 +1,7 @@
 package io.leeway.simulation.promql;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,8 +89,9 @@ class PromqlFuzzTest {
         .isGreaterThan((int) (LEAST_SHARE_COMPARED * SEEDS * QUERIES_PER_SEED));
   }
 
-  @Test
-  void soItIsOverWindowsOfSeriesThatMove(@TempDir Path folder)
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItIsOverWindowsOfSeriesThatMove(boolean arePartial, @TempDir Path folder)
       throws IOException, InterruptedException {
     assumeTrue(Prometheus.isInstalled(), "needs prometheus and promtool on the PATH");
     List<RandomFleet> fleets =
@@ -97,7 +100,7 @@ class PromqlFuzzTest {
             .toList();
     try (Prometheus prometheus = new Prometheus(fleets, folder)) {
       assumeTrue(prometheus.isVersion2(), "Prometheus 3 has no window with a sample at each end");
-      fleets.forEach(fleet -> follow(fleet, prometheus));
+      fleets.forEach(fleet -> follow(fleet, prometheus, arePartial));
     }
 
     int answers = outcomes.values().stream().mapToInt(Integer::intValue).sum();
@@ -107,7 +110,7 @@ class PromqlFuzzTest {
     assertThat(outcomes.getOrDefault(Outcome.NOT_BOUNDED, 0)).isLessThan(answers / 5);
   }
 
-  private void follow(RandomFleet fleet, Prometheus prometheus) {
+  private void follow(RandomFleet fleet, Prometheus prometheus, boolean arePartial) {
     RandomWindows promql = new RandomWindows(new SeededRandom(new SplittableRandom(~fleet.seed())));
     SimulatedFleet cluster = new SimulatedFleet(fleet);
     int windowS = fleet.seed() % 3 == 0 ? 60 : 120;
@@ -115,9 +118,10 @@ class PromqlFuzzTest {
     for (int i = 0; i < QUERIES_PER_SEED; i++) {
       Question question = promql.next();
       String text = RandomWindows.withWindows(question, windowS, windowS).text();
-      asked.put(requireNonNull(cluster.put(text + " within 5% or 0.05"), text), question);
+      String clauses = " within 5% or 0.05" + (arePartial ? " allow partial windows" : "");
+      asked.put(requireNonNull(cluster.put(text + clauses), text), question);
     }
-    for (int second : RandomHistories.comparedSeconds().toArray()) {
+    for (int second : RandomHistories.comparedSeconds(arePartial).toArray()) {
       cluster.runPastSecond(second);
       asked.forEach(
           (standing, question) -> {

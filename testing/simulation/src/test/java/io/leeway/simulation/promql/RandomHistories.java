@@ -42,8 +42,10 @@ final class RandomHistories {
     return histories.pages;
   }
 
-  static IntStream comparedSeconds() {
-    return IntStream.iterate(FIRST_COMPARED, it -> it < SECONDS, it -> it + COMPARED_EVERY);
+  /** Returns the seconds before the first by which every window has filled, or those from it on. */
+  static IntStream comparedSeconds(boolean areEarly) {
+    return IntStream.iterate(FIRST_COMPARED % COMPARED_EVERY, it -> it < SECONDS, it -> it + COMPARED_EVERY)
+        .filter(second -> (second < FIRST_COMPARED) == areEarly);
   }
 
   /** A series with one sample has no rate in Prometheus, so none is compared as it appears. */
