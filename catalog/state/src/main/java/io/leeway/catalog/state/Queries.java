@@ -9,6 +9,7 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.Timetable;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ final class Queries {
   private final SortedMap<String, StandingQuery> byId = new TreeMap<>();
 
   private final SortedMap<String, StandingQuery> questions = new TreeMap<>();
+  private final SortedMap<String, StandingQuery> alertsAndRankings = new TreeMap<>();
   private final Map<String, Integer> countByOwner = new HashMap<>();
   private final Map<String, Query> frequent = new HashMap<>();
   private final PollingBudget polling;
@@ -67,6 +69,10 @@ final class Queries {
 
   SortedMap<String, StandingQuery> questions() {
     return Collections.unmodifiableSortedMap(questions);
+  }
+
+  Collection<StandingQuery> alertsAndRankings() {
+    return Collections.unmodifiableCollection(alertsAndRankings.values());
   }
 
   List<StandingQuery> withQuestions() {
@@ -134,6 +140,9 @@ final class Queries {
     StandingQuery query = compiled(written);
     remove(query.id());
     (query.isQuestion() ? questions : byId).put(query.id(), query);
+    if (!query.isQuestion() && (query.query().alert() != null || query.isAlertRanking())) {
+      alertsAndRankings.put(query.id(), query);
+    }
     latestSinceUs = Math.max(latestSinceUs, query.sinceUs());
     countByOwner.merge(query.owner(), 1, Integer::sum);
     if (query.query().everyUs() != Query.EVERY_BEAT) {
@@ -166,6 +175,7 @@ final class Queries {
   }
 
   void remove(String id) {
+    alertsAndRankings.remove(id);
     StandingQuery old = (questions.containsKey(id) ? questions : byId).remove(id);
     if (old != null) {
       countByOwner.computeIfPresent(old.owner(), (owner, count) -> count > 1 ? count - 1 : null);
