@@ -15,6 +15,8 @@ With that, one general join and one general `topk` at the coordinator cover the 
 **A wrong guess.** The join first took a certain partner as the only one, though a missing server might have another. The property test found within seconds that the truth may then be Prometheus's error,
 while the answer had a value. Now the join knows nothing while either side may have unlisted groups, and a tolerance decides over those that reported. That also made it 60 lines shorter.
 
+The comparison with Prometheus found a second fault: a nested `topk` was taken to have only the labels of its `by`, so `sum without (instance)` around it merged groups.
+
 | list, read only after the language was written | rules | accepted |
 | --- | --- | --- |
 | Ceph's | 58 | 57 |

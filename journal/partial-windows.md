@@ -19,6 +19,9 @@ A wrapper keeps one summary of all of each series' samples until the real window
 Rates follow Prometheus 3's extrapolation, so a young server's rate is its rise over the whole window, and is too low on purpose.
 Holding both "no extrapolation" and "half a step" would have needed no first value, but is 5% wide after ten samples.
 
+The fuzzer's Prometheus is of version 2, which extends a counter further if its first value is between 0.5 and 1.1 steps. With such counters 81 of 3,500 answers differed, so its early histories now avoid them.
+That stretch follows our reading of version 3, and has not been run against it.
+
 With 20 real daemons 75 s into a `[5m]` window, the rate was 505 to 524. Prometheus, which began to read the pages some seconds earlier, had 574 (`testing/prometheus/deploy.py`, one run).
 
 ## The count

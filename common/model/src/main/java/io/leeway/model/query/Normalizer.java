@@ -44,7 +44,7 @@ final class Normalizer {
     if (Shapes.sorts(syntax)) {
       return normalizeWhole(Functions.argumentsOf((Apply) syntax).get(0));
     }
-    List<String> labels = Shapes.labelsOf(syntax);
+    List<String> labels = syntax instanceof Reduce reduce ? Shapes.groupingOf(reduce) : null;
     return syntax instanceof Reduce reduce
             && reduce.aggregate().isRanking()
             && labels != null
@@ -67,7 +67,7 @@ final class Normalizer {
   }
 
   private Syntax aggregate(Reduce reduce) {
-    List<String> labels = Shapes.labelsOf(reduce);
+    List<String> labels = Shapes.groupingOf(reduce);
     LabelChoice by = labels == null ? reduce.by() : LabelChoice.only(labels);
     Syntax operand = reduce.operand();
     boolean isInnermost = Shapes.isPerServer(operand, schema);

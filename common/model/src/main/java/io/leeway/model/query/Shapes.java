@@ -182,7 +182,7 @@ final class Shapes {
   /** The labels that its result has. Null if they depend on the series that servers have. */
   static @Nullable List<String> labelsOf(Syntax syntax) {
     if (syntax instanceof Reduce reduce) {
-      return keep(reduce.by(), labelsOf(reduce.operand()));
+      return reduce.aggregate().isRanking() ? labelsOf(reduce.operand()) : groupingOf(reduce);
     } else if (syntax instanceof Infix infix) {
       return labelsOfResult(infix);
     } else if (isCallOf(syntax, PackedLabels.NAME)) {
@@ -198,6 +198,11 @@ final class Shapes {
           : labels;
     }
     return syntax instanceof Series ? null : List.of();
+  }
+
+  /** The labels by which an aggregate groups. Null if they depend on the series that servers have. */
+  static @Nullable List<String> groupingOf(Reduce reduce) {
+    return keep(reduce.by(), labelsOf(reduce.operand()));
   }
 
   private static @Nullable List<String> labelsOfResult(Infix infix) {

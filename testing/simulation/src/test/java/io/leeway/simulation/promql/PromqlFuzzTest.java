@@ -96,7 +96,7 @@ class PromqlFuzzTest {
     assumeTrue(Prometheus.isInstalled(), "needs prometheus and promtool on the PATH");
     List<RandomFleet> fleets =
         LongStream.range(FIRST_SEED, FIRST_SEED + MOVING_SEEDS)
-            .mapToObj(seed -> RandomFleet.of(seed).withHistories())
+            .mapToObj(seed -> RandomFleet.of(seed).withHistories(arePartial))
             .toList();
     try (Prometheus prometheus = new Prometheus(fleets, folder)) {
       assumeTrue(prometheus.isVersion2(), "Prometheus 3 has no window with a sample at each end");

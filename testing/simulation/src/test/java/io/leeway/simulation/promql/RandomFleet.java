@@ -80,12 +80,12 @@ record RandomFleet(long seed, List<Server> servers) {
   }
 
   /** Returns a fleet with the same servers, each of which has a history in place of its pages. */
-  RandomFleet withHistories() {
+  RandomFleet withHistories(boolean areReadEarly) {
     SeededRandom random = new SeededRandom(new SplittableRandom(seed));
     boolean isOutage = random.of(0.3);
     List<Server> moving = new ArrayList<>();
     for (Server it : servers) {
-      List<List<Series>> history = RandomHistories.of(random, isOutage);
+      List<List<Series>> history = RandomHistories.of(random, isOutage, areReadEarly);
       moving.add(new Server(it.id(), it.labels(), it.gauges(), Map.of(), history));
     }
     return new RandomFleet(seed, moving);

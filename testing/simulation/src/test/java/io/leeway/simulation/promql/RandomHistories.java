@@ -24,13 +24,20 @@ final class RandomHistories {
   private final List<List<Series>> pages =
       IntStream.range(0, SECONDS).<List<Series>>mapToObj(second -> new ArrayList<>()).toList();
 
-  private RandomHistories(SeededRandom random) {
+  /**
+   * Prometheus 2 and 3 extend a partial window differently if a counter's first value is about one
+   * step, and Leeway follows 3. So the busy counters of histories that are read early start higher.
+   */
+  private final double headStart;
+
+  private RandomHistories(SeededRandom random, boolean areReadEarly) {
     this.random = random;
+    this.headStart = areReadEarly ? 400 : 0;
   }
 
   /** In an outage every call has the code x. Otherwise each code may be idle by chance. */
-  static List<List<Series>> of(SeededRandom random, boolean isOutage) {
-    RandomHistories histories = new RandomHistories(random);
+  static List<List<Series>> of(SeededRandom random, boolean isOutage, boolean areReadEarly) {
+    RandomHistories histories = new RandomHistories(random, areReadEarly);
     for (String code : List.of("x", "y")) {
       int busiest = random.of(0.2) || (isOutage && code.equals("y")) ? 0 : 50;
       histories.addCounter("calls_total", code, 0, second -> random.count(0, busiest));
@@ -55,7 +62,7 @@ final class RandomHistories {
 
   /** Now and then a counter is reset, or slips back by one. It may appear above zero. */
   private void addCounter(String metric, String code, int born, IntToDoubleFunction rise) {
-    double total = random.pick(List.of(0., 0., 1., 40.));
+    double total = random.pick(List.of(0., 0., 1., 40 + headStart));
     for (int second = born; second < SECONDS; second++) {
       pages.get(second).add(new Series(metric, Map.of("code", code), total));
       double kept = random.of(0.001) ? random.pick(List.of(0., Math.max(0, total - 1))) : total;
@@ -82,7 +89,7 @@ final class RandomHistories {
     double[] counts = new double[EDGES.size()];
     int slowest = random.count(1, EDGES.size() - 1);
     for (List<Series> page : pages) {
-      double upToEdge = 0;
+      double upToEdge = headStart;
       for (int edge = 0; edge < counts.length; edge++) {
         counts[edge] += edge <= slowest ? random.count(0, 256 >> (2 * edge)) : 0;
         upToEdge += counts[edge];
