@@ -145,10 +145,11 @@ public final class SimulatedFleet implements AutoCloseable {
       }
       for (SimulatedServer server : inPhaseOrder) {
         server.prepare();
-        Timeline.sleepUntil(timeline.stepAtUs(step) + server.phaseUs);
+        long dueUs = timeline.stepAtUs(step) + server.phaseUs;
+        Timeline.sleepUntil(dueUs);
         server.change(step);
         long beforeUs = Timeline.nowUs() - timeline.startUs();
-        server.take(step);
+        server.take(step, dueUs);
         witness.handedOver(step, server.index, beforeUs, Timeline.nowUs() - timeline.startUs());
       }
     }

@@ -52,6 +52,10 @@ final class SimulatedServer implements Life.Agent {
 
   private boolean isDown;
   private long replacements;
+
+  /** When the first agent of a server that joined was started, and otherwise zero. */
+  private long bornUs;
+
   private @Nullable Source agent;
   private @Nullable Source predecessor;
   private Gauge[] gauges = NO_GAUGES;
@@ -95,13 +99,16 @@ final class SimulatedServer implements Life.Agent {
   }
 
   /** Hands a step's values to the agent, if there is one. */
-  synchronized void take(int step) {
+  synchronized void take(int step, long dueUs) {
     for (int metric = 0; metric < row.length; metric++) {
       row[metric] = workload.values().get(step % workload.outline().steps(), index, metric);
     }
     hasValues = true;
     handOverRow();
-    series.ifPresent(ExporterInput::publish);
+    // A player that is behind must not give a new server readings from before it existed.
+    if (dueUs >= bornUs) {
+      series.ifPresent(ExporterInput::publish);
+    }
   }
 
   /** Makes the step's change of the fleet, if it has one for this server. */
@@ -200,6 +207,9 @@ final class SimulatedServer implements Life.Agent {
             faults,
             life == null ? faults::passes : this::passesAndIsNoted,
             this::connectInputs);
+    if (bornUs == 0 && !workload.fleet().isOriginal(index)) {
+      bornUs = Timeline.nowUs();
+    }
     gauges = config.gauges().stream().map(agent::gauge).toArray(Gauge[]::new);
     if (hasValues) {
       handOverRow();
