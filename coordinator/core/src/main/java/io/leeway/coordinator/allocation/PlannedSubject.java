@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.link.evidence.Slacks;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.terms.LiveTerm;
@@ -120,9 +121,12 @@ public final class PlannedSubject {
 
   /** Returns how far one unit of its buyer's slack lets a cell move from a centre. */
   double reachPerSlack(Key key, double centre) {
-    Rule rule = shape();
-    float weight = rule.slackOf(key).weight();
-    return weight == 0 ? 0 : rule.stretch().growth().at(centre) * weight / leastWeight;
+    return reachPerSlack(shape().slackOf(key), centre);
+  }
+
+  private double reachPerSlack(Slack slack, double centre) {
+    float weight = slack.weight();
+    return weight == 0 ? 0 : shape().stretch().growth().at(centre) * weight / leastWeight;
   }
 
   /** Sets the rule that one term needs. Its stretch says only how filters grow. */
@@ -184,12 +188,14 @@ public final class PlannedSubject {
       return;
     }
     index.index(values, number);
+    Slacks slacks = shape().named().isEmpty() ? null : zone.session().slacks(number);
     double furthest = -1;
     boolean isWhole = false;
     for (int centre = centres.start(number); centre < centres.end(number); centre++) {
       int value = index.find(centres.key(centre));
       if (value >= 0 && centres.possibly(centre) > 0 && values.possibly(value) > 0) {
-        double reach = reachPerSlack(centres.keyOf(centre), centres.middle(centre));
+        Slack slack = slacks == null ? shape().others() : slacks.of(centres.key(centre), shape().others());
+        double reach = reachPerSlack(slack, centres.middle(centre));
         double move = Math.abs(values.middle(value) - centres.middle(centre));
         furthest = reach > 0 ? Math.max(furthest, move / reach) : furthest;
         isWhole =

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.link.evidence.Slacks;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
@@ -169,6 +170,11 @@ public final class RelaySession {
   /** Returns the values last reported of each subject, by number. */
   public Rows centres() {
     return layout.centres();
+  }
+
+  /** Returns the slacks of the rule that the relay has for a subject, until the next call. */
+  public Slacks slacks(int number) {
+    return layout.slacks(number);
   }
 
   /** Has a listener told of every value that is reported at a beat. */

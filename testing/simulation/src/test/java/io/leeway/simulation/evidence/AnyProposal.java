@@ -1,5 +1,7 @@
 package io.leeway.simulation.evidence;
 
+import io.leeway.coordinator.evidence.Summariser;
+import io.leeway.coordinator.evidence.TermIndex;
 import static io.leeway.simulation.evidence.RandomZone.ROSTER;
 import static io.leeway.simulation.evidence.RandomZone.SOURCES;
 import static io.leeway.simulation.evidence.RandomZone.ZONE;
@@ -85,6 +87,8 @@ public final class AnyProposal implements Runnable {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<Subject, ResolvedTerm> terms = new LinkedHashMap<>();
+  private final RosterScanner scanner = new RosterScanner(Progress.IGNORED);
+  private final TermIndex<ResolvedTerm> index = new TermIndex<>(scanner);
   private final Assignment assignment =
       new Assignment(
           1,
@@ -110,7 +114,6 @@ public final class AnyProposal implements Runnable {
   private int refused;
 
   public AnyProposal() {
-    RosterScanner scanner = new RosterScanner(Progress.IGNORED);
     List<Term> asked = new ArrayList<>(List.of(RandomZone.KEYED));
     QUESTIONS.forEach(question -> asked.add(RandomZone.termOf(question)));
     for (Term question : asked) {
@@ -118,7 +121,8 @@ public final class AnyProposal implements Runnable {
         Selector selector = RandomZone.termOf("sum(load{id=~'" + group + "'})").selector();
         Term term = new Term(question.reduction(), question.expression(), selector);
         ResolvedTerm resolved =
-            new ResolvedTerm(term, new MemberSetCache(term.selector(), scanner));
+            new ResolvedTerm(term, scanner.retain(term.selector()));
+ index.add(resolved);
         Positions sources = resolved.resolveMembers(ROSTER).slices().get(0).positions();
         terms.put(new Subject(resolved.question(), sources), resolved);
       }
@@ -184,9 +188,10 @@ public final class AnyProposal implements Runnable {
     instantUs += Timetable.DEFAULT.beatUs() / 2;
     InstantReports reports = new InstantReports(instantUs, assignment.sources(), ROSTER.metrics());
     reports.expected().set(0, SOURCES);
+    TermIndex<ResolvedTerm> folded = Timetable.DEFAULT.isBeat(instantUs) ? index : null;
     instants.add(
         new Instant(
-            new RandomZone(random, instantUs), reports, new LocalEvidence(instantUs, ROSTER)));
+            new RandomZone(random, instantUs), reports, new LocalEvidence(instantUs, ROSTER, folded, new Summariser())));
     if (instants.size() > 2) {
       instants.remove(0);
     }

@@ -159,10 +159,10 @@ class PlantedBugsTest {
             }
             centres = kept;
             """)),
-    /** A key is given the number that it had in another instant's table. */
+    /** A key is given the number that it had in its session's table. */
     A_KEY_KEEPS_ITS_NUMBER_FROM_ANOTHER_TABLE(
         "AnyProposal",
-        new Patch("protocol.keyed.KeyTable", "keys[hint] == other.keys[number]", "hint != NONE")),
+        new Patch("protocol.keyed.Rows", "counts[3 * cell] = other.numberOf(keys, key(cell));", "if (key(cell) >= other.size()) counts[3 * cell] = other.numberOf(keys, key(cell));")),
     /** A term goes on reading the number that its subject had at an earlier instant. */
     A_REMEMBERED_NUMBER_IS_NOT_CHECKED(
         "AnyProposal",
@@ -267,17 +267,9 @@ layout.apply(
     A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING(
         "Containment",
         new Patch(
-            "coordinator.evidence.ZoneEvidence",
-            "int reporting = members - Absence.count(absences);",
-            """
-            int reporting = members - Absence.count(absences);
-            Rows rows = tallies.values();
-            if (subject(number).combination() == io.leeway.model.keyed.Combination.MAX && !tallies.isSharp(number)) {
-              for (int cell = rows.start(number); cell < rows.end(number); cell++) {
-                rows.set(cell, rows.hi(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
-              }
-            }
-            """)),
+            "coordinator.evidence.TermParts",
+            "double lo = values.lo(cell);",
+            "double lo = how == Combination.MAX && !tallies.isSharp(tally) ? values.hi(cell) : values.lo(cell);")),
 
     /** A source that this coordinator has not heard of since it started is not a member. */
     A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(
@@ -619,7 +611,7 @@ reports[source] = said = new SourceReport(
   @MethodSource("bugsOfTheLink")
   void isCaughtByWildProposals(Bug bug, @TempDir Path scratch) throws Exception {
     try (Mutant mutant = new Mutant(bug.patch, scratch)) {
-      assertThat(mutant.brokenBy(AnyProposal.class)).hasValue(bug.caughtBy);
+      assertThat(mutant.brokenBy(AnyProposal.class)).as("what catches %s", bug).hasValue(bug.caughtBy);
     }
   }
 
