@@ -1,6 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.link.evidence.Slacks;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.terms.LiveTerm;
@@ -8,6 +7,7 @@ import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
+import io.leeway.link.evidence.Slacks;
 import io.leeway.link.evidence.Stretch;
 import io.leeway.link.evidence.Stretch.Growth;
 import io.leeway.link.evidence.Subject;
@@ -194,7 +194,8 @@ public final class PlannedSubject {
     for (int centre = centres.start(number); centre < centres.end(number); centre++) {
       int value = index.find(centres.key(centre));
       if (value >= 0 && centres.possibly(centre) > 0 && values.possibly(value) > 0) {
-        Slack slack = slacks == null ? shape().others() : slacks.of(centres.key(centre), shape().others());
+        Slack slack =
+            slacks == null ? shape().others() : slacks.of(centres.key(centre), shape().others());
         double reach = reachPerSlack(slack, centres.middle(centre));
         double move = Math.abs(values.middle(value) - centres.middle(centre));
         furthest = reach > 0 ? Math.max(furthest, move / reach) : furthest;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.link.evidence.Slacks;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
@@ -9,6 +8,7 @@ import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
+import io.leeway.link.evidence.Slacks;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.KeyedSummary;

@@ -1,7 +1,5 @@
 package io.leeway.simulation.evidence;
 
-import io.leeway.coordinator.evidence.Summariser;
-import io.leeway.coordinator.evidence.TermIndex;
 import static io.leeway.simulation.evidence.RandomZone.ROSTER;
 import static io.leeway.simulation.evidence.RandomZone.SOURCES;
 import static io.leeway.simulation.evidence.RandomZone.ZONE;
@@ -13,6 +11,8 @@ import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.ResolvedTerm;
+import io.leeway.coordinator.evidence.Summariser;
+import io.leeway.coordinator.evidence.TermIndex;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.link.Assignment;
@@ -31,7 +31,6 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
-import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
@@ -120,9 +119,8 @@ public final class AnyProposal implements Runnable {
       for (String group : GROUPS) {
         Selector selector = RandomZone.termOf("sum(load{id=~'" + group + "'})").selector();
         Term term = new Term(question.reduction(), question.expression(), selector);
-        ResolvedTerm resolved =
-            new ResolvedTerm(term, scanner.retain(term.selector()));
- index.add(resolved);
+        ResolvedTerm resolved = new ResolvedTerm(term, scanner.retain(term.selector()));
+        index.add(resolved);
         Positions sources = resolved.resolveMembers(ROSTER).slices().get(0).positions();
         terms.put(new Subject(resolved.question(), sources), resolved);
       }
@@ -191,7 +189,9 @@ public final class AnyProposal implements Runnable {
     TermIndex<ResolvedTerm> folded = Timetable.DEFAULT.isBeat(instantUs) ? index : null;
     instants.add(
         new Instant(
-            new RandomZone(random, instantUs), reports, new LocalEvidence(instantUs, ROSTER, folded, new Summariser())));
+            new RandomZone(random, instantUs),
+            reports,
+            new LocalEvidence(instantUs, ROSTER, folded, new Summariser())));
     if (instants.size() > 2) {
       instants.remove(0);
     }

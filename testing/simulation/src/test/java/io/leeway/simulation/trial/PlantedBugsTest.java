@@ -162,7 +162,10 @@ class PlantedBugsTest {
     /** A key is given the number that it had in its session's table. */
     A_KEY_KEEPS_ITS_NUMBER_FROM_ANOTHER_TABLE(
         "AnyProposal",
-        new Patch("protocol.keyed.Rows", "counts[3 * cell] = other.numberOf(keys, key(cell));", "if (key(cell) >= other.size()) counts[3 * cell] = other.numberOf(keys, key(cell));")),
+        new Patch(
+            "protocol.keyed.Rows",
+            "counts[3 * cell] = other.numberOf(keys, key(cell));",
+            "if (key(cell) >= other.size()) counts[3 * cell] = other.numberOf(keys, key(cell));")),
     /** A term goes on reading the number that its subject had at an earlier instant. */
     A_REMEMBERED_NUMBER_IS_NOT_CHECKED(
         "AnyProposal",
@@ -611,7 +614,9 @@ reports[source] = said = new SourceReport(
   @MethodSource("bugsOfTheLink")
   void isCaughtByWildProposals(Bug bug, @TempDir Path scratch) throws Exception {
     try (Mutant mutant = new Mutant(bug.patch, scratch)) {
-      assertThat(mutant.brokenBy(AnyProposal.class)).as("what catches %s", bug).hasValue(bug.caughtBy);
+      assertThat(mutant.brokenBy(AnyProposal.class))
+          .as("what catches %s", bug)
+          .hasValue(bug.caughtBy);
     }
   }
 
