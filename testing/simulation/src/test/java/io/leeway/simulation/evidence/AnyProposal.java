@@ -11,6 +11,8 @@ import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.ResolvedTerm;
+import io.leeway.coordinator.evidence.Summariser;
+import io.leeway.coordinator.evidence.TermIndex;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.link.Assignment;
@@ -29,7 +31,6 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
-import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
@@ -85,6 +86,8 @@ public final class AnyProposal implements Runnable {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<Subject, ResolvedTerm> terms = new LinkedHashMap<>();
+  private final RosterScanner scanner = new RosterScanner(Progress.IGNORED);
+  private final TermIndex<ResolvedTerm> index = new TermIndex<>(scanner);
   private final Assignment assignment =
       new Assignment(
           1,
@@ -110,15 +113,14 @@ public final class AnyProposal implements Runnable {
   private int refused;
 
   public AnyProposal() {
-    RosterScanner scanner = new RosterScanner(Progress.IGNORED);
     List<Term> asked = new ArrayList<>(List.of(RandomZone.KEYED));
     QUESTIONS.forEach(question -> asked.add(RandomZone.termOf(question)));
     for (Term question : asked) {
       for (String group : GROUPS) {
         Selector selector = RandomZone.termOf("sum(load{id=~'" + group + "'})").selector();
         Term term = new Term(question.reduction(), question.expression(), selector);
-        ResolvedTerm resolved =
-            new ResolvedTerm(term, new MemberSetCache(term.selector(), scanner));
+        ResolvedTerm resolved = new ResolvedTerm(term, scanner.retain(term.selector()));
+        index.add(resolved);
         Positions sources = resolved.resolveMembers(ROSTER).slices().get(0).positions();
         terms.put(new Subject(resolved.question(), sources), resolved);
       }
@@ -184,9 +186,12 @@ public final class AnyProposal implements Runnable {
     instantUs += Timetable.DEFAULT.beatUs() / 2;
     InstantReports reports = new InstantReports(instantUs, assignment.sources(), ROSTER.metrics());
     reports.expected().set(0, SOURCES);
+    TermIndex<ResolvedTerm> folded = Timetable.DEFAULT.isBeat(instantUs) ? index : null;
     instants.add(
         new Instant(
-            new RandomZone(random, instantUs), reports, new LocalEvidence(instantUs, ROSTER)));
+            new RandomZone(random, instantUs),
+            reports,
+            new LocalEvidence(instantUs, ROSTER, folded, new Summariser())));
     if (instants.size() > 2) {
       instants.remove(0);
     }
