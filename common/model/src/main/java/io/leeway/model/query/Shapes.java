@@ -200,7 +200,9 @@ final class Shapes {
     return syntax instanceof Series ? null : List.of();
   }
 
-  /** The labels by which an aggregate groups. Null if they depend on the series that servers have. */
+  /**
+   * The labels by which an aggregate groups. Null if they depend on the series that servers have.
+   */
   static @Nullable List<String> groupingOf(Reduce reduce) {
     return keep(reduce.by(), labelsOf(reduce.operand()));
   }

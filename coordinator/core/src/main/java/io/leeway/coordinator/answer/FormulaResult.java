@@ -1,9 +1,9 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.formula.Join;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.Join;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Ranking;
 import io.leeway.model.formula.Sample;
@@ -316,13 +316,19 @@ final class FormulaResult {
     return isUndefined ? Reason.DIVISION_BY_ZERO : Reason.TOO_WIDE;
   }
 
-  /** Whether a {@code label_replace} or a join has given groups equal labels. It is worked out only once. */
+  /**
+   * Whether a {@code label_replace} or a join has given groups equal labels. It is worked out only
+   * once.
+   */
   private boolean mergesGroups() {
     if (mergesGroups == null) {
       Formula.Inputs inputs = inputsOf(Operand::overReported, false);
       mergesGroups =
           parts.stream()
-              .anyMatch(part -> (part instanceof Formula.Relabel it && it.mergesGroups(inputs)) || (part instanceof Join join && join.isAmbiguous(inputs)));
+              .anyMatch(
+                  part ->
+                      (part instanceof Formula.Relabel it && it.mergesGroups(inputs))
+                          || (part instanceof Join join && join.isAmbiguous(inputs)));
     }
     return mergesGroups;
   }

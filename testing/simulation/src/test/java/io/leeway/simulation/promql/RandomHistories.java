@@ -51,7 +51,8 @@ final class RandomHistories {
 
   /** Returns the seconds before the first by which every window has filled, or those from it on. */
   static IntStream comparedSeconds(boolean areEarly) {
-    return IntStream.iterate(FIRST_COMPARED % COMPARED_EVERY, it -> it < SECONDS, it -> it + COMPARED_EVERY)
+    return IntStream.iterate(
+            FIRST_COMPARED % COMPARED_EVERY, it -> it < SECONDS, it -> it + COMPARED_EVERY)
         .filter(second -> (second < FIRST_COMPARED) == areEarly);
   }
 
