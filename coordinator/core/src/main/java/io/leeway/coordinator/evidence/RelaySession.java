@@ -8,6 +8,7 @@ import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
+import io.leeway.link.evidence.Slacks;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.KeyedSummary;
@@ -169,6 +170,11 @@ public final class RelaySession {
   /** Returns the values last reported of each subject, by number. */
   public Rows centres() {
     return layout.centres();
+  }
+
+  /** Returns the slacks of the rule that the relay has for a subject, until the next call. */
+  public Slacks slacks(int number) {
+    return layout.slacks(number);
   }
 
   /** Has a listener told of every value that is reported at a beat. */
