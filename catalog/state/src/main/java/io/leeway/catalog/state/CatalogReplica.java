@@ -105,6 +105,11 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private long timedFromUs;
   private long busyUntilUs = Long.MIN_VALUE;
 
+/** This is the time that recent entries took, less a tenth of the time between them. */
+private long recentWorkUs;
+
+private long workedAtUs;
+
   public CatalogReplica(CatalogLog log, Clock clock, RandomGenerator random, Observer observer) {
     this.log = log;
     this.clock = clock;
@@ -135,7 +140,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     return writeSequence;
   }
 
-  /** Whether it has just applied slow entries, which would explain a late confirmation. */
+  /** Whether it has just applied slow entries, or a flood of quick ones, which would explain a late confirmation. */
   public boolean isCatchingUp(long nowUs) {
     return nowUs < busyUntilUs;
   }
@@ -399,9 +404,8 @@ public final class CatalogReplica implements CatalogLog.Listener {
       writeSequence = catalog.writeSequence();
       observer.onApplied(AsOwner.carriedOut(request.command(), outcome));
       long nowUs = clock.monotonicUs();
-      if (nowUs - beganAtUs > CatalogTimes.HEAVY_ENTRY_US) {
-        busyUntilUs = nowUs + CatalogTimes.CATCHING_UP_US;
-      }
+      noteWork(beganAtUs, nowUs);
+beganAtUs = nowUs;
       observer.onProgress();
     }
     if (!inFlight.isEmpty() && entry.ticket() == ticket) {
@@ -413,7 +417,17 @@ public final class CatalogReplica implements CatalogLog.Listener {
     }
   }
 
-  private void complete(List<Outcome> outcomes) {
+  private void noteWork(long beganAtUs, long nowUs) {
+long restUs = Math.max(0, beganAtUs - workedAtUs);
+recentWorkUs = Math.max(0, recentWorkUs - restUs / 10) + nowUs - beganAtUs;
+workedAtUs = nowUs;
+if (recentWorkUs > CatalogTimes.HEAVY_ENTRY_US) {
+recentWorkUs = 0;
+busyUntilUs = nowUs + CatalogTimes.CATCHING_UP_US;
+}
+}
+
+private void complete(List<Outcome> outcomes) {
     List<Write> done = List.copyOf(inFlight);
     inFlight.clear();
     for (int i = 0; i < done.size(); i++) {
