@@ -79,3 +79,9 @@ chronyd 4.3, and have not run a cluster on it.
 
 We did not read the kernel's `maxerror`. Java 17 needs native code for that, and the figure is only as good as the daemon that sets
 it. It is not the default either: a host that fell back on a promise whenever chronyd was down would not be failing safe.
+
+## Beside missing members
+
+Only an answer with all its members was retried, and in a living fleet most wide queries lack a few. The rule is now about answers that may be acted on, whether or not they are bounded.
+In one replay of `--series --living --sources 3000 --queries 5000 --seconds 80 --seed 312`, 99.77% were usable against 99.74%, and reports were 16.5 against 16.1. Other changes came between the two runs.
+The gain is small, probably because the budget is a share of the fleet, and so small a fleet with so many queries had already spent it.
