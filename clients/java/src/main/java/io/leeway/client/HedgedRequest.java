@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class HedgedRequest implements AutoCloseable {
   record Attempt(URI coordinator, long sentUs, CompletableFuture<HttpResponse<byte[]>> exchange) {}
 
+  private static final long RUN_ON_US = 5_000_000;
+
   private final HttpClient http;
   private final LocalClock clock;
   private final List<Attempt> started = new ArrayList<>();
@@ -54,6 +56,17 @@ final class HedgedRequest implements AutoCloseable {
     Attempt next = ended.poll(untilUs - clock.nowUs(), MICROSECONDS);
     latestEnded = next == started.get(started.size() - 1);
     return next;
+  }
+
+  /** Lets the other attempts run on for a while, since to cancel one closes its connection. */
+  void onServed() {
+    for (Attempt other : started) {
+      if (!other.exchange().isDone()) {
+        CompletableFuture.delayedExecutor(RUN_ON_US, MICROSECONDS, Runnable::run)
+            .execute(() -> other.exchange().cancel(true));
+      }
+    }
+    started.clear();
   }
 
   @Override

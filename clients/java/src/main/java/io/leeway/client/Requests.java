@@ -38,6 +38,9 @@ final class Requests {
   /** The wait is longer by these: one each for TCP, TLS and the request. */
   private static final int ROUND_TRIPS_PER_ATTEMPT = 3;
 
+  /** However slow the last put was, the next has time for so many attempts. */
+  private static final int ATTEMPTS_AT_LEAST = 3;
+
   private static final long PAUSE_BETWEEN_ROUNDS_US = 100_000;
   static final String SERVER_TIME_HEADER = "Leeway-Now-Us";
   private static final String SEQUENCE_HEADER = "Leeway-Sequence";
@@ -60,6 +63,9 @@ final class Requests {
 
   /** As of the last reply. Any earlier value is safe too, and costs a retry at most. */
   private volatile long sequence;
+
+  /** How long the attempt took that served the last put. */
+  private volatile long lastPutTookUs;
 
   Requests(Transport transport, Coordinators coordinators, LocalClock clock, Duration timeout) {
     this.transport = transport;
@@ -94,8 +100,12 @@ final class Requests {
     }
   }
 
+  /** While puts are slow each waits longer, since a second attempt would only make them slower. */
   <T> T put(String path, Object body, Class<T> type) {
-    return send(withJson(write(), "PUT", Json.write(body)), path, type).body();
+    long attemptUs = Math.max(ATTEMPT_US, Math.min(2 * lastPutTookUs, timeoutUs / ATTEMPTS_AT_LEAST));
+    Reply<T> reply = send(withJson(write(), "PUT", Json.write(body)), path, type, attemptUs);
+    lastPutTookUs = clock.nowUs() - reply.time().sentUs();
+    return reply.body();
   }
 
   /** For a read that has a body, so it needs no idempotency key. */
@@ -168,7 +178,9 @@ final class Requests {
                   .firstValueAsLong(SEQUENCE_HEADER)
                   .ifPresent(told -> sequence = told);
               if (!isStale(response)) {
-                return conclude(ended, response, type);
+                Reply<T> reply = conclude(ended, response, type);
+                attempts.onServed();
+                return reply;
               }
               if (!followsLatest(request.build())) {
                 throw refusal(response.statusCode(), response.body());

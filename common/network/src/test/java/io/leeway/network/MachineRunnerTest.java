@@ -64,6 +64,26 @@ class MachineRunnerTest {
   }
 
   @Test
+  void doesNotWakeForATimeThatHasBeenPutOff() throws InterruptedException {
+    long[] dueUs = {Clock.SYSTEM.monotonicUs() + 200_000};
+    runner.execute(
+        () ->
+            runner.start(
+                () -> {
+                  seen.add(dueUs[0]);
+                  return dueUs[0];
+                }));
+    seen.take();
+
+    runner.execute(() -> dueUs[0] = Long.MAX_VALUE);
+
+    while (!seen.take().equals(Long.MAX_VALUE)) {
+      // On a busy machine the first time may have come already.
+    }
+    assertThat(seen.poll(400, MILLISECONDS)).isNull();
+  }
+
+  @Test
   void reportsAMachineThatThrowsAndNeverRunsItAgain() throws InterruptedException {
     startRecordingPolls();
     IllegalStateException bug = new IllegalStateException();

@@ -193,13 +193,14 @@ public final class CatalogEndpoints {
     // The write is made, so the reply must not fail, though the query may have changed again.
     return gateway
         .ask(api -> api.catalog().queries().getOrDefault(put.id(), asPut))
-        .map(stored -> stored.revision() == revision ? stored : asPut)
         .otherwise(asPut)
         .compose(
-            standing ->
-                warnings
-                    .ofPut(request, put.id())
-                    .map(found -> Reply.json(QueryJson.of(standing, found))));
+            stored -> {
+              StandingQuery standing = stored.revision() == revision ? stored : asPut;
+              return warnings
+                  .of(request, stored.query())
+                  .map(found -> Reply.json(QueryJson.of(standing, found)));
+            });
   }
 
   /**

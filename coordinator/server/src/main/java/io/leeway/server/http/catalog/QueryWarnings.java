@@ -30,17 +30,9 @@ public final class QueryWarnings {
   }
 
   /**
-   * For a query that has just been put. It has none if the coordinator is too busy to check, since
-   * a write that was made must not be reported as failed.
+   * Returns the warnings of a query whose names have been resolved. It has none if the coordinator
+   * is too busy to check, since a write that was made must not be reported as failed.
    */
-  Future<List<String>> ofPut(ApiRequest request, String id) {
-    return gateway
-        .ask(coordinatorApi -> Optional.ofNullable(coordinatorApi.catalog().queries().get(id)))
-        .compose(found -> of(request, found.orElseThrow().query()))
-        .otherwise(List.of());
-  }
-
-  /** For a query whose names have been resolved. */
   public Future<List<String>> of(ApiRequest request, Query query) {
     return check()
         .compose(check -> routes.offLoop(request, () -> check.of(query.expression())))

@@ -49,6 +49,7 @@ public final class CoordinatorGateway {
   private final Executor apiLoop;
   private final PacedQueue costlyQuestions;
   private final FairQueue costlyWrites;
+  private final Rehearsals<Optional<Outcome>> rehearsals;
   private final ApiClock clock;
   private final SingleFlight<ClusterOverview> overview =
       new SingleFlight<>(() -> ask(CoordinatorApi::overview));
@@ -74,6 +75,7 @@ public final class CoordinatorGateway {
       ApiClock clock) {
     this.vertx = vertx;
     this.costlyQuestions = new PacedQueue(apiLoop, Clock.SYSTEM, vertx::timer);
+    this.rehearsals = new Rehearsals<>(costlyQuestions, trials -> ask(api -> trials.get()));
     this.costlyWrites = new FairQueue(1, apiLoop, Clock.SYSTEM);
     this.frontCoordinatorApi = coordinatorApi;
     this.coordinatorThread = coordinatorThread;
@@ -230,16 +232,18 @@ public final class CoordinatorGateway {
    */
   public Future<?> rehearse(ApiRequest request, Command.PutQuery put) {
     WriteKey key = WriteKeys.of(request, put, request.sequenceSeen());
-    return askCostly(
-            request,
-            api -> {
-              Outcome refusal = api.catalog().certainRefusalOf(key, put);
-              if (refusal == null) {
-                api.rehearse(put);
-              }
-              return Optional.ofNullable(refusal);
-            })
+    return rehearsals
+        .add(request.owner(), request.bodyBytes(), () -> Timed.of(() -> tryPut(key, put)))
         .map(refusal -> refusal.map(CoordinatorGateway::requireDone));
+  }
+
+  /** Runs on the coordinator's thread, and returns the put's refusal if that is certain. */
+  private Optional<Outcome> tryPut(WriteKey key, Command.PutQuery put) {
+    Outcome refusal = frontCoordinatorApi.catalog().certainRefusalOf(key, put);
+    if (refusal == null) {
+      frontCoordinatorApi.rehearse(put);
+    }
+    return Optional.ofNullable(refusal);
   }
 
   /** Succeeds only if the command is done and durable. */

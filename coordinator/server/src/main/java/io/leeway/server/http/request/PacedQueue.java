@@ -31,6 +31,12 @@ public final class PacedQueue {
       return new Timed<>(
           value, TimeUnit.NANOSECONDS.toMicros(THREADS.getCurrentThreadCpuTime() - beganNs));
     }
+
+    /** Returns the number of some pieces of work, as one piece that earns the rests of them all. */
+    public static Timed<Integer> together(List<? extends Timed<?>> pieces) {
+      long chargedUs = pieces.stream().mapToLong(one -> Math.max(0, one.tookUs() - FREE_US)).sum();
+      return new Timed<>(pieces.size(), FREE_US + chargedUs);
+    }
   }
 
   private final FairQueue tokens;
