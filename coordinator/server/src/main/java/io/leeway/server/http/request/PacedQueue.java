@@ -1,5 +1,6 @@
 package io.leeway.server.http.request;
 
+import java.util.List;
 import io.leeway.protocol.time.Clock;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
