@@ -142,6 +142,7 @@ These explain today's design.
 | [processor-time](processor-time.md) | The time goes in cache misses and waking. Flat arrays, less inlining and adding up as digests arrive won back a little of it. *Cells replaced the code that it tuned.* |
 | [processor-time-of-cells](processor-time-of-cells.md) | Cells cost half as much again as `fa388a0`, in many small places. Touching fewer cold objects won back under a tenth. |
 | [kernel-arrival-times](kernel-arrival-times.md) | Linux says when each report arrived, so a busy relay no longer asks for it again. |
+| [slow-puts](slow-puts.md) | Slow puts were sent again on new connections, which made them slower. |
 | [jvm-settings](jvm-settings.md) | A lone relay spent as much on interpreting as on compiling, and servers inline less. |
 | [waking-less](waking-less.md) | Timers, heartbeats and bursts woke relays for nothing, and reports that were asked for again had doubled the age. |
 | [cold-start](cold-start.md) | What it took to bound 5,000 queries within 15 s of a start from nothing. |

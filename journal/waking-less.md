@@ -84,3 +84,28 @@ That is six times the floor of 0.33 cores. No one cost stands out in the profile
 three times as late, and so after the warm-up. That is untested, and a run of ten minutes would show it. Its 55 MB more are probably the price of the larger heap, whose own gain was not measured.
 
 Notices were checked only at 5,000 sources: every spike was told within 250 ms both before and after the changes to waking (175 and 171 spikes), and none was false.
+
+## A second pass
+
+| change | why |
+| --- | --- |
+| A machine's timer is put off as well as brought forward, and a relay's timeout moves with each heartbeat. | Each beat had several wakes for waits that had already ended. |
+| A coordinator places all its zones once a beat, and between beats only those whose relays complain. | Placing took 470 ms of each coordinator's beat in a replay of 250,000 living servers. |
+| A max's own part is found again only if its lead may have changed. | It took most of the 240 ms of estimates in the same replay. |
+| A watch is written to after the news that is already queued, and its bytes are booked only if the socket does not take them. | A write costs three times as much as making its event. |
+
+None was timed by itself. [The kernel's arrival times](kernel-arrival-times.md) and [the JVM's settings](jvm-settings.md) were changed with them.
+
+One profiled run of them all at full size (seed 316) had 16 cores, and ran beside another bench. It took 2.62 cores with an age p99 of 0.47 s, so **it shows no gain,** and cannot be held against the runs above. Its shares say what is left:
+
+| relays, 1.31 cores | % | coordinators, 1.17 cores | % |
+| --- | --- | --- | --- |
+| opening and filing datagrams | 32 | writing to clients, heartbeats included | 19 |
+| digests | 15 | digests, partials and answers | 20 |
+| estimates | 13 | estimates and notices | 10 |
+| reading datagrams; asking for their stamps | 7; 4 | reading links, and waking | 13 |
+| polls for second instants | 4 | G1's refinement | 7 |
+| collecting garbage | 4 | planning; heartbeats to relays | 5; 4 |
+
+No method of a report's path has over 12% of it, and most of those that lead do little but touch a cold object. A replay spends about 0.75 cores in the state machines, so most of the rest is sockets, seals and waking.
+A poll for estimates alone would save about 2% by the profile, and was not built.

@@ -1,5 +1,8 @@
 package io.leeway.network;
 
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
+import com.sun.jna.Pointer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.jna.Native;
@@ -24,7 +27,7 @@ final class KernelStamps {
       Native.register(Libc.class, Platform.C_LIBRARY_NAME);
     }
 
-    static native int ioctl(int descriptor, long request, long[] timeval);
+    static native int ioctl(int descriptor, long request, long timevalAddress);
   }
 
   private KernelStamps() {}
@@ -35,10 +38,11 @@ final class KernelStamps {
       if (Platform.isLinux() && Platform.is64Bit()) {
         int descriptor =
             (int) Class.forName("sun.nio.ch.SelChImpl").getMethod("getFDVal").invoke(channel);
-        long[] timeval = new long[2];
+        ByteBuffer timeval = ByteBuffer.allocateDirect(2 * Long.BYTES).order(ByteOrder.nativeOrder());
+        long address = Pointer.nativeValue(Native.getDirectBufferPointer(timeval));
         // The first request turns the stamps on.
-        read(descriptor, timeval);
-        return () -> read(descriptor, timeval);
+        read(descriptor, timeval, address);
+        return () -> read(descriptor, timeval, address);
       }
     } catch (ReflectiveOperationException | LinkageError e) {
       if (!HAS_WARNED.getAndSet(true)) {
@@ -50,9 +54,9 @@ final class KernelStamps {
     return () -> NONE;
   }
 
-  private static long read(int descriptor, long[] timeval) {
-    return Libc.ioctl(descriptor, SIOCGSTAMP, timeval) == 0
-        ? SECONDS.toMicros(timeval[0]) + timeval[1]
+  private static long read(int descriptor, ByteBuffer timeval, long address) {
+    return Libc.ioctl(descriptor, SIOCGSTAMP, address) == 0
+        ? SECONDS.toMicros(timeval.getLong(0)) + timeval.getLong(Long.BYTES)
         : NONE;
   }
 }
