@@ -92,7 +92,7 @@ Notices were checked only at 5,000 sources: every spike was told within 250 ms b
 | A machine's timer is put off as well as brought forward, and a relay's timeout moves with each heartbeat. | Each beat had several wakes for waits that had already ended. |
 | A coordinator places all its zones once a beat, and between beats only those whose relays complain. | Placing took 470 ms of each coordinator's beat in a replay of 250,000 living servers. |
 | A max's own part is found again only if its lead may have changed. | It took most of the 240 ms of estimates in the same replay. |
-| A watch is written to after the news that is already queued, and its bytes are booked only if the socket does not take them. | A write costs three times as much as making its event. |
+| A watch is written to after the news that is already queued, and its bytes are booked only if the socket does not take them. | A write costs over three times as much as making its event. |
 
 None was timed by itself. [The kernel's arrival times](kernel-arrival-times.md) and [the JVM's settings](jvm-settings.md) were changed with them.
 
