@@ -1,5 +1,7 @@
 package io.leeway.relay.evidence;
 
+import java.util.stream.Stream;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -48,7 +50,8 @@ public final class Columns {
 
   /** Orders the columns of one subject after another, or defers them. */
   private final class Wishes {
-    final Map<Integer, BitSet> deferredBySource = new TreeMap<>();
+    /** By source, the columns that get only the room that is left. */
+    final BitSet[] deferredBySource = Stream.generate(BitSet::new).limit(orderedCounts.length).toArray(BitSet[]::new);
 
     /** By column, the sources for which it has been deferred. Most subjects add none to them. */
     private final Int2ObjectMap<BitSet> deferred = new Int2ObjectOpenHashMap<>();
@@ -85,7 +88,7 @@ public final class Columns {
       for (int source = fresh.nextSetBit(0); source >= 0; source = fresh.nextSetBit(source + 1)) {
         if (defers) {
           dealtWith.set(source);
-          deferredBySource.computeIfAbsent(source, first -> new BitSet()).set(index);
+          deferredBySource[source].set(index);
         } else {
           order(source, index);
         }
@@ -156,7 +159,9 @@ public final class Columns {
       columnsBySubject[number] = columnOf(number);
     }
     IntArrays.radixSortIndirect(subjectsByColumn, columnsBySubject, true);
-    wishes.deferredBySource.forEach((source, deferred) -> orderDeferred(source, deferred, earlier));
+    for (int source = 0; source < sources; source++) {
+      orderDeferred(source, wishes.deferredBySource[source], earlier);
+    }
     for (Plan.Warmup warmup : layout.warmups()) {
       int index = indexOf(warmup.expression(), 0, earlier);
       warmup.sources().stream().forEach(source -> order(source, index));
@@ -376,7 +381,9 @@ public final class Columns {
    */
   private void orderDeferred(int source, BitSet deferred, @Nullable Columns earlier) {
     if (countOrderedOf(source) + deferred.cardinality() <= mostPerSource) {
-      deferred.stream().forEach(index -> order(source, index));
+      for (int index = deferred.nextSetBit(0); index >= 0; index = deferred.nextSetBit(index + 1)) {
+        order(source, index);
+      }
       return;
     }
     Map<@Nullable EncodedExpression, Integer> sharers = new HashMap<>();

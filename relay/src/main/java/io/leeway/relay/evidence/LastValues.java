@@ -60,7 +60,7 @@ final class LastValues {
     final Held other = new Held();
 
     /** By question. An entry's values are not here if there was no room for them. */
-    final Map<OfQuestion, List<KeyedValue>> decoded = new HashMap<>();
+    final Map<OfQuestion, KeyedSummary> decoded = new HashMap<>();
 
     int decodedValues;
 
@@ -155,7 +155,7 @@ final class LastValues {
           release(held);
         }
       } else if (kind == DECODED) {
-        List<KeyedValue> values = sources[position].decoded.remove(this);
+        KeyedSummary values = sources[position].decoded.remove(this);
         sources[position].decodedValues -= values == null ? 0 : values.size();
       }
     }
@@ -170,7 +170,7 @@ final class LastValues {
 
     private void decode(int position, Readings readings) {
       OfSource source = sources[position];
-      List<KeyedValue> values =
+      KeyedSummary values =
           source.decodedValues < mostPerSource ? seriesIn(readings, position) : null;
       if (values != null && source.decodedValues + values.size() <= mostPerSource) {
         source.decoded.put(this, values);
@@ -179,16 +179,19 @@ final class LastValues {
       set(position, get(position, INSTANT), DECODED, get(position, OFFSET_AND_COUNT));
     }
 
-    private @Nullable List<KeyedValue> seriesIn(Readings readings, int position) {
+    private @Nullable KeyedSummary seriesIn(Readings readings, int position) {
       long offsetAndCount = get(position, OFFSET_AND_COUNT);
       Rows rows = new Rows(new KeyTable());
       if (!readings.read((int) (offsetAndCount >> Integer.SIZE), rows)) {
         return null;
       }
       rows.close(0);
-      return KeyedSummary.of(rows, 0).listed().stream()
-          .filter(value -> (int) offsetAndCount == 0 || !Folder.isNaN(value.range(), combination))
-          .toList();
+      return KeyedSummary.of(rows, 0);
+    }
+
+    /** Returns the series that count. A NaN does not, among series that stand for a gauge. */
+    private List<KeyedValue> counted(KeyedSummary series, boolean standForGauge) {
+      return series.listed().stream().filter(value -> !standForGauge || !Folder.isNaN(value.range(), combination)).toList();
     }
 
     private Optional<Recalled.LastValue> recall(Recall.Item item, int position) {
@@ -200,12 +203,12 @@ final class LastValues {
         return Optional.of(new Recalled.LastValue(item, 1, List.of(gauge)));
       }
       OfSource source = sources[position];
-      List<KeyedValue> series =
+      KeyedSummary series =
           kind == DECODED
               ? source.decoded.get(this)
               : seriesIn(source.heldFor(get(position, INSTANT)).readings, position);
       return Optional.ofNullable(series)
-          .map(values -> new Recalled.LastValue(item, Math.max(1, (int) last), values));
+          .map(values -> new Recalled.LastValue(item, Math.max(1, (int) last), counted(values, (int) last != 0)));
     }
   }
 

@@ -1,5 +1,10 @@
 package io.leeway.relay.expression;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Report;
@@ -18,9 +23,24 @@ public final class Reassembler {
   /** The pieces of a report and of its repeats may arrive mixed. */
   private static final int REPORTS_KEPT = 3;
 
-  private record Whole(long salt, long incarnation, long serial, int count) {}
+  /** The pieces of one report, which are null until they have come. */
+  private static final class Whole {
+    final long salt;
+    final Fragment first;
+    final @Nullable Bytes[] pieces;
 
-  private final Map<Whole, SortedMap<Integer, Bytes>> unfinished = new LinkedHashMap<>();
+    Whole(Fragment first, long salt) {
+      this.salt = salt;
+      this.first = first;
+      this.pieces = new Bytes[first.count()];
+    }
+
+    boolean has(Fragment other, long otherSalt) {
+      return salt == otherSalt && first.incarnation() == other.incarnation() && first.serial() == other.serial() && first.count() == other.count();
+    }
+  }
+
+  private final List<Whole> unfinished = new ArrayList<>();
 
   /**
    * Returns the report that this piece completes, if it does.
@@ -28,12 +48,12 @@ public final class Reassembler {
    * @param salt that of the key that sealed it. Pieces of two keys never make one report
    */
   public @Nullable Report add(Fragment fragment, long salt) {
-    Whole whole = new Whole(salt, fragment.incarnation(), fragment.serial(), fragment.count());
-    SortedMap<Integer, Bytes> pieces = unfinished.computeIfAbsent(whole, first -> new TreeMap<>());
-    pieces.put(fragment.index(), fragment.bytes());
-    if (pieces.size() < whole.count()) {
+    Whole whole = wholeOf(fragment, salt);
+    whole.pieces[fragment.index()] = fragment.bytes();
+    List<Bytes> pieces = Arrays.asList(whole.pieces);
+    if (pieces.contains(null)) {
       if (unfinished.size() > REPORTS_KEPT) {
-        unfinished.remove(unfinished.keySet().iterator().next());
+        unfinished.remove(0);
       }
       return null;
     }
@@ -46,8 +66,8 @@ public final class Reassembler {
 
   /** Returns the bytes of the pieces that wait for others. */
   public int footprint() {
-    return unfinished.values().stream()
-        .flatMap(pieces -> pieces.values().stream())
+    return unfinished.stream()
+        .flatMap(whole -> Arrays.stream(whole.pieces)).filter(Objects::nonNull)
         .mapToInt(Bytes::length)
         .sum();
   }
@@ -57,11 +77,19 @@ public final class Reassembler {
     unfinished.clear();
   }
 
-  private static @Nullable Datagram decode(SortedMap<Integer, Bytes> pieces) {
-    ByteArrayOutputStream joined = new ByteArrayOutputStream();
-    pieces.values().forEach(piece -> joined.writeBytes(piece.toArray()));
+  private Whole wholeOf(Fragment fragment, long salt) {
+    for (Whole whole : unfinished) {
+      if (whole.has(fragment, salt)) {
+        return whole;
+      }
+    }
+    unfinished.add(new Whole(fragment, salt));
+    return unfinished.get(unfinished.size() - 1);
+  }
+
+  private static @Nullable Datagram decode(List<Bytes> pieces) {
     try {
-      return Datagram.WIRE.decode(ByteBuffer.wrap(joined.toByteArray()));
+      return Datagram.WIRE.decode(Bytes.join(pieces));
     } catch (MalformedMessageException e) {
       return null;
     }

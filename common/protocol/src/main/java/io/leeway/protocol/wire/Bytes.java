@@ -1,5 +1,7 @@
 package io.leeway.protocol.wire;
 
+import java.util.List;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -18,6 +20,17 @@ public final class Bytes {
   /** Takes over the array. */
   public static Bytes of(byte[] bytes) {
     return bytes.length == 0 ? EMPTY : new Bytes(bytes);
+  }
+
+  /** Returns the bytes of some parts, one after another. */
+  public static ByteBuffer join(List<Bytes> parts) {
+    int length = 0;
+    for (Bytes part : parts) {
+      length += part.length();
+    }
+    ByteBuffer joined = ByteBuffer.allocate(length);
+    parts.forEach(part -> joined.put(part.bytes));
+    return joined.flip();
   }
 
   public int length() {
