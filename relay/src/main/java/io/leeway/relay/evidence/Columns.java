@@ -223,7 +223,7 @@ public final class Columns {
         .toList();
   }
 
-  /** Returns a number that changes whenever what a source is to evaluate does. */
+  /** Returns the sum of the ids of what a source is to evaluate. */
   public long fingerprintOf(int source) {
     return orderedSums[source];
   }

@@ -33,14 +33,14 @@ final class ExpressionOrders {
     ExpressionOrders batch = new ExpressionOrders(agent.source(), agent.incarnation());
     IntSet withheld = agent.expressions().withheldTokens();
     int room = agent.expressions().capacity() - held.size();
+    if (withheld.isEmpty() && held.size() == plan.countOrderedOf(agent.position()) && held.stream().mapToLong(id -> id).sum() == plan.fingerprintOf(agent.position())) {
+      return List.of();
+    }
     for (Long id : held) {
       if (!plan.isOrderedOf(agent.position(), id) || withheld.contains(plan.tokenOf(id))) {
         batch.withRoomFor(Long.BYTES).dropped().add(id);
         room++;
       }
-    }
-    if (batch.orders.isEmpty() && held.size() == plan.countOrderedOf(agent.position())) {
-      return List.of();
     }
     Set<Long> ids = new HashSet<>(held);
     for (EncodedExpression expression : plan.orderedOf(agent.position())) {

@@ -18,6 +18,9 @@ public final class Rows {
   /** The cell of a key that no server has. It is the rest of a row that lists every key. */
   public static final int ABSENT = 0;
 
+  /** Compacting gives back the arrays' room if it is more than so many times the cells. */
+  private static final long MOST_ROOM_PER_CELL = 4;
+
   private KeyTable keys;
 
   /** For each cell: its lower end and its upper end. */
@@ -282,17 +285,23 @@ public final class Rows {
 
   /** Frees the cells of replaced rows if they are the greater part. That moves the other cells. */
   public void compact() {
-    if (replacedCells > cells()) {
-      Rows packed = new Rows(keys, rows, cells() + cells() / 2);
-      for (int row = 0; row < rows; row++) {
-        packed.copy(this, row, row);
-      }
-      ends = packed.ends;
-      counts = packed.counts;
-      spans = packed.spans;
-      nextCell = packed.nextCell;
-      firstUnclosed = nextCell;
-      replacedCells = 0;
+    if (replacedCells <= cells()) {
+      return;
+    }
+    // New arrays would outlive the young collections, so the rows move down within these.
+    long[] byStart = IntStream.range(0, rows).mapToLong(row -> (long) start(row) << Integer.SIZE | row).sorted().toArray();
+    nextCell = ABSENT + 1;
+    for (long startAndRow : byStart) {
+      int row = (int) startAndRow;
+      int length = lengthOf(row);
+      move(this, start(row), nextCell, length);
+      setSpan(row, nextCell, size(row), length);
+      nextCell += length;
+    }
+    firstUnclosed = nextCell;
+    replacedCells = 0;
+    if (ends.length > 2 * MOST_ROOM_PER_CELL * nextCell) {
+      resize(2 * nextCell);
     }
   }
 
@@ -306,7 +315,7 @@ public final class Rows {
         spans = Arrays.copyOf(spans, 3 * (rows + rows / 2));
       }
     } else {
-      int room = size(row) + (rest(row) == ABSENT ? 0 : 1);
+      int room = lengthOf(row);
       replacedCells += length <= room ? room - length : room;
       if (length <= room) {
         move(this, start, start(row), length);
@@ -314,10 +323,19 @@ public final class Rows {
         start = start(row);
       }
     }
+    setSpan(row, start, listed, length);
+    firstUnclosed = nextCell;
+  }
+
+  /** Returns how many cells a row has, with its rest. */
+  private int lengthOf(int row) {
+    return size(row) + (rest(row) == ABSENT ? 0 : 1);
+  }
+
+  private void setSpan(int row, int start, int listed, int length) {
     spans[3 * row] = start;
     spans[3 * row + 1] = start + listed;
     spans[3 * row + 2] = length > listed ? start + listed : ABSENT;
-    firstUnclosed = nextCell;
   }
 
   private void move(Rows from, int fromCell, int cell, int length) {
@@ -333,10 +351,13 @@ public final class Rows {
   private void makeRoom(int more) {
     int needed = nextCell + more;
     if (2 * needed > ends.length) {
-      int room = needed + needed / 2;
-      ends = Arrays.copyOf(ends, 2 * room);
-      counts = Arrays.copyOf(counts, 3 * room);
+      resize(needed + needed / 2);
     }
+  }
+
+  private void resize(int room) {
+    ends = Arrays.copyOf(ends, 2 * room);
+    counts = Arrays.copyOf(counts, 3 * room);
   }
 
   private boolean isSameCell(int cell, Rows other, int otherCell) {
