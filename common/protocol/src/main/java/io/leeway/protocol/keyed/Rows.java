@@ -1,5 +1,6 @@
 package io.leeway.protocol.keyed;
 
+import java.util.stream.IntStream;
 import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 
