@@ -2,7 +2,7 @@
 
 After [the first flat relay](flat-relay.md), 12,000 servers with series took 1.22 cores of relays. The budget at 60,000 is 1.5 cores, or 45 us a report, and reports to coordinators were to be under 7% of streaming.
 
-**Neither was met.** Making digests takes about two fifths less time, and they have three tenths fewer bytes. But 16,000 living servers with 6,000 queries still took 1.65 cores of relays in real processes,
+**Neither was met.** Making digests takes from a quarter to a half less time, and they have three tenths fewer bytes. But 16,000 living servers with 6,000 queries still took 1.65 cores of relays in real processes,
 and 9.5% in reports. That run shared 16 cores at a load of 40, and its zones had more queries each than at full size.
 
 ## How it was measured
@@ -25,6 +25,8 @@ The prototype took 2.3 us a report on the same machine, so the product is still 
 | A digest clears only the columns that it needs. | 73.7 | 71.9 |
 
 The first row is of two cores, and the others are pairs on one. The three parts of the second were not timed apart.
+All the changes together gave 99 against 77 in one pair and 131 against 57 in another, since the load also changes within a pair. Allocation for a beat's first digest fell from 1.25 to 0.45 MB,
+half of that through compacting rows in place. Sending more of a reported group's cells, as below, costs about 5% of the time.
 
 ## The dictionary
 
@@ -68,7 +70,9 @@ So looser bounds save 26%, and not a third.
 - **That last values cost what the profile said,** which was 5%. Leaving them out altogether showed no gain.
 - **Picked keys in a fixed order** have cheaper names than in order of value, but dearer values. Digests grew by 3%.
 - **Higher ceilings at relays,** with lower ones at coordinators, made partials four times as large, since every key's ceiling then reaches the coordinator's floor.
-- **The launcher's limits on inlining.** Three pairs were 8 to 16% quicker without them. A fourth, with tighter limits, was 3% slower without. They stay.
+- **The launcher's limits on inlining.** Five pairs were 6 to 16% quicker without them, and one was 3% slower. They stay, since they save half of the compiler's work.
+
+For a slice of `kestrel`, letting sums overbook by up to 8 and stray further from the middle gave 1.448 in groups both ways.
 
 ## What is left
 
