@@ -1,7 +1,5 @@
 package io.leeway.relay.evidence;
 
-import java.util.stream.Stream;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -32,8 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +49,8 @@ public final class Columns {
   /** Orders the columns of one subject after another, or defers them. */
   private final class Wishes {
     /** By source, the columns that get only the room that is left. */
-    final BitSet[] deferredBySource = Stream.generate(BitSet::new).limit(orderedCounts.length).toArray(BitSet[]::new);
+    final BitSet[] deferredBySource =
+        Stream.generate(BitSet::new).limit(orderedCounts.length).toArray(BitSet[]::new);
 
     /** By column, the sources for which it has been deferred. Most subjects add none to them. */
     private final Int2ObjectMap<BitSet> deferred = new Int2ObjectOpenHashMap<>();

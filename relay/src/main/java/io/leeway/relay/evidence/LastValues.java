@@ -191,7 +191,9 @@ final class LastValues {
 
     /** Returns the series that count. A NaN does not, among series that stand for a gauge. */
     private List<KeyedValue> counted(KeyedSummary series, boolean standForGauge) {
-      return series.listed().stream().filter(value -> !standForGauge || !Folder.isNaN(value.range(), combination)).toList();
+      return series.listed().stream()
+          .filter(value -> !standForGauge || !Folder.isNaN(value.range(), combination))
+          .toList();
     }
 
     private Optional<Recalled.LastValue> recall(Recall.Item item, int position) {
@@ -208,7 +210,10 @@ final class LastValues {
               ? source.decoded.get(this)
               : seriesIn(source.heldFor(get(position, INSTANT)).readings, position);
       return Optional.ofNullable(series)
-          .map(values -> new Recalled.LastValue(item, Math.max(1, (int) last), counted(values, (int) last != 0)));
+          .map(
+              values ->
+                  new Recalled.LastValue(
+                      item, Math.max(1, (int) last), counted(values, (int) last != 0)));
     }
   }
 

@@ -33,7 +33,9 @@ final class ExpressionOrders {
     ExpressionOrders batch = new ExpressionOrders(agent.source(), agent.incarnation());
     IntSet withheld = agent.expressions().withheldTokens();
     int room = agent.expressions().capacity() - held.size();
-    if (withheld.isEmpty() && held.size() == plan.countOrderedOf(agent.position()) && held.stream().mapToLong(id -> id).sum() == plan.fingerprintOf(agent.position())) {
+    if (withheld.isEmpty()
+        && held.size() == plan.countOrderedOf(agent.position())
+        && held.stream().mapToLong(id -> id).sum() == plan.fingerprintOf(agent.position())) {
       return List.of();
     }
     for (Long id : held) {

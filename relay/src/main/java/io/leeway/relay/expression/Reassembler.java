@@ -1,21 +1,14 @@
 package io.leeway.relay.expression;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
-
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one source's reports together from their {@link Fragment fragments}. */
@@ -36,7 +29,10 @@ public final class Reassembler {
     }
 
     boolean has(Fragment other, long otherSalt) {
-      return salt == otherSalt && first.incarnation() == other.incarnation() && first.serial() == other.serial() && first.count() == other.count();
+      return salt == otherSalt
+          && first.incarnation() == other.incarnation()
+          && first.serial() == other.serial()
+          && first.count() == other.count();
     }
   }
 
@@ -67,7 +63,8 @@ public final class Reassembler {
   /** Returns the bytes of the pieces that wait for others. */
   public int footprint() {
     return unfinished.stream()
-        .flatMap(whole -> Arrays.stream(whole.pieces)).filter(Objects::nonNull)
+        .flatMap(whole -> Arrays.stream(whole.pieces))
+        .filter(Objects::nonNull)
         .mapToInt(Bytes::length)
         .sum();
   }

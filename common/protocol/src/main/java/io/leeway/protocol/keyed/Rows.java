@@ -1,8 +1,8 @@
 package io.leeway.protocol.keyed;
 
-import java.util.stream.IntStream;
 import io.leeway.protocol.number.Range;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Numbered rows of cells, in primitive arrays. This is how values are held from an agent's results
@@ -290,7 +290,11 @@ public final class Rows {
       return;
     }
     // New arrays would outlive the young collections, so the rows move down within these.
-    long[] byStart = IntStream.range(0, rows).mapToLong(row -> (long) start(row) << Integer.SIZE | row).sorted().toArray();
+    long[] byStart =
+        IntStream.range(0, rows)
+            .mapToLong(row -> (long) start(row) << Integer.SIZE | row)
+            .sorted()
+            .toArray();
     nextCell = ABSENT + 1;
     for (long startAndRow : byStart) {
       int row = (int) startAndRow;

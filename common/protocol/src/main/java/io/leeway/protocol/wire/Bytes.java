@@ -1,9 +1,8 @@
 package io.leeway.protocol.wire;
 
-import java.util.List;
-
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.leeway.protocol.keyed;
 
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class CompactedRowsTest {
   private static final int ROWS = 8;

@@ -1,17 +1,17 @@
 package io.leeway.protocol.keyed;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.protocol.number.Range;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.leeway.protocol.number.Range;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import io.leeway.protocol.wire.WireReader;
-import io.leeway.protocol.wire.WireWriter;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class PlainSumsTest {
   private final SplittableRandom random = new SplittableRandom(1);
@@ -38,7 +38,8 @@ class PlainSumsTest {
             int cell = result.find(0, result.keys().find(key));
             assertThat(parts.stream().reduce(BigDecimal.ZERO, BigDecimal::add))
                 .isBetween(new BigDecimal(result.lo(cell)), new BigDecimal(result.hi(cell)));
-            assertThat(List.of(result.surely(cell), result.possibly(cell))).containsOnly(parts.size());
+            assertThat(List.of(result.surely(cell), result.possibly(cell)))
+                .containsOnly(parts.size());
           });
     }
   }
