@@ -49,13 +49,15 @@ record Chunk(long first, List<Labels> labels, byte[] bytes, long weight) {
   /** Makes a chunk, one scrape at a time. */
   static final class Writer {
     private final long first;
-    private final WireWriter out = new WireWriter();
+    private final WireWriter out;
     private final SampleCodec codec = new SampleCodec();
     private final List<Labels> labels = new ArrayList<>(0);
     private List<Labels> series = List.of();
     private long bytesOfGone;
 
-    Writer(long first) {
+    /** Expects a few more bytes than the chunk before had, if there was one. */
+    Writer(long first, int bytesBefore) {
+      this.out = new WireWriter(bytesBefore + bytesBefore / 8);
       this.first = first;
     }
 

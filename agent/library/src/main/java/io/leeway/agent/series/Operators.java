@@ -81,6 +81,9 @@ final class Operators {
       ends[to + 1] = Range.sumAtLeast(ends[left + 1], -ends[right]);
     } else if (operator == Operator.DIVIDE && ends[right] > 0) {
       divideByPositive(ends, left, right, to);
+    } else if (operator.kind() != Operator.Kind.ARITHMETIC) {
+      ends[to] = surely(operator, ends[left], ends[left + 1], ends[right], ends[right + 1]) ? 1 : 0;
+      ends[to + 1] = possibly(operator, ends[left], ends[left + 1], ends[right], ends[right + 1]) ? 1 : 0;
     } else {
       Range first = new Range(ends[left], ends[left + 1]);
       Range result = calculate(operator, first, new Range(ends[right], ends[right + 1]));
@@ -140,24 +143,33 @@ final class Operators {
       case DIVIDE -> Arithmetic.dividedBy(left, right);
       case MODULO -> Arithmetic.modulo(left, right);
       case POWER -> Arithmetic.power(left, right);
-      case EQUAL, BOOL_EQUAL -> truth(areEqual(left, right), mayBeEqual(left, right));
-      case NOT_EQUAL, BOOL_NOT_EQUAL -> truth(!mayBeEqual(left, right), !areEqual(left, right));
-      case LESS, BOOL_LESS -> truth(left.hi() < right.lo(), left.lo() < right.hi());
-      case GREATER, BOOL_GREATER -> truth(left.lo() > right.hi(), left.hi() > right.lo());
-      case LESS_OR_EQUAL, BOOL_LESS_OR_EQUAL ->
-          truth(left.hi() <= right.lo(), left.lo() <= right.hi());
-      case GREATER_OR_EQUAL, BOOL_GREATER_OR_EQUAL ->
-          truth(left.lo() >= right.hi(), left.hi() >= right.lo());
-      case AND, OR, UNLESS -> throw new IllegalArgumentException(operator + " is not of values");
+      default ->
+          truth(
+              surely(operator, left.lo(), left.hi(), right.lo(), right.hi()),
+              possibly(operator, left.lo(), left.hi(), right.lo(), right.hi()));
     };
   }
 
-  private static boolean areEqual(Range left, Range right) {
-    return left.isExact() && right.isExact() && left.lo() == right.lo();
+  /** Returns whether a comparison holds for all the values of two ranges. */
+  private static boolean surely(Operator operator, double lo, double hi, double from, double to) {
+    return switch (operator) {
+      case EQUAL, BOOL_EQUAL -> lo == hi && from == to && lo == from;
+      case NOT_EQUAL, BOOL_NOT_EQUAL -> !(lo <= to && from <= hi);
+      case LESS, BOOL_LESS -> hi < from;
+      case GREATER, BOOL_GREATER -> lo > to;
+      case LESS_OR_EQUAL, BOOL_LESS_OR_EQUAL -> hi <= from;
+      case GREATER_OR_EQUAL, BOOL_GREATER_OR_EQUAL -> lo >= to;
+      default -> throw new IllegalArgumentException(operator + " is no comparison");
+    };
   }
 
-  private static boolean mayBeEqual(Range left, Range right) {
-    return left.lo() <= right.hi() && right.lo() <= left.hi();
+  /** Returns whether it holds for some. An order does if it holds for the opposite ends. */
+  private static boolean possibly(Operator operator, double lo, double hi, double from, double to) {
+    return switch (operator) {
+      case EQUAL, BOOL_EQUAL -> !surely(Operator.NOT_EQUAL, lo, hi, from, to);
+      case NOT_EQUAL, BOOL_NOT_EQUAL -> !surely(Operator.EQUAL, lo, hi, from, to);
+      default -> surely(operator, /* lo= */ hi, /* hi= */ lo, /* from= */ to, /* to= */ from);
+    };
   }
 
   private static Range truth(boolean surely, boolean possibly) {

@@ -84,7 +84,10 @@ final class Track {
       keep(open.toChunk());
       open = null;
     }
-    open = open == null ? new Chunk.Writer(number) : open;
+    if (open == null) {
+      int bytesBefore = chunks.isEmpty() ? 0 : chunks.get(chunks.size() - 1).bytes().length;
+      open = new Chunk.Writer(number, bytesBefore);
+    }
     open.add(family, mayBeOld);
     if (family.isWithheld()) {
       lastChanged = number;

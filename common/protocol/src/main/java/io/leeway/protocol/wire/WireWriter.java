@@ -23,13 +23,23 @@ public final class WireWriter {
    */
   static final int LONGEST_PREFIX = 24;
 
+  private static final int SPARE_BYTES = 128;
   private static final int LONGEST_NUMBER = 10;
   private static final byte[] NO_TEXT = {};
 
-  private byte[] bytes = new byte[128];
+  private byte[] bytes;
   private int size;
   private @Nullable Map<Object, Integer> sharedNumbers;
   private byte[] lastFrontCoded = NO_TEXT;
+
+  public WireWriter() {
+    this(0);
+  }
+
+  /** Starts with room for a little more than so many bytes. */
+  public WireWriter(int expectedBytes) {
+    bytes = new byte[expectedBytes + SPARE_BYTES];
+  }
 
   public WireWriter octet(int value) {
     makeRoom(1);
@@ -191,7 +201,7 @@ public final class WireWriter {
 
   private void makeRoom(int more) {
     if (more > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more + SPARE_BYTES));
     }
   }
 
