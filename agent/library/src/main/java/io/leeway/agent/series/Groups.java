@@ -7,6 +7,8 @@ import java.util.Map;
 
 /** Numbers the groups that series fall into, by some of their labels, in the order first seen. */
 final class Groups {
+  private static final Copies<Labels> GROUPS = new Copies<>(8_191);
+
   private final LabelChoice choice;
   private final Map<Labels, Integer> numbers = new LinkedHashMap<>();
 
@@ -20,7 +22,8 @@ final class Groups {
   }
 
   Labels groupOf(Labels series) {
-    return series.keeping(choice::keeps);
+    Labels group = series.keeping(choice::keeps);
+    return group.length() <= Copies.LONGEST_TEXT ? GROUPS.shared(group) : group;
   }
 
   int numberOf(Labels group) {

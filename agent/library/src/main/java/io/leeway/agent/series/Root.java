@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Root {
   private static final Key[] NO_KEYS = {};
 
+  private static final Copies<Key> KEYS = new Copies<>(8_191);
+
   private final ServerExpression expression;
   private final List<String> metrics;
   private final Labels server;
@@ -200,6 +202,7 @@ final class Root {
         expression instanceof Aggregation top && top.by().mode() == LabelChoice.Mode.ONLY
             ? top.by().labels().stream().map(labels::get).toList()
             : labels.keeping(name -> !labels.get(name).equals(server.get(name))).namesAndValues();
-    return values.isEmpty() ? Key.NONE : new Key(values);
+    Key key = values.isEmpty() ? Key.NONE : new Key(values);
+    return key.length() <= Copies.LONGEST_TEXT ? KEYS.shared(key) : key;
   }
 }

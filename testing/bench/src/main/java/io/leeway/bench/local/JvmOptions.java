@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Chooses the options of a child's JVM, on a machine with so many cores. */
-record JvmOptions(int cores) {
+record JvmOptions(int cores, boolean hasSeries) {
   /** With fewer cores than this, parallel collectors and the optimising compiler only compete. */
   static final int ROOMY_CORES = 4;
 
@@ -34,6 +34,20 @@ record JvmOptions(int cores) {
           "-XX:Tier3MinInvocationThreshold=16",
           "-XX:Tier0InvokeNotifyFreqLog=4");
 
+  /**
+   * Agents with series hold too many objects for ZGC to mark again and again. A small young
+   * generation keeps each of G1's pauses short. See journal/flat-programs.md.
+   */
+  private static final List<String> OF_A_FLEET_WITH_SERIES =
+      List.of(
+          "-XX:+UseG1GC",
+          "-Xmn96m",
+          "-XX:G1HeapRegionSize=8m",
+          "-XX:MaxTenuringThreshold=0",
+          "-XX:MetaspaceSize=128m",
+          "-XX:-G1UseAdaptiveIHOP",
+          "-XX:InitiatingHeapOccupancyPercent=75");
+
   private static final boolean HAS_HUGE_PAGES =
       Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"));
 
@@ -49,7 +63,7 @@ record JvmOptions(int cores) {
               "-XX:+PerfDisableSharedMem"));
       return options;
     }
-    options.addAll(duty.isCentral() ? ofTheScript(duty) : ofTheLoad(heapMegabytes));
+    options.addAll(duty.isCentral() ? ofTheScript(duty) : ofTheLoad(duty, heapMegabytes));
     if (duty == ProcessRole.FLEET) {
       // The first step fills much of the heap, and the page faults would make it late.
       options.add("-XX:+AlwaysPreTouch");
@@ -94,13 +108,15 @@ record JvmOptions(int cores) {
    * holds up thousands of agents at once, as in no real fleet. So their collector is concurrent,
    * and their code is compiled quickly and for good. See journal/living-bench.md.
    */
-  private List<String> ofTheLoad(int heapMegabytes) {
+  private List<String> ofTheLoad(ProcessRole duty, int heapMegabytes) {
     List<String> options = new ArrayList<>(OF_EVERY_SERVER);
-    options.addAll(
-        List.of(
-            "-Xms" + size(heapMegabytes),
-            "-XX:+UseZGC",
-            "-XX:ConcGCThreads=" + concurrentCollectors()));
+    options.add("-Xms" + size(heapMegabytes));
+    if (duty == ProcessRole.FLEET && hasSeries) {
+      options.addAll(OF_A_FLEET_WITH_SERIES);
+      options.addAll(hugePages());
+    } else {
+      options.addAll(List.of("-XX:+UseZGC", "-XX:ConcGCThreads=" + concurrentCollectors()));
+    }
     options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     return options;
   }

@@ -42,7 +42,7 @@ public final class Launcher implements AutoCloseable {
     List<String> command = new ArrayList<>(host.commandPrefix());
     command.addAll(starvation.commandPrefix(name));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(new JvmOptions(sizing.cores()).of(duty, heapMegabytes));
+    command.addAll(new JvmOptions(sizing.cores(), sizing.series() > 0).of(duty, heapMegabytes));
     command.addAll(starvation.javaOptions(name));
 
     command.addAll(program.javaOptions());

@@ -193,7 +193,7 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
         ? 0
         : TOUCHING_US_PER_MEGABYTE
             * fleetHeapMegabytes(sources / fleetProcesses())
-            / new JvmOptions(cores).concurrentCollectors();
+            / new JvmOptions(cores, series > 0).concurrentCollectors();
   }
 
   private int readings() {

@@ -30,7 +30,7 @@ class JvmOptionsTest {
 
   /** Leaves out the numbers of threads, which a JVM on a machine of its own chooses by itself. */
   private static List<String> options(ProcessRole duty, int heapMegabytes) {
-    return new JvmOptions(32)
+    return new JvmOptions(32, false)
         .of(duty, heapMegabytes).stream()
             .filter(option -> !option.matches("-XX:(CICompilerCount|ParallelGCThreads)=.*"))
             .toList();
