@@ -16,7 +16,7 @@ Expressions are divided into blocks that share no metric, so a new customer wake
 | Write every rule as instructions, and delete the nodes. | Labels, windows and reasons for being unknown are not arithmetic, so the nodes would remain under another name. Not built. |
 | One program for all of an agent's expressions. | Any change would then cost as much as the old way. Not built. |
 
-The price is about 1,300 more lines, and each operator's use of spans written twice. `ProgramTest` holds programs to nodes that are kept awake, over random expressions and histories.
+The price is about 1,500 more lines, and each operator's use of spans written twice. `ProgramTest` holds programs to nodes that are kept awake, over random expressions and histories.
 
 **What does not run as a program.** A block stays with its nodes while any of its expressions is unknown or not finite, or reads a metric that two inputs have, a declared gauge, timestamps, an offset,
 `time()`, a deviation, a quantile on the server, or a window other than `rate` and `irate`. So does one with a window of over 15 minutes, if some input lacks its metric.
@@ -48,6 +48,8 @@ Both runs fell over 2 s behind at some step, which the bench calls a failure.
 
 **The collector.** With programs and ZGC, a run of 60,000 collapsed. Each agent held 3,200 objects and 315 KB, ZGC took 10 cores to mark them, and the heaps filled. So a fleet with series now has G1 with a young generation of 96 MB.
 At 6,000 servers and three threads it pauses for about 25 ms each second. Shared keys and labels, and the bench's cheaper listing of series, were not measured apart. Making series is about 5% of the fleet's time.
+
+**The daemon.** Side by side for 90 s, with the load of `testing/tools/agent-cost.py`, it went from 1.14% of a core and 84 MB to 0.99% and 86 MB. That is too short for its 15 minutes to fill.
 
 ## Wrong guesses, and what is left
 
