@@ -83,7 +83,8 @@ final class Operators {
       divideByPositive(ends, left, right, to);
     } else if (operator.kind() != Operator.Kind.ARITHMETIC) {
       ends[to] = surely(operator, ends[left], ends[left + 1], ends[right], ends[right + 1]) ? 1 : 0;
-      ends[to + 1] = possibly(operator, ends[left], ends[left + 1], ends[right], ends[right + 1]) ? 1 : 0;
+      ends[to + 1] =
+          possibly(operator, ends[left], ends[left + 1], ends[right], ends[right + 1]) ? 1 : 0;
     } else {
       Range first = new Range(ends[left], ends[left + 1]);
       Range result = calculate(operator, first, new Range(ends[right], ends[right + 1]));
