@@ -102,7 +102,8 @@ final class Requests {
 
   /** While puts are slow each waits longer, since a second attempt would only make them slower. */
   <T> T put(String path, Object body, Class<T> type) {
-    long attemptUs = Math.max(ATTEMPT_US, Math.min(2 * lastPutTookUs, timeoutUs / ATTEMPTS_AT_LEAST));
+    long attemptUs =
+        Math.max(ATTEMPT_US, Math.min(2 * lastPutTookUs, timeoutUs / ATTEMPTS_AT_LEAST));
     Reply<T> reply = send(withJson(write(), "PUT", Json.write(body)), path, type, attemptUs);
     lastPutTookUs = clock.nowUs() - reply.time().sentUs();
     return reply.body();

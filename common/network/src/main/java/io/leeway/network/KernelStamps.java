@@ -1,12 +1,12 @@
 package io.leeway.network;
 
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
-import com.sun.jna.Pointer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
+import com.sun.jna.Pointer;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.DatagramChannel;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
@@ -38,7 +38,8 @@ final class KernelStamps {
       if (Platform.isLinux() && Platform.is64Bit()) {
         int descriptor =
             (int) Class.forName("sun.nio.ch.SelChImpl").getMethod("getFDVal").invoke(channel);
-        ByteBuffer timeval = ByteBuffer.allocateDirect(2 * Long.BYTES).order(ByteOrder.nativeOrder());
+        ByteBuffer timeval =
+            ByteBuffer.allocateDirect(2 * Long.BYTES).order(ByteOrder.nativeOrder());
         long address = Pointer.nativeValue(Native.getDirectBufferPointer(timeval));
         // The first request turns the stamps on.
         read(descriptor, timeval, address);

@@ -8,7 +8,6 @@ import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.vertx.core.Future;
 import java.util.List;
-import java.util.Optional;
 
 /** Checks queries against the latest roster, on neither the coordinator's thread nor the API's. */
 public final class QueryWarnings {

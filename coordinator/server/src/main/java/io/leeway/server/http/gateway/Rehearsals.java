@@ -13,8 +13,8 @@ import java.util.function.Supplier;
 
 /**
  * Tries puts on the coordinator's thread, spaced out by what they cost. Administrators' puts that
- * are waiting are tried together, since a busy thread takes only a few dozen visits a second. Use it
- * on the API's loop.
+ * are waiting are tried together, since a busy thread takes only a few dozen visits a second. Use
+ * it on the API's loop.
  *
  * @param <T> the result of a trial
  */

@@ -1,11 +1,11 @@
 package io.leeway.server.http.request;
 
-import java.util.List;
 import io.leeway.protocol.time.Clock;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
