@@ -30,8 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,9 @@ public final class Columns {
 
   /** Orders the columns of one subject after another, or defers them. */
   private final class Wishes {
-    final Map<Integer, BitSet> deferredBySource = new TreeMap<>();
+    /** By source, the columns that get only the room that is left. */
+    final BitSet[] deferredBySource =
+        Stream.generate(BitSet::new).limit(orderedCounts.length).toArray(BitSet[]::new);
 
     /** By column, the sources for which it has been deferred. Most subjects add none to them. */
     private final Int2ObjectMap<BitSet> deferred = new Int2ObjectOpenHashMap<>();
@@ -85,7 +87,7 @@ public final class Columns {
       for (int source = fresh.nextSetBit(0); source >= 0; source = fresh.nextSetBit(source + 1)) {
         if (defers) {
           dealtWith.set(source);
-          deferredBySource.computeIfAbsent(source, first -> new BitSet()).set(index);
+          deferredBySource[source].set(index);
         } else {
           order(source, index);
         }
@@ -156,7 +158,9 @@ public final class Columns {
       columnsBySubject[number] = columnOf(number);
     }
     IntArrays.radixSortIndirect(subjectsByColumn, columnsBySubject, true);
-    wishes.deferredBySource.forEach((source, deferred) -> orderDeferred(source, deferred, earlier));
+    for (int source = 0; source < sources; source++) {
+      orderDeferred(source, wishes.deferredBySource[source], earlier);
+    }
     for (Plan.Warmup warmup : layout.warmups()) {
       int index = indexOf(warmup.expression(), 0, earlier);
       warmup.sources().stream().forEach(source -> order(source, index));
@@ -218,7 +222,7 @@ public final class Columns {
         .toList();
   }
 
-  /** Returns a number that changes whenever what a source is to evaluate does. */
+  /** Returns the sum of the ids of what a source is to evaluate. */
   public long fingerprintOf(int source) {
     return orderedSums[source];
   }
@@ -376,7 +380,9 @@ public final class Columns {
    */
   private void orderDeferred(int source, BitSet deferred, @Nullable Columns earlier) {
     if (countOrderedOf(source) + deferred.cardinality() <= mostPerSource) {
-      deferred.stream().forEach(index -> order(source, index));
+      for (int index = deferred.nextSetBit(0); index >= 0; index = deferred.nextSetBit(index + 1)) {
+        order(source, index);
+      }
       return;
     }
     Map<@Nullable EncodedExpression, Integer> sharers = new HashMap<>();

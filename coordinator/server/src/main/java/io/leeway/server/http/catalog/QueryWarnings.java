@@ -8,7 +8,6 @@ import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.vertx.core.Future;
 import java.util.List;
-import java.util.Optional;
 
 /** Checks queries against the latest roster, on neither the coordinator's thread nor the API's. */
 public final class QueryWarnings {
@@ -30,17 +29,9 @@ public final class QueryWarnings {
   }
 
   /**
-   * For a query that has just been put. It has none if the coordinator is too busy to check, since
-   * a write that was made must not be reported as failed.
+   * Returns the warnings of a query whose names have been resolved. It has none if the coordinator
+   * is too busy to check, since a write that was made must not be reported as failed.
    */
-  Future<List<String>> ofPut(ApiRequest request, String id) {
-    return gateway
-        .ask(coordinatorApi -> Optional.ofNullable(coordinatorApi.catalog().queries().get(id)))
-        .compose(found -> of(request, found.orElseThrow().query()))
-        .otherwise(List.of());
-  }
-
-  /** For a query whose names have been resolved. */
   public Future<List<String>> of(ApiRequest request, Query query) {
     return check()
         .compose(check -> routes.offLoop(request, () -> check.of(query.expression())))

@@ -5,6 +5,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -30,6 +31,12 @@ public final class PacedQueue {
       T value = work.get();
       return new Timed<>(
           value, TimeUnit.NANOSECONDS.toMicros(THREADS.getCurrentThreadCpuTime() - beganNs));
+    }
+
+    /** Returns the number of some pieces of work, as one piece that earns the rests of them all. */
+    public static Timed<Integer> together(List<? extends Timed<?>> pieces) {
+      long chargedUs = pieces.stream().mapToLong(one -> Math.max(0, one.tookUs() - FREE_US)).sum();
+      return new Timed<>(pieces.size(), FREE_US + chargedUs);
     }
   }
 
