@@ -112,9 +112,13 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
     return band != null && band.centres.lo() <= lo && hi <= band.centres.hi();
   }
 
+  private boolean isNone() {
+    return band == null && weight == 0 && halfWidth.amount() == 0;
+  }
+
   /** Returns a slack that serves both, for a cell of about this value. */
   Slack and(Slack other, double value) {
-    if (equals(NONE) || other.equals(NONE)) {
+    if (isNone() || other.isNone()) {
       return NONE;
     } else if (weight > 0 || other.weight > 0) {
       // A sum gives weights to the keys that matter to it, and needs little of the others.

@@ -180,17 +180,38 @@ final class Homes {
     return draw(zones, HashCommon.murmurHash3(key + picks));
   }
 
-  /** Draws a lot for each zone, so that the choice stays while other zones come and go. */
-  private static int draw(IntList zones, long seed) {
-    int chosen = -1;
-    long lowest = Long.MAX_VALUE;
-    for (int index = 0; index < zones.size(); index++) {
-      long lot = HashCommon.murmurHash3(seed + zones.getInt(index));
-      if (lot <= lowest) {
-        chosen = zones.getInt(index);
-        lowest = lot;
+  /**
+   * Chooses one of some rising numbers, each as likely as another. It decides their bits from the
+   * highest down, so it looks at few of them, and the choice mostly stays while others come and go.
+   */
+  static int draw(IntList zones, long seed) {
+    int from = 0;
+    int until = zones.size();
+    while (until - from > 1) {
+      int last = zones.getInt(until - 1);
+      int bit = Integer.highestOneBit(zones.getInt(from) ^ last);
+      int split = firstAtLeast(last & -bit, zones, from, until);
+      long lot = HashCommon.murmurHash3(seed + bit) >>> Integer.SIZE;
+      if (from + (lot * (until - from) >>> Integer.SIZE) < split) {
+        until = split;
+      } else {
+        from = split;
       }
     }
-    return chosen;
+    return zones.getInt(from);
+  }
+
+  private static int firstAtLeast(int number, IntList rising, int from, int until) {
+    int low = from;
+    int high = until;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (rising.getInt(middle) < number) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 }
