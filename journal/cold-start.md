@@ -67,3 +67,16 @@ other work on the machine, took 14.6 s. We did not measure the change and the qu
 Once enrolment had been limited to 1,000 runs in flight at each coordinator, a cold start took 27 s, and 10 s of that lay between healthy coordinators and an enrolled fleet. Claims beyond the limit were dropped, and a relay repeats its claims twice a beat.
 Relays that start together repeat together, so four coordinators enrolled 4,000 servers in each 0.9 s, however idle they were. Claims now wait for their turn, one batch for each zone, and the log still has only 1,000 at a time.
 In `ColdStartTest`, where computing is free, three coordinators enrol all of 12,000 servers in 0.9 s, against 3,000 before.
+
+## It is still missed
+
+One run at full size since then, with other work on the machine, took **32.8 s**. The coordinators were serving after 5 s, and then stood down and adopted each other's zones until the fleet was enrolled, at 21.9 s. The puts took 10 s more.
+A profile of another start has no one cause: compiling is 40% of the coordinators' time, TLS about 15% and loading classes 6%.
+
+| start of one small cluster, in seconds of a processor (one run each) | catalog | coordinator |
+| --- | --- | --- |
+| as shipped | 2.6 | 4.3 |
+| without the optimising compiler | 1.7 | 2.7 |
+| with an archive of its classes (`-XX:SharedArchiveFile`) | 1.4 | 2.2 |
+
+The archive is not built in. Java 17 writes one only at the end of a run, and it must be made again for each JDK and each release. It would help with bugs 601 and 1141 too.

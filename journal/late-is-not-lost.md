@@ -56,6 +56,10 @@ A coordinator that heard neither the catalog, a peer nor half the fleet gave not
 It now gives nothing only if it hears no relay at all. With three regions 80 ms apart and real processes, a client in the region had `reported` for 97% of a cut of 70 s, which is all of it after the last bounded answer.
 A zone whose owner is in another region stays silent, since no zone can move without the catalog.
 
+## Stalls of a second
+
+Three regions of real processes were stalled for 1 s every 3 to 7 s, for 20 s in each role, at `6a1438a2`. A client's answers stayed 100% usable for one coordinator or all, **97.6%** for both of a zone's relays, and **98.6%** for every member of the catalog. The aim was 99%. Stalls of 0.3 s cost nothing.
+
 ## Not built
 
 - **The kernel's time of arrival** would spare a stopped relay its second round of reports. Java 17 needs native code for it.
