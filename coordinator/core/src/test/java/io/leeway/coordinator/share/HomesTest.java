@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Random;
 import java.util.stream.IntStream;
-
 import org.junit.jupiter.api.Test;
 
 class HomesTest {
@@ -25,7 +24,11 @@ class HomesTest {
     IntList fewer = new IntArrayList(zones);
     fewer.removeInt(40);
 
-    assertThat(new Random(1).longs(10_000).filter(seed -> Homes.draw(zones, seed) != Homes.draw(fewer, seed)).count())
+    assertThat(
+            new Random(1)
+                .longs(10_000)
+                .filter(seed -> Homes.draw(zones, seed) != Homes.draw(fewer, seed))
+                .count())
         .isLessThan(600);
   }
 }
