@@ -174,6 +174,9 @@ public final class Summaries {
 
   @Override
   public String toString() {
+    if (awaitsNames) {
+      return size + " summaries, whose keys are not named yet";
+    }
     List<TermSummary> all = new ArrayList<>();
     for (int row = 0; row < size; row++) {
       all.add(get(row));
