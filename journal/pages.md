@@ -91,3 +91,8 @@ A relay keeps last values by its question, and says "has given nothing" of a ser
 
 The recall now makes its question as the layout does, and a value counts as lost if the question has changed since its server went missing.
 A rule at the relay, that only a question older than the server can say "nothing", was not enough: a third query may have put the new question long before.
+
+## Following the missing
+
+With 16,000 living servers, a tenth of a coordinator's thread went on building each paging alert's map of missing servers anew at every beat, mostly in lookups by id.
+It now touches only the lists of those zones whose missing members have changed. The gain has not been measured.

@@ -8,11 +8,13 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.model.keyed.Question;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,18 +23,32 @@ import org.jspecify.annotations.Nullable;
  * Says what the missing members of one alert count for, when it is asked whether a page may end.
  */
 final class Absentees {
-  private final Recalls recalls;
+  /** Some missing members of one version of a zone. Few of these change from beat to beat. */
+  private record Listed(Zone zone, Positions sources) {
+    Stream<String> ids() {
+      return sources.stream().mapToObj(position -> zone.member(position).id());
+    }
+  }
 
   /**
-   * Each missing server's zone as it was before the server went missing, if that is known. It is
-   * null while they are not followed.
+   * One missing server.
+   *
+   * @param zone as it was before the server went missing, if that is known
+   * @param lists how many of the lists have it
    */
-  private @Nullable Map<String, Optional<Zone>> lostIn;
+  private record Lost(@Nullable Zone zone, int lists) {
+    @Nullable Lost inMoreLists(int more) {
+      return lists + more == 0 ? null : new Lost(zone, lists + more);
+    }
+  }
+
+  private final Recalls recalls;
+  private final Map<String, Lost> lost = new HashMap<>();
+  private Set<Listed> followed = Set.of();
+  private boolean isFollowing;
 
   /** The roster of the last answer that was followed. */
   private Roster before = Roster.EMPTY;
-
-  private MissingMembers followed = MissingMembers.NONE;
 
   Absentees(Recalls recalls) {
     this.recalls = recalls;
@@ -43,31 +59,32 @@ final class Absentees {
     if (answer.members() == 0) {
       return;
     }
-    MissingMembers missing = answer.result().coverage().missing();
-    Roster previous = before;
-    before = requireNonNullElse(catalog.rosters().at(answer.timestampUs()), previous);
-    if (lostIn != null && missing.areListedAs(followed)) {
-      return;
-    }
-    followed = missing;
-    Map<String, Optional<Zone>> next = new HashMap<>(2 * missing.count());
-    for (MissingMembers.Part part : missing.parts()) {
-      Optional<Zone> asItWas =
-          Optional.of(requireNonNullElse(previous.zone(part.zone().number()), part.zone()));
-      for (int member = 0;
-          member < part.sources().size() && !part.zone().isOfUnenrolled();
-          member++) {
-        String server = part.id(member);
-        next.put(server, lostIn == null ? Optional.empty() : lostIn.getOrDefault(server, asItWas));
+    Set<Listed> next = new HashSet<>();
+    for (MissingMembers.Part part : answer.result().coverage().missing().parts()) {
+      Listed listed = new Listed(part.zone(), part.sources());
+      if (!part.zone().isOfUnenrolled() && next.add(listed) && !followed.contains(listed)) {
+        Zone asItWas = requireNonNullElse(before.zone(part.zone().number()), part.zone());
+        Lost first = new Lost(isFollowing ? asItWas : null, 1);
+        listed.ids().forEach(id -> lost.merge(id, first, (known, unused) -> known.inMoreLists(1)));
       }
     }
-    lostIn = next;
+    for (Listed listed : followed) {
+      if (!next.contains(listed)) {
+        listed.ids().forEach(id -> lost.computeIfPresent(id, (same, it) -> it.inMoreLists(-1)));
+      }
+    }
+    followed = next;
+    isFollowing = true;
+    before = requireNonNullElse(catalog.rosters().at(answer.timestampUs()), before);
   }
 
   void stopFollowing() {
-    followed = MissingMembers.NONE;
-    lostIn = null;
-    before = Roster.EMPTY;
+    if (isFollowing) {
+      isFollowing = false;
+      followed = Set.of();
+      lost.clear();
+      before = Roster.EMPTY;
+    }
   }
 
   /**
@@ -82,10 +99,11 @@ final class Absentees {
     }
     Zone home = zoneOf(server, roster, catalog);
     if (home == null || home.isOfUnenrolled()) {
-      return lostIn == null || lostIn.containsKey(server) ? null : nothingOf(server);
+      return !isFollowing || lost.containsKey(server) ? null : nothingOf(server);
     }
     long key = question.apply(home).key();
-    Zone then = lostIn == null ? null : lostIn.getOrDefault(server, Optional.empty()).orElse(null);
+    Lost known = lost.get(server);
+    Zone then = known == null ? null : known.zone();
     boolean mayHaveMoved = then == null || then.number() != home.number();
     if (!mayHaveMoved && then != home && question.apply(then).key() != key) {
       // The relay's question follows the labels of the zone's members, and its values went with it.
