@@ -2,7 +2,6 @@ package io.leeway.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.link.Route;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

@@ -105,10 +105,10 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private long timedFromUs;
   private long busyUntilUs = Long.MIN_VALUE;
 
-/** This is the time that recent entries took, less a tenth of the time between them. */
-private long recentWorkUs;
+  /** This is the time that recent entries took, less a tenth of the time between them. */
+  private long recentWorkUs;
 
-private long workedAtUs;
+  private long workedAtUs;
 
   public CatalogReplica(CatalogLog log, Clock clock, RandomGenerator random, Observer observer) {
     this.log = log;
@@ -140,7 +140,10 @@ private long workedAtUs;
     return writeSequence;
   }
 
-  /** Whether it has just applied slow entries, or a flood of quick ones, which would explain a late confirmation. */
+  /**
+   * Whether it has just applied slow entries, or a flood of quick ones, which would explain a late
+   * confirmation.
+   */
   public boolean isCatchingUp(long nowUs) {
     return nowUs < busyUntilUs;
   }
@@ -405,7 +408,7 @@ private long workedAtUs;
       observer.onApplied(AsOwner.carriedOut(request.command(), outcome));
       long nowUs = clock.monotonicUs();
       noteWork(beganAtUs, nowUs);
-beganAtUs = nowUs;
+      beganAtUs = nowUs;
       observer.onProgress();
     }
     if (!inFlight.isEmpty() && entry.ticket() == ticket) {
@@ -418,16 +421,16 @@ beganAtUs = nowUs;
   }
 
   private void noteWork(long beganAtUs, long nowUs) {
-long restUs = Math.max(0, beganAtUs - workedAtUs);
-recentWorkUs = Math.max(0, recentWorkUs - restUs / 10) + nowUs - beganAtUs;
-workedAtUs = nowUs;
-if (recentWorkUs > CatalogTimes.HEAVY_ENTRY_US) {
-recentWorkUs = 0;
-busyUntilUs = nowUs + CatalogTimes.CATCHING_UP_US;
-}
-}
+    long restUs = Math.max(0, beganAtUs - workedAtUs);
+    recentWorkUs = Math.max(0, recentWorkUs - restUs / 10) + nowUs - beganAtUs;
+    workedAtUs = nowUs;
+    if (recentWorkUs > CatalogTimes.HEAVY_ENTRY_US) {
+      recentWorkUs = 0;
+      busyUntilUs = nowUs + CatalogTimes.CATCHING_UP_US;
+    }
+  }
 
-private void complete(List<Outcome> outcomes) {
+  private void complete(List<Outcome> outcomes) {
     List<Write> done = List.copyOf(inFlight);
     inFlight.clear();
     for (int i = 0; i < done.size(); i++) {

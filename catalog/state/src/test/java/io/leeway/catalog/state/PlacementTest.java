@@ -1,8 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.nio.ByteBuffer;
-import java.util.TreeMap;
-import java.util.Random;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,8 +24,10 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -221,7 +220,8 @@ class PlacementTest {
       int zone = random.nextInt(ZONES);
       String by = ids.get(random.nextInt(ids.size()));
       nowUs += SECOND_US;
-      apply(new Enrol("z" + random.nextInt(ZONES), List.of(new Member("s" + turn, new TreeMap<>()))));
+      apply(
+          new Enrol("z" + random.nextInt(ZONES), List.of(new Member("s" + turn, new TreeMap<>()))));
       Command command =
           random.nextBoolean()
               ? new Move(by, List.of(zone))

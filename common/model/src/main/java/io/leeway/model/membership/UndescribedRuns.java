@@ -29,12 +29,10 @@ public record UndescribedRuns(
     boolean hasWrongTokens) {
   public static final int MAX_NAMED = 500;
 
-/** A list may name this many runs however many the other zones' lists name. */
-public static final int ALWAYS_NAMED = 5;
+  /** A list may name this many runs however many the other zones' lists name. */
+  public static final int ALWAYS_NAMED = 5;
 
-private static final int MAX_NAMED_TOGETHER = 2 * MAX_NAMED;
-
-
+  private static final int MAX_NAMED_TOGETHER = 2 * MAX_NAMED;
 
   public static final UndescribedRuns NONE = of(List.of());
 
@@ -65,12 +63,15 @@ private static final int MAX_NAMED_TOGETHER = 2 * MAX_NAMED;
         .withUnnamed(rest.size(), Pins.sharedBy(rest));
   }
 
-  /** Returns as much of this list as may be sent beside others that name so many runs. Every coordinator reads each named run, and matches it with every term. */
-public UndescribedRuns beside(int namedElsewhere) {
-return namingAtMost(Math.max(ALWAYS_NAMED, MAX_NAMED_TOGETHER - namedElsewhere));
-}
+  /**
+   * Returns as much of this list as may be sent beside others that name so many runs. Every
+   * coordinator reads each named run, and matches it with every term.
+   */
+  public UndescribedRuns beside(int namedElsewhere) {
+    return namingAtMost(Math.max(ALWAYS_NAMED, MAX_NAMED_TOGETHER - namedElsewhere));
+  }
 
-/** Returns these runs, and those of another list that have other descriptions. */
+  /** Returns these runs, and those of another list that have other descriptions. */
   public UndescribedRuns and(UndescribedRuns others) {
     if (others.isEmpty()) {
       return this;

@@ -56,8 +56,6 @@ public final class LocalEvidence {
    */
   private static final int MAX_EXTRA_KEYS = 2_000_000;
 
-  
-
   private final long instantUs;
   private final Roster roster;
   private final @Nullable ZoneEvidence[] byZone;

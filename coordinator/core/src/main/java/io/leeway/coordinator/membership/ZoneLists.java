@@ -120,17 +120,17 @@ public final class ZoneLists {
   }
 
   /** Returns the same lists, with so few names that they fit a link while a whole fleet enrols. */
-public SortedMap<Integer, UndescribedRuns> toHandOn(long instantUs) {
-SortedMap<Integer, UndescribedRuns> lists = at(instantUs);
-int named = 0;
-for (Map.Entry<Integer, UndescribedRuns> entry : lists.entrySet()) {
-entry.setValue(entry.getValue().beside(named));
-named += entry.getValue().named().size();
-}
-return lists;
-}
+  public SortedMap<Integer, UndescribedRuns> toHandOn(long instantUs) {
+    SortedMap<Integer, UndescribedRuns> lists = at(instantUs);
+    int named = 0;
+    for (Map.Entry<Integer, UndescribedRuns> entry : lists.entrySet()) {
+      entry.setValue(entry.getValue().beside(named));
+      named += entry.getValue().named().size();
+    }
+    return lists;
+  }
 
-private static UndescribedRuns inForceAt(long instantUs, NavigableMap<Long, Listed> lists) {
+  private static UndescribedRuns inForceAt(long instantUs, NavigableMap<Long, Listed> lists) {
     Map.Entry<Long, Listed> last = lists.floorEntry(instantUs);
     return last == null ? UndescribedRuns.NONE : last.getValue().inForce();
   }

@@ -65,7 +65,7 @@ final class Round {
   private LocalAggregator own;
   private final AnswerTimes times;
   private boolean begun;
-private int namedInSharedLists;
+  private int namedInSharedLists;
 
   /** The least revision at which a peer has confirmed the catalog since the instant. */
   private long confirmedRevision = Long.MAX_VALUE;
@@ -228,13 +228,14 @@ private int namedInSharedLists;
 
   /** Returns the lists that are in force, for peers that may not have heard them. */
   Stream<ListOfRuns> listsInForce() {
-    return context.zoneLists().toHandOn(instantUs).entrySet().stream().map(list -> new ListOfRuns(instantUs, list.getKey(), list.getValue()));
+    return context.zoneLists().toHandOn(instantUs).entrySet().stream()
+        .map(list -> new ListOfRuns(instantUs, list.getKey(), list.getValue()));
   }
 
   private void shareList(int zone, UndescribedRuns runs) {
     if (!runs.isEmpty()) {
       ListOfRuns list = new ListOfRuns(instantUs, zone, runs.beside(namedInSharedLists));
-namedInSharedLists += list.runs().named().size();
+      namedInSharedLists += list.runs().named().size();
       context.sendToPeers(list);
       onListOfRuns(list);
     }

@@ -54,11 +54,11 @@ public final class RosterUpdater {
   /**
    * Further claims wait until the log has taken these, since a whole fleet claims at once and other
    * writes must not queue behind it.
- */
-private static final int MAX_SUBMITTED_RUNS = 1_000;
+   */
+  private static final int MAX_SUBMITTED_RUNS = 1_000;
 
-/** Every coordinator applies the claims of all, so a large cluster shares this many out. */
-private static final int MAX_SUBMITTED_RUNS_IN_ALL = 4_000;
+  /** Every coordinator applies the claims of all, so a large cluster shares this many out. */
+  private static final int MAX_SUBMITTED_RUNS_IN_ALL = 4_000;
 
   /** Claims beyond these are dropped, and their relays repeat them. */
   private static final int MAX_PROPOSED_RUNS = 20_000;
@@ -156,8 +156,8 @@ private static final int MAX_SUBMITTED_RUNS_IN_ALL = 4_000;
     }
     isSubmitting = true;
     int coordinators = Math.max(1, replica.catalog().placement().coordinators().size());
-int most = Math.min(MAX_SUBMITTED_RUNS, MAX_SUBMITTED_RUNS_IN_ALL / coordinators);
-while (submittedRuns < most && !waiting.isEmpty()) {
+    int most = Math.min(MAX_SUBMITTED_RUNS, MAX_SUBMITTED_RUNS_IN_ALL / coordinators);
+    while (submittedRuns < most && !waiting.isEmpty()) {
       String zone = waiting.keySet().iterator().next();
       requireNonNull(waiting.remove(zone)).forEach(this::submit);
     }

@@ -16,7 +16,12 @@ import org.junit.jupiter.api.Test;
 class ZoneListsTest {
   @Test
   void whileAWholeFleetEnrolsANewPeerIsToldEveryCountButFewNames() {
-    List<UndescribedRun> runs = IntStream.range(0, 250).mapToObj(number -> new UndescribedRun(new Member("s" + number, new TreeMap<>()), RunState.JOINING)).toList();
+    List<UndescribedRun> runs =
+        IntStream.range(0, 250)
+            .mapToObj(
+                number ->
+                    new UndescribedRun(new Member("s" + number, new TreeMap<>()), RunState.JOINING))
+            .toList();
     ZoneLists lists = new ZoneLists();
     for (int zone = 0; zone < 400; zone++) {
       lists.learn(zone, 0, UndescribedRuns.of(runs), Timetable.DEFAULT);
