@@ -26,3 +26,5 @@ We first took the check to be wrong, since no relay of that zone was reachable f
 Seeds 2100128 with `--series` at `f152507e`, and 2300030 with freezes at `f40e6863`, failed `LivingWithMissing` with true answers, and the check was wrong. An agent with a declared clock reported values from 13 and 33 ms after the instant, where the check allowed 10.
 The first had slept for 21 ms, and so allowed for either time. The second had been told a wrong time by a relay that lagged, which refuted its clock for good. The guarantees state both.
 The check now allows the doubt of round trips to an agent whose host or relay has stood still. That one pause of a relay costs its agents their declared clocks until they restart is a real loss of sharpness, and is not mended.
+
+Seed 3102021 with `--large` fails `Recovery` at `6a1438a2`, with true answers, and is **not mended**. An alert with a tolerance began to fire at the very beat that the check reads. It is unknown until the catalog has its page, and over those long links that took until after the read, 1.2 s past the beat.

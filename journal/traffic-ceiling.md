@@ -26,6 +26,7 @@ The relay applies both, since it sees all that its zone sends. An owner whose pr
 
 Moves fell from 1.1 to 0.4 in a steady beat, and from 6.2 to 1.9 in the first. Replays of `storm`, `restless` and `planet` with 6,000 sources (seed 3101) kept their bounded shares to within 0.02%.
 With the smaller feedback of `6a1438a2` too, the replay (54 s, the last 14 measured) cost **9.02%**, or 8.8% by whole beats, against a target of 9. It was 80.6% bounded, and no probe was ignored. The first run had been 63% bounded.
+With `--relay-clock-error 1ms` it cost 7.2%, and was **98.8%** bounded, against a target of 99. The other hard profiles were replayed only with 6,000 sources, where each cost less than white noise.
 The ceiling alone gave 10.6% and was 52% bounded. In those two runs zones kept changing owners. We suspect that feedback and partials overran the coordinators' links, and did not trace it.
 
 The quota is the zone's, so one token's queries can use up the probes of another's, if they keep nearly all its groups too wide.
