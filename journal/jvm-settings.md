@@ -31,6 +31,9 @@ The last row is the cheapest in this window, and was not chosen. Compiling ends,
 Relays have the parallel collector and not the serial one. It has the same cheap barriers and no thread that works between pauses, and the bench's processes of many relays can have the same settings.
 In those, G1's refinement had been 8% of the time, and the parallel collector took 3.5% in all.
 
+With the packaged settings and [fewer wakes](waking-less.md#a-second-pass), the six zones of a third run took 11.1, 11.4, 12.0, 12.2, 15.3 and 15.5. **Their mean of 12.9 just misses the target.**
+The lone zone of a profiled run of 60,000 sources on a loaded machine still took 23.
+
 ## Coordinators
 
 One run had four coordinators for 8,000 sources.

@@ -39,3 +39,4 @@ A wait in the socket now costs nothing but its own length, so in a burst the soc
 
 We took all of the excess for late reports. A replay, which has none, still sent 0.2 to 0.3 points for [second instants](far-clocks.md), because an agent with a declared clock covered 15 ms with every reading.
 With the usual cover, a replay of 14,000 sources had no second instants at all: sources sent 11.31 and not 11.51, and reports were 1.42 and not 1.51.
+Replays of 60,000 (seed 316) gave 11.53 against 11.83, and 1.80 against 1.91, with other changes between them. Their 30 s hold 17 beats, whose reports alone are 11.33.
