@@ -132,6 +132,7 @@ These explain today's design.
 | entry | decision |
 | --- | --- |
 | [flat-data-path](flat-data-path.md) | Values are numbered keys and rows of primitive arrays, and a number is retired only with its whole table. |
+| [folding](folding.md) | A coordinator folds each zone as it arrives, and plans a term only when there is news of it. Only the second gained much. |
 | [relay-by-numbers](relay-by-numbers.md) | A session names each key once, slacks are found by number, and a ranking probes only the groups that make it wide. Relays are still far from their budget. |
 | [flat-relay](flat-relay.md) | A relay decodes reports into shared rows and folds them subject by subject. That ended its garbage, and about 60% of its time. |
 | [living-series-in-real-processes](living-series-in-real-processes.md) | 60,000 servers collapsed while their queries were put. 20,000 ran, and missed every target. |
