@@ -1,7 +1,7 @@
 # The first runs of living series in real processes
 
-Both are `./leeway bench --series --living --queries 5000`, with 1,000 customers' alerts besides, on one machine of 32 cores. Other work took some of the cores, above all at the start.
-They were made halfway through the work on the [flat data path](flat-data-path.md), to find the bottleneck, and are no measure of its result.
+All are `./leeway bench --series --living --queries 5000`, with 1,000 customers' alerts besides, on one machine of 32 cores. Other work took some of the cores, above all at the start.
+The first two were made halfway through the work on the [flat data path](flat-data-path.md), to find the bottleneck, and are no measure of its result.
 
 ## 60,000 servers, seed 22001: it never got started
 
@@ -30,3 +30,26 @@ There was no offence. 91% of the answers were usable, reports were 12%, and the 
 Start a recording with its process instead.
 
 The profiles still named work that a living fleet repeats at every beat: measuring each grouped query in every roster (7% of a coordinator's thread), finding its share of the queries (8%), and rebuilding a relay's columns (16% of a relay).
+
+## After the flat data path
+
+| servers | seed | commit | outcome |
+| --- | --- | --- | --- |
+| 60,000 | 33001 | c6e6a47ce | It collapsed. An agent held 315 KB in 3,200 live objects, which filled both of the fleet's 25 GB ZGC heaps, and their collector took 10 cores. |
+| 16,000, on 16 cores beside another bench | 33002 | c6e6a47ce | It was down for its first 35 s and recovered. 97.9% of the answers were usable, reports were 9.5%, and the median age was 0.63 s. Coordinators took 2.9 cores, relays 1.7 and the fleet 4.1, of which 1.7 were its collector. The bench failed it: 123 writes were not acknowledged, and there were 71 `members` offences. |
+| 60,000, with G1 in the fleet | 33003 | 9d709bfd3 | It collapsed at its first step, and was ended after 120 s. The fleet took 12 cores, relays 12, coordinators 4 and clients 1.3. |
+
+Of those 71 offences, 70 were the bench dating a late newcomer's readings before its start, which has been mended. One was an unready newcomer that was left out of an unusable `zone_silent` answer.
+[The guarantees](../docs/guarantees.md) allow that, but the judge does not unless it knows of a fault.
+
+### How the overload of seed 33003 fed itself
+
+These come from its profiles and logs.
+
+1. **The start is the costliest time.** While windows fill and queries are put, agents evaluate on nodes and not by programs, and take in an order for each new expression. The players fall behind, and inputs go stale.
+2. **Late reports are asked for again.** A sample of eight at each of twenty retries is most of a zone. Agents spent as much on repeated reports as on first ones: 1.7 cores each.
+3. **Digests cost more.** They took two thirds of the relays. A zone that lacks many members is tallied at the give-up time and again for each batch of late reports, and such tallies are outside their filters. Listing their keys rose from under 1% of a relay to 10%.
+4. **The fleet's collector took 30% of the fleet,** mostly in scanning cards, and paused it for 40 ms in every 120. It promotes all that survives one collection, so a 25 GB heap filled in 160 s. Its concurrent mark had not ended after 37 s, and a full collection stopped 30,000 agents for 4.5 s.
+5. **Clients reconnect.** Nearly half of their time was TLS handshakes.
+
+Two guesses were wrong. Relays were swapped 88 times in one burst at the start and 4 times afterwards, so swapping did not sustain the overload. Amending and publishing took 15% of a coordinator at first and 5% later, against 19% for applying digests.
