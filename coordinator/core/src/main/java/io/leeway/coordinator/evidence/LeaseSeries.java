@@ -36,9 +36,12 @@ final class LeaseSeries {
   /** A ranking names no more of the silent, and of the others. The rest are tied with those. */
   private static final int MAX_NAMED = 2 * TopK.MAX_K;
 
-  /** Any other reason but silence is one that a member's own agent has given. */
+  /**
+   * These may be given for a member that was not heard, as when its zone has no room for the term.
+   * Any other reason but silence is one that a member's own agent has given.
+   */
   private static final Set<Reason> UNDECIDED =
-      Set.of(Reason.NOT_ENROLLED, Reason.DUPLICATE_SOURCE, Reason.ZONE_SILENT);
+      Set.of(Reason.NOT_ENROLLED, Reason.DUPLICATE_SOURCE, Reason.ZONE_SILENT, Reason.OVER_LIMIT, Reason.INTERNAL_ERROR);
 
   private final Term term;
   private final Combination combination;

@@ -374,8 +374,9 @@ public final class LocalEvidence {
     if (sources.size() < slice.positions().size()) {
       // Between beats, the relay may have checked the agents against the next roster.
       Positions changed = slice.positions().without(sources);
-      others.accept(
-          List.of(new Absence(slice.zone().number(), changed, Reason.SOURCE_SILENT, false)));
+      // A term of leases would take silence for a value.
+      Reason reason = term.isOfLeases ? Reason.NOT_ENROLLED : Reason.SOURCE_SILENT;
+      others.accept(List.of(new Absence(slice.zone().number(), changed, reason, false)));
     }
     Subject subject = term.subjectOf(zone.zone(), sources);
     int number = zone.numberOf(subject);
