@@ -35,6 +35,10 @@ final class SenderConduct {
 
   private boolean hasSplitAgain;
 
+  /** The most series that a part has had, or -1 once a request has had more. */
+  private int batchSize = -1;
+
+
   private @Nullable Refusal refusal;
   private long refusedUntilUs = Long.MIN_VALUE;
 
@@ -125,7 +129,7 @@ final class SenderConduct {
 
   /**
    * Two requests may be parts if they have the same time, or no series in common. They surely are
-   * if the second has other series and is no later.
+   * if the second has other series and is no later. After that, a full batch may be a part too.
    */
   private boolean isPart(MetricCollection collection) {
     int[] before = lastSeries;
@@ -138,7 +142,10 @@ final class SenderConduct {
     if (areApart && collection.timeUs() <= newestTimeUs && collection.isDated()) {
       hasSplitAgain = splitOn == collection.arrival().connection();
       splitOn = collection.arrival().connection();
+      batchSize = Math.max(batchSize, Math.max(before.length, series.length));
+    } else if (series.length > batchSize) {
+      batchSize = -1;
     }
-    return areApart || (collection.timeUs() == newestTimeUs && collection.isDated());
+    return areApart || series.length == batchSize || (collection.timeUs() == newestTimeUs && collection.isDated());
   }
 }

@@ -87,6 +87,23 @@ class OtlpRefusalsTest extends OtlpFixture {
     assertThat(probe.read(DEPTH)).isEqualTo("210.0");
   }
 
+  /** The sender's batch size is two, and its collections outgrow that twice. */
+  @Test
+  void aFullBatchFromASenderThatHasSplitOnceIsNotTakenForAWholeCollection() throws IOException {
+    probe.want(DEPTH);
+    begin(10, "a", gauge(100, "x", 1));
+    pushAfter(4, "a", gauge(105, "x", 1), gauge(105, "y", 2));
+    pushAfter(1, "a", gauge(105, "z", 4));
+    for (int timeS = 110; timeS <= 160; timeS += 5) {
+      pushAfter(5, "a", gauge(timeS, "x", 1));
+    }
+    assertThat(probe.read(DEPTH)).isEqualTo("1.0");
+
+    pushAfter(5, "a", gauge(165, "x", 1), gauge(165, "y", 2));
+    assertThat(probe.read(DEPTH)).as("while the rest may be on its way").matches(UNKNOWN);
+    assertRefused(2, "batch size");
+  }
+
   @Test
   void aCollectionIsHeldUntilASecondPartWithNewSeriesWouldHaveCome() throws IOException {
     begin(10, "a", gauge(100, "x", 1));
