@@ -1,6 +1,7 @@
 package io.leeway.network;
 
 import io.leeway.protocol.time.Clock;
+import java.util.function.LongSupplier;
 
 /**
  * Turns the {@link KernelStamps} of one socket's datagrams into monotonic times by which they had
@@ -18,12 +19,16 @@ final class ArrivalTimes {
   static final long LONGEST_WAIT_US = 1_000_000;
 
   private final Clock clock;
+  private final LongSupplier steps;
+  private long stepsSeen;
+  private boolean hasUsedAStamp;
   private long wallAheadUs;
   private long leastDifferenceUs = Long.MAX_VALUE;
   private long emptyAtUs = Long.MIN_VALUE;
   private boolean mayHoldStampsFromBeforeAStep = true;
 
-  ArrivalTimes(Clock clock) {
+  ArrivalTimes(Clock clock, LongSupplier steps) {
+    this.steps = steps;
     this.clock = clock;
     this.wallAheadUs = clock.wallUs() - clock.monotonicUs();
   }
@@ -37,12 +42,12 @@ final class ArrivalTimes {
     long aheadUs = clock.wallUs() - nowUs;
     if (Math.abs(aheadUs - wallAheadUs) > UNSEEN_STEP_US / 2) {
       wallAheadUs = aheadUs;
-      leastDifferenceUs = Long.MAX_VALUE;
-      mayHoldStampsFromBeforeAStep = true;
+      onStep();
     }
     if (mayHoldStampsFromBeforeAStep) {
       return nowUs;
     }
+    hasUsedAStamp = true;
     leastDifferenceUs = Math.min(leastDifferenceUs, nowUs - stampUs);
     long earliestUs = Math.max(emptyAtUs, nowUs - LONGEST_WAIT_US);
     return Math.min(nowUs, Math.max(earliestUs, stampUs + leastDifferenceUs + UNSEEN_STEP_US));
@@ -52,5 +57,24 @@ final class ArrivalTimes {
   void onEmptied(long atUs) {
     emptyAtUs = atUs;
     mayHoldStampsFromBeforeAStep = false;
+  }
+
+  /**
+   * Returns whether the times that it has given since the last call may be used. Only the kernel
+   * knows of a step that was undone between two readings of the clocks.
+   */
+  boolean confirm() {
+    long before = stepsSeen;
+    stepsSeen = hasUsedAStamp ? steps.getAsLong() : before;
+    hasUsedAStamp = false;
+    if (stepsSeen != before) {
+      onStep();
+    }
+    return stepsSeen == before;
+  }
+
+  private void onStep() {
+    leastDifferenceUs = Long.MAX_VALUE;
+    mayHoldStampsFromBeforeAStep = true;
   }
 }

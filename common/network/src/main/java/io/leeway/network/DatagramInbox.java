@@ -36,7 +36,7 @@ final class DatagramInbox {
   private final Consumer<Arrival> receiver;
   private final Queue<Arrival> waiting = new ArrayDeque<>();
   private final LongSupplier stamps;
-  private final ArrivalTimes times = new ArrivalTimes(Clock.SYSTEM);
+  private final ArrivalTimes times = new ArrivalTimes(Clock.SYSTEM, KernelStamps::countSteps);
   private long lastTurnAtUs = Long.MIN_VALUE / 2;
   private boolean isWatched = true;
 
@@ -81,6 +81,13 @@ final class DatagramInbox {
     long nowUs = Clock.SYSTEM.monotonicUs();
     if (socket.read(MAX_WAITING - waiting.size())) {
       times.onEmptied(nowUs);
+    }
+    if (!times.confirm()) {
+      long readByUs = Clock.SYSTEM.monotonicUs();
+      for (int left = waiting.size(); left > 0; left--) {
+        Arrival doubted = waiting.remove();
+        waiting.add(new Arrival(doubted.from(), doubted.bytes(), readByUs));
+      }
     }
     return waiting.size();
   }

@@ -22,12 +22,45 @@ final class KernelStamps {
   private static final AtomicBoolean HAS_WARNED = new AtomicBoolean();
   private static final long SIOCGSTAMP = 0x8906;
 
+  private static final int CLOCK_REALTIME = 0;
+  private static final int TFD_NONBLOCK_AND_CLOEXEC = 0x80800;
+  private static final int TFD_TIMER_ABSTIME_AND_CANCEL_ON_SET = 3;
+  private static final int EAGAIN = 11;
+
+  /** This timer is never due, and the kernel cancels it whenever the wall clock is stepped. */
+  private static final class StepTimer {
+    private static final int DESCRIPTOR = open();
+    private static final byte[] TICKS = new byte[Long.BYTES];
+    private static long steps;
+
+    private static int open() {
+      int timer = Libc.timerfd_create(CLOCK_REALTIME, TFD_NONBLOCK_AND_CLOEXEC);
+      long[] never = {0, 0, Long.MAX_VALUE, 0};
+      int outcome = Libc.timerfd_settime(timer, TFD_TIMER_ABSTIME_AND_CANCEL_ON_SET, never, 0);
+      return outcome == 0 ? timer : -1;
+    }
+
+    /** A timer that does not work shows a step every time, so that no stamp is believed. */
+    static synchronized long count() {
+      if (Libc.read(DESCRIPTOR, TICKS, TICKS.length) >= 0 || Native.getLastError() != EAGAIN) {
+        steps++;
+      }
+      return steps;
+    }
+  }
+
   private static final class Libc {
     static {
       Native.register(Libc.class, Platform.C_LIBRARY_NAME);
     }
 
     static native int ioctl(int descriptor, long request, long timevalAddress);
+
+    static native int timerfd_create(int clock, int flags);
+
+    static native int timerfd_settime(int descriptor, int flags, long[] times, long oldAddress);
+
+    static native long read(int descriptor, byte[] into, long length);
   }
 
   private KernelStamps() {}
@@ -53,6 +86,11 @@ final class KernelStamps {
       }
     }
     return () -> NONE;
+  }
+
+  /** Returns a number that grows with any step of the wall clock. Call it only after a stamp. */
+  static long countSteps() {
+    return StepTimer.count();
   }
 
   private static long read(int descriptor, ByteBuffer timeval, long address) {

@@ -7,12 +7,15 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArrivalTimesTest {
   private record Waiting(long stampUs, long arrivedAtUs) {}
 
   private final ManualClock clock = new ManualClock(1_800_000_000_000_000L);
-  private final ArrivalTimes times = new ArrivalTimes(clock);
+  private long steps;
+  private final ArrivalTimes times = new ArrivalTimes(clock, () -> steps);
 
   @Test
   void theWaitInTheSocketIsTakenOff() {
@@ -24,6 +27,24 @@ class ArrivalTimesTest {
 
     assertThat(times.arrivalUs(stampUs)).isEqualTo(10_000 + ArrivalTimes.UNSEEN_STEP_US);
     assertThat(times.arrivalUs(KernelStamps.NONE)).isEqualTo(310_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-200_000, 200_000})
+  void aStepThatIsUndoneBetweenTwoReadsMakesNoArrivalEarly(long stepUs) {
+    times.onEmptied(0);
+    times.arrivalUs(clock.wallUs());
+    assertThat(times.confirm()).isTrue();
+
+    clock.pass(300_000);
+    steps++;
+    times.arrivalUs(clock.wallUs() + stepUs);
+    assertThat(times.confirm()).isFalse();
+
+    times.onEmptied(300_000);
+    clock.pass(300_000);
+    assertThat(times.arrivalUs(clock.wallUs())).isEqualTo(600_000);
+    assertThat(times.confirm()).isTrue();
   }
 
   @Test
