@@ -49,7 +49,13 @@ final class RulePlan {
         .filter(query -> query.labels().isEmpty())
         .forEach(query -> recordedElsewhere.put(ruleNameOf(query), fileOf(query)));
     this.translator = new RuleTranslator(rules, recordedElsewhere, flags);
-    rules.forEach(this::translate);
+    Map<String, String> readElsewhere = new HashMap<>();
+    for (Query query : ofOtherFiles) {
+      for (String metric : io.leeway.model.query.Query.parse(query.query()).expression().metrics()) {
+        readElsewhere.put(metric, fileOf(query));
+      }
+    }
+    rules.forEach(rule -> translate(rule, readElsewhere));
     assignIds(registered);
   }
 
@@ -115,9 +121,15 @@ final class RulePlan {
     }
   }
 
-  private void translate(Rule rule) {
+  private void translate(Rule rule, Map<String, String> readElsewhere) {
     try {
       Names.checkText("rule's name", rule.name());
+      if (!rule.isAlert() && readElsewhere.containsKey(rule.name())) {
+        // A recorded name has no series, so the other file's alert would stay clear for ever.
+        throw new IllegalArgumentException(
+            "%s is read by %s; apply both files together"
+                .formatted(rule.name(), readElsewhere.get(rule.name())));
+      }
       entries.put(rule, translator.translate(rule, flags.nameOf(rule.file())));
     } catch (IllegalArgumentException e) {
       reasons.put(rule, String.valueOf(e.getMessage()));

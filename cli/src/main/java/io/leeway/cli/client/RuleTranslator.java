@@ -71,7 +71,10 @@ final class RuleTranslator {
                     countsSilence ? "or silent" : "",
                     flags.bound == null ? "" : "within " + flags.bound,
                     flags.tolerance));
-    if (countsSilence || !query.expression().metrics().equals(List.of(Liveness.UP))) {
+    boolean isOfUp =
+        query.expression().metrics().equals(List.of(Liveness.UP))
+            || syntax.parts().anyMatch(Liveness::saysTargetIsDown);
+    if (countsSilence || !isOfUp) {
       return query;
     } else if (isMetByOneServer(query, syntax)) {
       // A tolerance would call it clear while a server is dead, which is what it is there to find.

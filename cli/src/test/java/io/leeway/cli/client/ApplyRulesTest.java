@@ -62,6 +62,9 @@ class ApplyRulesTest {
     "avg_over_time(up[5m]) < 0.5, false",
     "count(up == 0) > 0, false",
     "sum by (instance) (up) == 0, false",
+    "up == 0 or mysql_up == 0, false",
+    "up == 0 unless on (instance) draining, false",
+    "load > 5 and on (instance) up == 1, true",
     "sum(up) < 3, true",
     "absent(up == 1), true",
     "count(up == 0) / count(up) > 0.1, true"
@@ -88,6 +91,19 @@ class ApplyRulesTest {
   }
 
   @Test
+  void aRecordingRuleIsRefusedWhileAnotherFilesAlertReadsItsName() throws IOException {
+    String alerts = file("a.yml", "{alert: Busy, expr: count(busy) > 3}");
+    String records = file("b.yml", "{record: busy, expr: load > 5}");
+    apply(alerts);
+
+    Run alone = apply(records);
+    assertThat(alone.exit()).isEqualTo(1);
+    assertThat(alone.err()).contains("busy is read by " + alerts + "; apply both files together");
+    assertThat(apply(alerts, records).exit()).isZero();
+    assertThat(textOf("Busy")).startsWith("count(load > 5) > 3 within");
+  }
+
+  @Test
   void whatCannotRunIsListedAndKeepsItsEarlierVersionWhileTheRestIsApplied() throws IOException {
     apply(file("a.yml", HOT));
     coordinator.reply(
@@ -97,7 +113,7 @@ class ApplyRulesTest {
         apply(
             file(
                 "a.yml",
-                "{alert: Hot, expr: 'max_over_time(t[1h:]) > 90'}",
+                "{alert: Hot, expr: 'max_over_time(t[1h:5m]) > 90'}",
                 "{alert: Busy, expr: load > 5}",
                 "{alert: Idle, expr: load < 1, fro: 5m}",
                 DOWN),
