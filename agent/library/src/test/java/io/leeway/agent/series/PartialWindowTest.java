@@ -24,7 +24,14 @@ class PartialWindowTest extends StoreFixture {
   @CsvSource({
     "RATE, 100, 0.35",
     "INCREASE, 100, 35",
+    "INCREASE, 0, 30",
     "INCREASE, 2, 32",
+    "INCREASE, 5, 35",
+    // Prometheus 2.42 extends these all the way to zero, and gives 36, 0.38 and 40.
+    "INCREASE, 6, 35",
+    "RATE, 8, 0.35",
+    "INCREASE, 10, 35",
+    "INCREASE, 11, 35",
     "DELTA, 2, 35",
     "CHANGES, 2, 3",
     "IRATE, 2, 10",
