@@ -51,7 +51,8 @@ final class RulePlan {
     this.translator = new RuleTranslator(rules, recordedElsewhere, flags);
     Map<String, String> readElsewhere = new HashMap<>();
     for (Query query : ofOtherFiles) {
-      for (String metric : io.leeway.model.query.Query.parse(query.query()).expression().metrics()) {
+      for (String metric :
+          io.leeway.model.query.Query.parse(query.query()).expression().metrics()) {
         readElsewhere.put(metric, fileOf(query));
       }
     }

@@ -38,7 +38,6 @@ final class SenderConduct {
   /** The most series that a part has had, or -1 once a request has had more. */
   private int batchSize = -1;
 
-
   private @Nullable Refusal refusal;
   private long refusedUntilUs = Long.MIN_VALUE;
 
@@ -146,6 +145,8 @@ final class SenderConduct {
     } else if (series.length > batchSize) {
       batchSize = -1;
     }
-    return areApart || series.length == batchSize || (collection.timeUs() == newestTimeUs && collection.isDated());
+    return areApart
+        || series.length == batchSize
+        || (collection.timeUs() == newestTimeUs && collection.isDated());
   }
 }

@@ -41,7 +41,12 @@ final class LeaseSeries {
    * Any other reason but silence is one that a member's own agent has given.
    */
   private static final Set<Reason> UNDECIDED =
-      Set.of(Reason.NOT_ENROLLED, Reason.DUPLICATE_SOURCE, Reason.ZONE_SILENT, Reason.OVER_LIMIT, Reason.INTERNAL_ERROR);
+      Set.of(
+          Reason.NOT_ENROLLED,
+          Reason.DUPLICATE_SOURCE,
+          Reason.ZONE_SILENT,
+          Reason.OVER_LIMIT,
+          Reason.INTERNAL_ERROR);
 
   private final Term term;
   private final Combination combination;
