@@ -28,3 +28,17 @@ The first had slept for 21 ms, and so allowed for either time. The second had be
 The check now allows the doubt of round trips to an agent whose host or relay has stood still. That one pause of a relay costs its agents their declared clocks until they restart is a real loss of sharpness, and is not mended.
 
 Seed 3102021 with `--large` fails `Recovery` at `6a1438a2`, with true answers, and is **not mended**. An alert with a tolerance began to fire at the very beat that the check reads. It is unknown until the catalog has its page, and over those long links that took until after the read, 1.2 s past the beat.
+
+Seed 3102082 fails `AlertsEndOnEvidence` at `6a1438a2`, and the check is **left as it is**. With the dead server counted as it was last heard, the ratio was 3.53 against a threshold of 3.3, so the alert was clear by the documented rule.
+The check counts the value that the server's signal had reached 27 s after its death, which gives 3.27.
+
+## The sweep of seeds from 3090000
+
+The target was 5,000 new seeds in each mode, and 2,250 ran in all. None ran on a commit after `6a1438a2`.
+
+| mode | seeds, by commit | failed |
+| --- | --- | --- |
+| with churn | 400 at `12ef2693` | none; 3102082 is of a further batch that was cut short |
+| `--series` | 150 each at `f40e6863`, `12ef2693` and `b0aa8721` | 3100303, 3100379, 3101052 |
+| `--large` | 150 each at `0ebf0a57`, `12ef2693` and `6a1438a2` | 3100516, 3102021 |
+| `--no-churn --hardship FROZEN_CLOCKS,FROZEN_RELAYS` | 250 each at `f40e6863` and `12ef2693`, and 450 at `91c5f0eb` | 3100224 |
