@@ -24,6 +24,8 @@ WEST = ["m3", "c3", "c4", "z3", "z4", *RELAYS["z3"], *RELAYS["z4"]]
 HTTP_PORT, LINK_PORT, RELAY_PORT, CATALOG_PORT = 7400, 7410, 7420, 7430
 ALERTMANAGER_PORT = 9093
 _JVM = ["java", "-Xmx400m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"]
+# Relays then time reports by the kernel, as they do under the leeway script.
+_JVM.append("--add-exports=java.base/sun.nio.ch=ALL-UNNAMED")
 _JAVAC = ["javac", "-proc:none", "-J-XX:-UsePerfData"]
 _PTRACE_SEIZE, _PTRACE_INTERRUPT, _PTRACE_CONT, _PTRACE_DETACH = 0x4206, 0x4207, 7, 17
 _WAIT_FOR_THREADS = 1 << 30
