@@ -53,3 +53,25 @@ These come from its profiles and logs.
 5. **Clients reconnect.** Nearly half of their time was TLS handshakes.
 
 Two guesses were wrong. Relays were swapped 88 times in one burst at the start and 4 times afterwards, so swapping did not sustain the overload. Amending and publishing took 15% of a coordinator at first and 5% later, against 19% for applying digests.
+
+### A relay that does less
+
+A relay now counts itself overloaded after three beats at which it handled most reports late. It then asks nobody again while many are overdue, sends no early digest, tallies a subject only once few of the zone are absent, and tallies nothing after the answers' deadline.
+It still tells who has reported. One stall, or the loss of up to half of the reports, does not start this.
+
+Both trials had 22,000 servers on 12 cores, seed 33004 and `--seconds 80 --warmup 80`, with other work on the other cores. Each was made once, and ended in its warm-up. The second build also had the main line's other changes since 9d709bfd3.
+The cores are those of the 40 s that began about 10 s after the first step.
+
+| | 9d709bfd3 | with the rules |
+| --- | --- | --- |
+| progress lines of the first 50 s at which a coordinator answered | 2 of 10 | 10 of 10 |
+| relays; of which digests | 2.9 cores; 1.8 | 1.7 cores; 0.6 |
+| agents' repeated reports | 0.30 cores | 0.16 cores |
+| the fleet; of which G1 | 4.1 cores; 1.4 | 5.2 cores; 1.9 |
+| times that a coordinator stood down | 48, until 50 s | 24, until 70 s |
+| swaps of relays | 0 | 61 |
+| recovered | not by 50 s | not by 70 s |
+
+So the rules shed work, but are not enough: the fleet's warm-up took all that the relays gave up, and at 70 s every server was silent. They were not measured one by one, nor at 60,000, nor in a steady state.
+The rise in swaps is not explained. A relay that opens a beat over 550 ms late sends no digest at all, and only a coordinator that is serving can swap it.
+The trial is harder than 60,000 on 32 cores in one way, since the coordinators took the same 4 cores in both. The next things to make cheaper are agents whose windows are filling, and the fleet's collector.
