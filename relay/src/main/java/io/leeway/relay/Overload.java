@@ -8,8 +8,6 @@ import io.leeway.protocol.time.ReportTimes;
  * journal/living-series-in-real-processes.md.
  */
 final class Overload {
-  private static final long LATE_US = ReportTimes.FIRST_DIGEST_US - ReportTimes.SPREAD_US;
-
   /** So few late reports cost too little to matter. */
   private static final int FEW_REPORTS = 8;
 
@@ -24,7 +22,7 @@ final class Overload {
 
   /** Counts a beat's report that is handled so long after the zone's last slot. */
   void onReport(long afterSlotsUs) {
-    if (afterSlotsUs > LATE_US) {
+    if (afterSlotsUs > ReportTimes.SLOW_REPORT_US) {
       lateReports++;
     } else {
       timelyReports++;
