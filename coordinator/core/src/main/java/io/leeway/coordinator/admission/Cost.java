@@ -31,7 +31,7 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
   private static final long PER_REGEX_INSTRUCTION = 64;
 
   /** For one term of one group: its state, its partials and its line in the answers. */
-  private static final long PER_GROUP = 2_400;
+  private static final long PER_GROUP = 3_200;
 
   private static final long PER_GROUP_LABEL = 200;
 
