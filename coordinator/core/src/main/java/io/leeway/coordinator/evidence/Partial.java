@@ -72,8 +72,9 @@ public record Partial(
     return new Partial(instantUs, rosterVersion, /* first= */ true, List.of(), new Summaries());
   }
 
+  /** Returns only its summaries, for a peer that has been told of its zones. */
   public Partial asAmendment() {
-    return new Partial(instantUs, rosterVersion, /* first= */ false, zonesInAll, zones, summaries);
+    return new Partial(instantUs, rosterVersion, /* first= */ false, zonesInAll, List.of(), summaries);
   }
 
   @Override
