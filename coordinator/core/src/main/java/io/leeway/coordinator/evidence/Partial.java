@@ -74,7 +74,8 @@ public record Partial(
 
   /** Returns only its summaries, for a peer that has been told of its zones. */
   public Partial asAmendment() {
-    return new Partial(instantUs, rosterVersion, /* first= */ false, zonesInAll, List.of(), summaries);
+    return new Partial(
+        instantUs, rosterVersion, /* first= */ false, zonesInAll, List.of(), summaries);
   }
 
   @Override
