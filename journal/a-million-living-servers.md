@@ -64,6 +64,34 @@ A late coordinator lost its zones one by one, in 10,096 adoptions. Each was an e
 | 5% | each candidate for adoption built a map of all zones | one lookup |
 | 7% | merging the zones' lists of new runs after takeovers | none, since takeovers should be rare |
 
+### The second, at `2ea37e36`: the coordinators could not greet each other
+
+Half of the fleet enrolled within 90 s, with 1,680 adoptions, and the balancer was 2% of a thread over the run. Then enrolment stopped for good, with at most six coordinators active.
+
+- Coordinators that were behind with the log were evicted, although one that is "only catching up" should keep its zones. Only a single entry of over 10 ms counted as catching up, and these were many quick ones. Their time is now added up.
+  Sixteen coordinators also each had 1,000 claims in the log at once. They now share 4,000.
+- On a new link a coordinator hands on every zone's list of servers that are not yet on the roster. That was half a million names for each open beat, and over the link's limit of 16 MiB. So the link was broken and dialled again, 5,897 times,
+  and three quarters of a thread went to writing greetings. Those lists now have the limit that a partial's have: about 1,000 names and then five for each zone, with the rest counted.
+
+### The third, at `17f8fd88`: a million enrol, and the first queries sink them
+
+All had enrolled 110 s after the first agents started, with 10 evictions and 2,991 adoptions on the way. With no query and no change, nobody was silent, and the 16 coordinators took 3.1 cores together, the relays 13.5 and the catalog 0.06.
+A coordinator's heap then held under 1 GB.
+
+At the first step the changes and the puts began together. Within seconds 87% of the servers were silent, and they stayed so. Only 3,013 queries had been put after 91 s, and we ended the run. Every coordinator's thread was 96% busy, on machines that were at most 56% busy.
+
+| share of that thread | cause | change |
+| --- | --- | --- |
+| 20%, and 28% in the first 15 s | To find the range of a silent zone it walked the zone's members, for each metric and each new version. So being late kept it late. | A zone knows whether any member has a limit, and hands that to its next version. |
+| 8% | merging the zones' lists of new runs | none |
+| 6% | Each new subscription is answered with the descriptions of all the sender's zones, which the peer has already. | none; `Partial.asAmendment` could leave them out |
+| 6% | encoding each partial's zones once for each of 15 peers | none |
+| 6% | the puts themselves, at about 25 a second | none |
+| 5% | Each retirement looks for its server in every owned zone. | none |
+| 3% | Each silent zone is searched for every relabelled server. | none |
+
+Another run of 50,000 queries would have told little: at 2 ms of every coordinator's thread each, they cannot be put within the warm-up. So the next asks a smaller question. Does the same fleet hold 5,000 queries, as the older design's did?
+
 ## The next question
 
 Does the slowest of 1,000 small machines spoil fleet-wide answers? Their own clocks, stalls and losses cannot be had on fewer. That run is of 60,000 servers with `--series --living --planet`, at an MTU of 1,500.
