@@ -1,5 +1,7 @@
 # A million servers that come and go
 
+**It does not work yet.** A million servers enrol and keep their leases, but on these machines 16 coordinators collapse once the fleet begins to change and queries are put, and do not recover. Four runs and two rehearsals took 237 core-hours.
+
 ## The question
 
 Does the present design keep 50,000 queries usable over 1,000,000 servers of gauges, of which 1% are replaced and 1% relabelled each minute, on at most 16 coordinators, one of which is killed?
@@ -75,7 +77,7 @@ Half of the fleet enrolled within 90 s, with 1,680 adoptions, and the balancer w
 
 ### The third, at `17f8fd88`: a million enrol, and the first queries sink them
 
-All had enrolled 110 s after the first agents started, with 10 evictions and 2,991 adoptions on the way. With no query and no change, nobody was silent, and the 16 coordinators took 3.1 cores together, the relays 13.5 and the catalog 0.06.
+All had enrolled about 110 s after the first agents started, with 10 evictions and 2,991 adoptions on the way. With no query and no change, nobody was silent, and the 16 coordinators took 3.1 cores together, the relays 13.5 and the catalog 0.06.
 A coordinator's heap then held under 1 GB.
 
 At the first step the changes and the puts began together. Within seconds 87% of the servers were silent, and they stayed so. Only 3,013 queries had been put after 91 s, and we ended the run. Every coordinator's thread was 96% busy, on machines that were at most 56% busy.
@@ -91,6 +93,31 @@ At the first step the changes and the puts began together. Within seconds 87% of
 | 3% | Each silent zone is searched for every relabelled server. | none |
 
 Another run of 50,000 queries would have told little: at 2 ms of every coordinator's thread each, they cannot be put within the warm-up. So the next asks a smaller question. Does the same fleet hold 5,000 queries, as the older design's did?
+
+### The fourth, at `5b17fecd`, with 5,000 queries: the same collapse
+
+It had three machines of clients. The fleet enrolled again, and at the first step it collapsed as before: 3,070 queries after 72 s, about 80% of the servers silent, and no bounded answer after the warm-up. Counting each report, traffic was 3.6%.
+From outside, the coordinators' machines were at most half busy and half full. The 16 took 20.8 cores together, the relays 34.8 and the catalog 0.3. The bench kept to its schedule within 0.4 s.
+
+Silent zones' ranges had fallen from 20% of the thread to 11%, so that was a cause and not the cause. The largest parts were now these, and none is mended:
+
+| share | where |
+| --- | --- |
+| 14% | `UndescribedMembers.findWithRunsBehind` searches each silent zone for every relabelled server. Those pile up while claims wait for a healthy owner. |
+| 9% | `ZoneLists.learn` merges lists again for every partial. |
+| 6% | a put finds its members |
+| 4% | `AnsweredQueries.update` |
+| 3% | greetings, since links between peers are dropped and dialled again |
+
+No one item would save it. Work for silent zones is done by every coordinator for the whole fleet, so more coordinators do not help, and a late beat is always followed by a later one. We have not separated the first puts from the first changes as the trigger.
+A replay cannot show this, since its coordinators are never late. The next step is one coordinator, with a million-server roster and most zones silent, timed on one machine.
+
+**The judge found 186 offences, which are not all explained.** The clients were still retrying when the run was ended, so we completed their part by hand, with every put and retirement sent on schedule and none acknowledged.
+That makes durability unchecked and the usable share meaningless. The judge took 4 minutes on 8 cores for 95,759 answers. None was an offence of containment. We traced the six examples that it printed, all of widened answers:
+
+- 182 are `reported`. In the three examples, a server whose goodbye was confirmed at 4.5 s was still named as missing at 13 and 15 s, where the judge allows 5 s. That errs on the wide side. Its silent zone's last list, or a postponed roster, may have kept it.
+- 4 are `members`. In the three examples, an answer that was not to be acted on left out a new server that only its relay had heard, 0.2 to 5 s before. That is right if the relay went unheard, as most did. The judge infers that from
+  the names of the missing, which stop at 100, so it may have missed that. We could not show it from the record.
 
 ## The next question
 
