@@ -84,7 +84,7 @@ At the first step the changes and the puts began together. Within seconds 87% of
 
 | share of that thread | cause | change |
 | --- | --- | --- |
-| 20%, and 28% in the first 15 s | To find the range of a silent zone it walked the zone's members, for each metric and each new version. So being late kept it late. | A zone knows whether any member has a limit, and hands that to its next version. |
+| 20%, and 28% in the first 15 s | To find the range of a silent zone it walked the zone's members, for each metric and each new version. So being late kept it late. | A zone knows whether any member has a limit, and hands that to its next version (`5b17fecd`). That is reverted for now, since it decides what is assumed of missing servers and has no test yet. |
 | 8% | merging the zones' lists of new runs | none |
 | 6% | Each new subscription is answered with the descriptions of all the sender's zones, which the peer has already. | none; `Partial.asAmendment` could leave them out |
 | 6% | encoding each partial's zones once for each of 15 peers | none |

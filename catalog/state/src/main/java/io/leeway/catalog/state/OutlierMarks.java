@@ -99,8 +99,6 @@ public final class OutlierMarks {
     return bySource.get(source);
   }
 
-public boolean isEmpty() { return bySource.isEmpty(); }
-
   /** Rises whenever a mark may have changed. */
   public long changes() {
     return changes;

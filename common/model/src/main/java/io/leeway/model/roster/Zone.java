@@ -110,7 +110,6 @@ public final class Zone {
   private @Nullable Set<String> labelNames;
   private @Nullable CommonNames commonNames;
   private @Nullable ZoneBytes bytes;
-private @Nullable Boolean mayHaveLimits;
 
   /**
    * Gives the members the first slots, in order of id.
@@ -230,8 +229,7 @@ private @Nullable Boolean mayHaveLimits;
   private synchronized void handOverTo(Zone next) {
     next.groups = groups;
     List<SlotChange> changes = SlotChange.between(this, next);
-    next.mayHaveLimits = mayHaveLimits() || changes.stream().anyMatch(change -> !change.member().limits().isEmpty());
-next.bytes = bytes == null ? null : bytes.after(changes);
+    next.bytes = bytes == null ? null : bytes.after(changes);
     countingByMetric.forEach(
         (metric, known) -> {
           BitSet counting = BitSet.valueOf(known.toLongArray());
@@ -402,20 +400,13 @@ next.bytes = bytes == null ? null : bytes.after(changes);
     return counting;
   }
 
-  /** Returns false only if no member has a limit. A late coordinator asks this of every zone, so it must not cost a look at each member. */
-public synchronized boolean mayHaveLimits() {
-if (mayHaveLimits == null) { mayHaveLimits = members().stream().anyMatch(member -> !member.limits().isEmpty()); }
-return mayHaveLimits;
-}
-
-/** Each member's {@link Member#assumedRange}, by position. */
-public List<Range> assumedRanges(Metric metric) {
+  /** Each member's {@link Member#assumedRange}, by position. */
+  public List<Range> assumedRanges(Metric metric) {
     return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).byPosition();
   }
 
   /** Null unless there are members, and all have the same {@link Member#assumedRange}. */
   public @Nullable Range commonAssumedRange(Metric metric) {
-if (size() > 0 && !mayHaveLimits()) { return member(slotsById[0]).assumedRange(metric); }
     return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).common();
   }
 

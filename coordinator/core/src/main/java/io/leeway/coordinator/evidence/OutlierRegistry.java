@@ -152,8 +152,9 @@ public final class OutlierRegistry {
 
   /** The range in which every source of a zone is taken to be; null if they differ. */
   @Nullable Range assumeOfAll(Zone zone, Metric metric, Scope scope) {
-    Zone later = requireNonNullElse(scope.next().zone(zone.number()), zone);
-boolean isPlain = doubted(zone, metric, scope) == null && (!(zone.mayHaveLimits() || later.mayHaveLimits()) || rangesOf(zone, metric, scope.next()).equals(zone.assumedRanges(metric)));
+    boolean isPlain =
+        doubted(zone, metric, scope) == null
+            && rangesOf(zone, metric, scope.next()).equals(zone.assumedRanges(metric));
     return isPlain ? zone.commonAssumedRange(metric) : null;
   }
 

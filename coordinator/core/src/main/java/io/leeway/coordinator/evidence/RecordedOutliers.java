@@ -186,7 +186,7 @@ public final class RecordedOutliers {
 
   private BitSet having(Zone zone, int bit) {
     OutlierMarks marks = replica.catalog().fleet().outliers();
-    if (marks.isEmpty()) { return new BitSet(); } else if (marks != indexed || marks.changes() != indexedChanges) {
+    if (marks != indexed || marks.changes() != indexedChanges) {
       indexed = marks;
       indexedChanges = marks.changes();
       byZone.clear();
