@@ -284,3 +284,36 @@ bounded share was 100% (target 99.5%). Over the whole run the age p99 was 0.17 s
 These times depend on where in the beat a fault falls, so another run can be up to a beat worse. Earlier versions,
 run while the machine was overloaded two or three times over, had no offence but missed the bounded shares (60% and 98.8%
 away from faults).
+
+## The first round of the flat data path, on `kestrel`
+
+Gains in speed are counted against `527fb20b`. It and `2fc61c0f` ran `kestrel` with seed 4801 alternately, three times each. Each run was measured for 30 s after 160 s of warm-up, and checked by the bench's own judge and not by the referee.
+None had an offence, and each was 100% bounded. The command plays the same workload.
+
+    testing/tools/reference-run.py kestrel --seed 4801 --seconds 70
+
+| | `527fb20b` | `2fc61c0f` | target |
+| --- | --- | --- | --- |
+| reports | 1.93, 1.92, 1.86 | **1.86, 1.84, 1.85** | 1.7 |
+| sources send | 14.50, 13.70, 13.32 | **12.01, 11.92, 12.03** | 11.4 |
+| age, p50 | 0.278, 0.285, 0.273 s | 0.164, 0.158, 0.138 s | |
+| age, p99 | 0.345, 0.351, 0.383 s | **0.211**, 0.198, 0.172 s | 0.2 s |
+| off | 1.46, 1.43, 1.44% | 1.26, 1.30, 1.25% | no worse |
+| central cores | 2.89, 3.07, 2.83 | **2.18, 1.97, 1.87** | 0.6 of the baseline's |
+| of which coordinators | 1.08, 1.18, 1.09 | 0.93, 0.84, 0.77 | |
+| of which a zone of 223 servers, with each relay in its own process | 0.025, 0.024, 0.020 | **0.035, 0.024, 0.022** | 0.012 |
+| allocated by coordinators, MB a second | 165, 170, 171 | 86, 89, 87 | |
+| allocated by relays, MB a second | 218, 217, 215 | 104, 104, 101 | |
+| withheld | 11, 29, 9 s | 3, 3, 2 s | |
+
+## Labelled series before the flat data path
+
+**Labelled series overload one machine at 12,000 servers, and more so since the fixes.** The bench failed both runs for their lag, and its own judge checked them. No answer gave a limit as its reason.
+We have not traced the difference, nor run this code's series on several machines.
+
+    ./leeway bench --series --sources 12000 --queries 5000 --seconds 80 --seed 3109
+
+| | bounded | reports | age, p99 | cores: central, agents | worst lag of the replay |
+| --- | --- | --- | --- | --- | --- |
+| `7820bf40` | **23%** | **26.7** | 2.4 s | 17.1, 9.0 | **1.9 s** |
+| `bbc28c73` | **44%** | **15.5** | 1.5 s | 14.6, 5.4 | **1.5 s** |
