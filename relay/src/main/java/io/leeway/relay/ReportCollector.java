@@ -38,8 +38,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Two timers drive it: one for the next round of requests, and one for the next digest.
  *
- * <p>In an {@link Overload} it does less. While many reports are overdue it asks for none and leaves
- * out their subjects, and it works out no tally after the answers' deadline. It still tells who has reported.
+ * <p>In an {@link Overload} it does less. While many reports are overdue it asks for none and
+ * leaves out their subjects, and it works out no tally after the answers' deadline. It still tells
+ * who has reported.
  */
 final class ReportCollector {
   /**
@@ -474,7 +475,7 @@ final class ReportCollector {
     UndescribedRuns undescribed =
         session().runs().listAt(atUs, listedByUs, session().assignment().metrics(), nowUs);
     uplink.accept(digest.withBegun(begun).withUndescribed(undescribed));
-    nextBatchAtUs = 
+    nextBatchAtUs =
         nowUs + (isOverloaded ? ReportTimes.OVERLOADED_REST_US : ReportTimes.SUPPLEMENT_US);
     digestAtUs = NEVER;
     if (complete && givenUp.isEmpty()) {
