@@ -66,3 +66,25 @@ The rule of the batch size keeps 51% known, against the 40% demanded. What remai
 | `PromqlFuzzTest`, from seed 173000 | Both cases of windows passed. **One of 5,000 other queries failed,** on seed 173091: `minute(histogram_quantile(...))` had the true value, but no `bucket`. One that is open at both ends is left out. That is not mended. |
 
 The dictionaries, the proof of time, `CatalogLoader`, patient writes and stored format 9 were read, and got no scenario of their own.
+
+## The runs
+
+All are of bb5566d5, which has the six mends. Each had four cores, but builds or other tests shared those of 17301 and 17302 for about two minutes, and those of the storm throughout. The load average was near 145 on 32 cores.
+Every run is listed, and none was repeated. The letters are [those of the earlier checks](check-of-the-flat-path.md#the-runs). The audit's relays had run without the kernel's stamps, and now use them.
+
+| run | seed | answers | breaches |
+| --- | --- | --- | --- |
+| recorder | 17301 | 165,708 | 133 counts (A), and 10 more (V); 128 of pages (F) |
+| recorder, 7 coordinators | 17302 | 290,593 | 93 counts (A); 96 of pages (F); one clearing, at all 7 coordinators (it fits E); 222 withdrawals, up to 0.54 s late (P) |
+| recorder, many keys | 17303 | 171,430 | 12 recoveries (U); 2 pages with `leeway_page` (F, not judged again); 48 withdrawals, 0.34 s late (P); one expired answer, printed as a paused client woke |
+| audit, upheavals | 17311 | 32,951 | none in 24 checks |
+| audit, storm | 17312 | 430,746 | **6 of 74 checks fail** (W) |
+| audit, applications | 17313 | 22,647 | none in 28 checks |
+| audit, relapses | 17314 | 45,357 | none in 28 checks |
+| audit, drills | 17315 | 340,972 | It ran to its end, but its judge ran out of time |
+
+- **V.** Widened answers had one member more than the roster. Those that were read named as missing a server that had started and been killed while all coordinators were down. The guarantees count a server once a relay hears it.
+- **W.** No interval was wrong and no write lost. At nine instants watchers had not been told of a silence within 3 s, and known silences were flagged up to 1.0 s late. The Python client withdrew 6,307 answers 0.1 to 2.2 s late, and 60 agents were unsure of the time by up to 19 ms (1501).
+  Starvation is inferred, with no control on idle cores, so a slower product is not ruled out. Two more were not traced: one beat gave a zone of old queries as `warming_up`, and one tolerant alert was unknown where it could have been clear.
+
+The audit's attacks, series and daemons were not run, nor were long links or the recorder's forgeries. Its three short parts missed the forgeries of `writes_survive` and `reads_are_linearizable`, and the storm that of `no_lease_hides_a_lapse`. No recorded run has a rule file or a partial window.
