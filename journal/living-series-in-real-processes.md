@@ -75,3 +75,5 @@ The cores are those of the 40 s that began about 10 s after the first step.
 So the rules shed work, but are not enough: the fleet's warm-up took all that the relays gave up, and at 70 s every server was silent. They were not measured one by one, nor at 60,000, nor in a steady state.
 The rise in swaps is not explained. A relay that opens a beat over 550 ms late sends no digest at all, and only a coordinator that is serving can swap it. The later first digest may also be a cause.
 The trial is harder than 60,000 on 32 cores in one way, since the coordinators took the same 4 cores in both. The next things to make cheaper are agents whose windows are filling, and the fleet's collector.
+
+**The rules are not in the product.** They are at 05da2e28, and were taken out again, since no trial recovered, the swaps are unexplained, and nothing shows that a healthy fleet never sets them off.

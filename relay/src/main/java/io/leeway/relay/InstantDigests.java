@@ -15,7 +15,6 @@ import io.leeway.relay.evidence.InstantReports;
 import io.leeway.relay.evidence.TrueTallies;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,8 +97,7 @@ final class InstantDigests {
         listings[number] = choose(number, subject, unsettled, arrived);
       }
     }
-    boolean coversAny = Arrays.stream(listings).anyMatch(Objects::nonNull);
-    boolean scales = isBeat && coversAny && !hasScaled && 2 * present.cardinality() >= sources;
+    boolean scales = isBeat && !hasScaled && 2 * present.cardinality() >= sources;
     hasScaled |= scales;
     BitSet lost = isBeat ? dropouts.at(reports.instantUs(), present) : new BitSet();
     TrueTallies truth = checker.tally(reports, listings);

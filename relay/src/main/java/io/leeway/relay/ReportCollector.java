@@ -10,7 +10,6 @@ import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
-import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.relay.evidence.InstantReports;
 import io.leeway.relay.evidence.SourceReport;
@@ -37,10 +36,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Two timers drive it: one for the next round of requests, and one for the next digest.
- *
- * <p>In an {@link Overload} it does less. While many reports are overdue it asks for none and
- * leaves out their subjects, and it works out no tally after the answers' deadline. It still tells
- * who has reported.
  */
 final class ReportCollector {
   /**
@@ -106,7 +101,6 @@ final class ReportCollector {
   private long askAtUs = NEVER;
   private long digestAtUs = NEVER;
   private long nextBatchAtUs;
-  private long mayAskAtUs = Long.MIN_VALUE;
   private long lastReportAtUs = Long.MIN_VALUE;
   private long giveUpDatingAtUs;
   private @Nullable Begun begun;
@@ -116,8 +110,6 @@ final class ReportCollector {
    * nothing.
    */
   private boolean awaitsPlan;
-
-  private boolean isOverloaded;
 
   /**
    * Starts detached.
@@ -136,10 +128,6 @@ final class ReportCollector {
 
   long atUs() {
     return atUs;
-  }
-
-  void onOverload() {
-    isOverloaded = true;
   }
 
   /** Takes when the readings of a report had begun. */
@@ -318,7 +306,7 @@ final class ReportCollector {
         awaited.set(position);
       }
     }
-    digestAtUs = Math.min(digestAtUs, unfinishedDigestAtUs());
+    digestAtUs = Math.min(digestAtUs, deadlines.firstDigestAtUs());
   }
 
   /** Even a source whose lease has ended is asked once, in case it reports to the other relay. */
@@ -331,7 +319,7 @@ final class ReportCollector {
     BitSet notAwaited = (BitSet) filed.expected().clone();
     notAwaited.andNot(awaited);
     askAgain(notAwaited, requester);
-    askAwaitedAgain(nowUs, requester);
+    askAwaitedAgain(requester);
     transitionToAsking(nowUs);
     if (awaited.isEmpty()) {
       digestAtUs = nowUs;
@@ -341,7 +329,7 @@ final class ReportCollector {
   private void retry(long nowUs, Requester requester) {
     boolean anyWasAwaited = !awaited.isEmpty();
     dropExpired(nowUs);
-    askAwaitedAgain(nowUs, requester);
+    askAwaitedAgain(requester);
     transitionToAsking(nowUs);
     if (anyWasAwaited && awaited.isEmpty()) {
       digestAtUs = nowUs;
@@ -383,19 +371,10 @@ final class ReportCollector {
     }
   }
 
-  private void askAwaitedAgain(long nowUs, Requester requester) {
-    BitSet overdue = overdue();
-    if (isOverloaded && (nowUs < mayAskAtUs || areMany(overdue.cardinality()))) {
-      return;
-    }
-    mayAskAtUs = nowUs + ReportTimes.OVERLOADED_REST_US;
-    askAgain(retryLimiter.choose(overdue, filed.expected().cardinality()), requester);
-  }
-
-  private BitSet overdue() {
+  private void askAwaitedAgain(Requester requester) {
     BitSet overdue = (BitSet) awaited.clone();
     overdue.or(givenUp);
-    return overdue;
+    askAgain(retryLimiter.choose(overdue, filed.expected().cardinality()), requester);
   }
 
   private void askAgain(BitSet positions, Requester requester) {
@@ -434,16 +413,11 @@ final class ReportCollector {
   /** The last awaited report is passed on at once, and any other waits for a batch. */
   private long digestDueAtUs(long nowUs) {
     if (!awaited.isEmpty() || isAnyLeftToAsk()) {
-      return Math.max(nextBatchAtUs, unfinishedDigestAtUs());
+      return Math.max(nextBatchAtUs, deadlines.firstDigestAtUs());
     }
-    return (isOverloaded || nowUs < deadlines.giveUpAtUs()) && givenUp.isEmpty()
+    return nowUs < deadlines.giveUpAtUs() && givenUp.isEmpty()
         ? nowUs
         : Math.max(nextBatchAtUs, nowUs);
-  }
-
-  /** Returns when a digest is sent although reports are still awaited. */
-  private long unfinishedDigestAtUs() {
-    return isOverloaded ? deadlines.giveUpAtUs() : deadlines.firstDigestAtUs();
   }
 
   private void file(int position, long nowUs) {
@@ -470,31 +444,22 @@ final class ReportCollector {
         .filter(position -> sourceAt(position).isTwinned(nowUs))
         .forEach(twins::set);
     boolean complete = awaited.isEmpty();
-    Presence presence = filed.presence(twins, complete);
-    Digest digest = digests().next(presence, unsettled(nowUs), nowUs);
-    UndescribedRuns undescribed =
-        session().runs().listAt(atUs, listedByUs, session().assignment().metrics(), nowUs);
-    uplink.accept(digest.withBegun(begun).withUndescribed(undescribed));
-    nextBatchAtUs =
-        nowUs + (isOverloaded ? ReportTimes.OVERLOADED_REST_US : ReportTimes.SUPPLEMENT_US);
-    digestAtUs = NEVER;
-    if (complete && givenUp.isEmpty()) {
-      askAtUs = NEVER;
-    }
-  }
-
-  /** Returns the sources whose subjects a digest is to leave out. */
-  private BitSet unsettled(long nowUs) {
     // A relay that has just taken over waits for every source, but one that has not said hello may
     // be dead.
     BitSet likely = new BitSet();
     awaited.stream()
         .filter(position -> sourceAt(position).incarnation() != null)
         .forEach(likely::set);
-    if (isOverloaded && nowUs > atUs + AnswerTimes.LATEST_DEADLINE_US) {
-      return filed.expected();
+    Presence presence = filed.presence(twins, complete);
+    Digest digest = digests().next(presence, likely, nowUs);
+    UndescribedRuns undescribed =
+        session().runs().listAt(atUs, listedByUs, session().assignment().metrics(), nowUs);
+    uplink.accept(digest.withBegun(begun).withUndescribed(undescribed));
+    nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
+    digestAtUs = NEVER;
+    if (complete && givenUp.isEmpty()) {
+      askAtUs = NEVER;
     }
-    return isOverloaded && areMany(overdue().cardinality()) ? overdue() : likely;
   }
 
   private SourceState sourceAt(int position) {

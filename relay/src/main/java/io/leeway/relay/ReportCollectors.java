@@ -45,7 +45,6 @@ final class ReportCollectors implements ReportCollector.Requester {
   private final LongSupplier roundTripUs;
   private final DatagramPort port;
   private final NavigableMap<Long, ReportCollector> byInstant = new TreeMap<>();
-  private final Overload overload = new Overload();
 
   private @Nullable Session session;
   private Timetable timetable = Timetable.DEFAULT;
@@ -103,10 +102,6 @@ final class ReportCollectors implements ReportCollector.Requester {
     }
     // The source is sure that its instant has passed, perhaps before the relay is.
     openBeat(Math.min(instantUs, now.time().latestUs()), now);
-    if (session != null && instantUs <= beatUs && timetable.isBeat(instantUs)) {
-      long slotsEndUs = instantUs + session.slots().delayUs() + ReportTimes.SPREAD_US;
-      overload.onReport(clock.monotonicUs() - now.monotonicAfter(slotsEndUs));
-    }
     ReportCollector collector = byInstant.get(instantUs);
     if (collector == null) {
       return false;
@@ -220,10 +215,6 @@ final class ReportCollectors implements ReportCollector.Requester {
       lagUs = last == null ? 0 : last.lagUs();
       beatUs = latestBeatUs;
       ReportCollector collector = collectorFor(beatUs, now);
-      overload.onBeat();
-      if (overload.isPresent()) {
-        collector.onOverload();
-      }
       if (session != null && now.monotonicUs() < collector.atUs() + AnswerTimes.LOCAL_DUE_US) {
         collector.expectAll(session, lagUs, now.monotonicUs());
       }

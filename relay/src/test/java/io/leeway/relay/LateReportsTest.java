@@ -6,15 +6,9 @@ import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
-import io.leeway.link.evidence.Subject;
-import io.leeway.model.keyed.Combination;
-import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.expression.SeriesSelector;
-import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
@@ -35,7 +29,6 @@ class LateReportsTest {
   private final SourceTable sourceTable = new SourceTable();
   private final ReportCollector collector = new ReportCollector(0, 0, 0, () -> 0);
   private final List<SourceState> asked = new ArrayList<>();
-  private final List<Digest> sent = new ArrayList<>();
   private final ReportCollector.Requester requester =
       new ReportCollector.Requester() {
         @Override
@@ -134,67 +127,6 @@ class LateReportsTest {
     assertThat(asked).hasSize(1);
   }
 
-  @Test
-  void anOverloadedZoneThatIsLateIsNotAskedAndCostsOneDigest() {
-    collector.onOverload();
-    open(0);
-
-    for (int source = 0; source < SOURCES; source += 20) {
-      advanceThrough(source * 5, source * 5 + 99);
-      hear(source, source + 20, (source * 5 + 99) * MS);
-    }
-    advanceThrough(500, 1_500);
-
-    assertThat(asked).isEmpty();
-    assertThat(sent).singleElement().matches(digest -> digest.presence().complete());
-  }
-
-  @Test
-  void anOverloadedZoneAsksForAFewLostReportsAndTellsOfTheirSilenceAsSoon() {
-    collector.onOverload();
-    open(0);
-    hear(0, SOURCES - 3, 40 * MS);
-
-    advanceThrough(40, 250);
-
-    assertThat(asked).hasSize(3);
-    assertThat(sent).singleElement().matches(digest -> digest.presence().complete());
-  }
-
-  @Test
-  void anOverloadedZonePassesOnVeryLateReportsInFewBatches() {
-    collector.onOverload();
-    open(0);
-    advanceThrough(0, 599);
-
-    for (int source = 0; source < SOURCES; source++) {
-      hear(source, source + 1, (600 + 4 * source) * MS);
-      advanceThrough(600 + 4 * source, 603 + 4 * source);
-    }
-
-    assertThat(sent).hasSize(4);
-    assertThat(sent.get(3).presence().present().cardinality()).isEqualTo(SOURCES);
-    assertThat(sent).map(digest -> digest.covered().cardinality()).containsExactly(0, 0, 0, 1);
-  }
-
-  @Test
-  void anOverloadedZoneTellsWhoReportedAfterTheDeadlineButTalliesNothing() {
-    collector.onOverload();
-    open(0);
-
-    hear(0, SOURCES, 1_150 * MS);
-    advance(1_150 * MS);
-
-    assertThat(sent).singleElement().matches(digest -> digest.covered().isEmpty());
-    assertThat(sent.get(0).presence().present().cardinality()).isEqualTo(SOURCES);
-  }
-
-  private void advanceThrough(int fromMs, int untilMs) {
-    for (int ms = fromMs; ms <= untilMs; ms++) {
-      advance(ms * MS);
-    }
-  }
-
   private void open(long lagUs) {
     open(lagUs, SOURCES);
   }
@@ -210,11 +142,7 @@ class LateReportsTest {
     sourceTable.roster().subList(0, alive).forEach(state -> state.await(0, Timetable.DEFAULT));
     ReportSchedule slots = ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US);
     DigestChecker checker = new DigestChecker(assignment);
-    Question sum =
-        new Question(EncodedExpression.of(SeriesSelector.of("load")), Combination.SUM, null);
-    Subject ofAll = new Subject(sum, Positions.of(assignment.occupied()));
-    checker.follow(
-        new Plan(0, new BitSet(), List.of(new Plan.Addition(0, ofAll)), 0, List.of(), null));
+    checker.follow(new Plan(0, new BitSet(), List.of(), 0, List.of(), null));
     collector.expectAll(new Session(assignment, sourceTable.roster(), slots, checker), lagUs, 0);
   }
 
@@ -235,6 +163,6 @@ class LateReportsTest {
   }
 
   private void advance(long nowUs) {
-    collector.advance(nowUs, requester, sent::add);
+    collector.advance(nowUs, requester, digest -> {});
   }
 }

@@ -35,12 +35,6 @@ public final class ReportTimes {
   /** Reports that arrive after the first digest are passed on in batches this far apart. */
   public static final long SUPPLEMENT_US = 40_000;
 
-  /** A report that is handled this long after the slots is a sign of overload. */
-  public static final long SLOW_REPORT_US = FIRST_DIGEST_US - SPREAD_US;
-
-  /** In an overload, batches of late reports and rounds of requests are this far apart. */
-  public static final long OVERLOADED_REST_US = GRACE_US;
-
   /** The farthest relay stops asking then, for the news of a missing source to arrive when due. */
   public static final long GIVE_UP_US = AnswerTimes.LOCAL_DUE_US - LONGEST_ONE_WAY_US;
 
