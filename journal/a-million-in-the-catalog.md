@@ -21,6 +21,9 @@ These are single runs on three cores of a machine whose others were all busy.
 
 The last row is not like for like. The first harness kept four rosters in use and the second keeps two or three, as a coordinator does, and touches its heap first. That is most of the difference.
 
+On eight cores of a quiet machine, three starts took 9.0 to 9.9 s from the snapshot's bytes, and their longest turns were 56 to 71 ms. With the JVM's start, the fetch and the log's tail, that misses the 10 s needed, and the turns miss 50 ms.
+One run of changes took 38 to 49 ms in the beats sampled from the tenth on, and its four snapshots held the thread for 5 to 25 ms.
+
 ## What changed
 
 - **Patient writes.** Claims wait for up to 250 ms to share an entry, once a burst of 20 entries is spent. Any other write takes them along. The first try paced them in `RosterUpdater`,

@@ -88,3 +88,8 @@ Each of these was read by someone who did not write it, unless it says otherwise
 | `FormulaTest` | Widths are shared by noise. | Unread. |
 | windows through a restart; `window-outlasts-correction.test` | Lost time is unknown, so a new server is missing for one window even if it lacks the metric. | Unread. |
 | `dashboard.py` | `irate` is compared to within 25%, and one refresh in three may agree. | It is new. Quote its share with both. |
+
+## With rule files and flat programs
+
+[The check of that work](check-of-the-million-and-rules.md#changed-tests-and-oracles) lists its changed tests, of which three are weaker than they were.
+Afterwards, `ApplyCommandTest`'s refused query became a subquery with a step, since one without a step now runs. Nobody else has read that change.
