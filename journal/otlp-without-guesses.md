@@ -69,3 +69,7 @@ It lost one second part and was late with the next, so two collections lacked th
 
 Refusing for good after the first split was tried (a6cfabf00). A sender that splits one collection in 25 was then known so seldom that the test's honest senders fell to 39.5% of readings known, below its 40%.
 Two requests that only have no series in common are no sure split, because a healthy sender whose one gauge changes its label sends those.
+
+**Refusing for good is the rule after all.** Each milder rule left a history that was shown in part: the last was a split, a larger whole request, and a split at another size (1511).
+A new connection or a long silence is no proof of new settings, so the resource stays refused until the agent restarts, unless `whole_collections` is promised. A part that arrives after the next collection now counts as a split too.
+The floor of 40% had been measuring how often a splitter is believed. The test now plays each history with and without its splits, demands the truth of both, and holds the floor over the second.

@@ -14,6 +14,7 @@ import io.opentelemetry.proto.metrics.v1.MetricsData;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,7 @@ final class OtlpReceiver {
   static final int MAX_SENDERS = 500;
 
   private static final long MAX_NAME_BYTES = 4 << 20;
+  private static final int MAX_SPLITTERS = 10_000;
   private static final int MAX_PROBLEMS = 5;
 
   private record Feeds(SeriesStore store, Feed unheard) {}
@@ -39,6 +41,10 @@ final class OtlpReceiver {
   private final Duration maxAge;
   private final PushRounds rounds;
   private final Map<UUID, Sender> senders = new LinkedHashMap<>();
+
+  /** The resources that have surely split a collection, from the earliest to the latest. */
+  private final Set<UUID> splitters = new LinkedHashSet<>();
+
   private @Nullable Feeds feeds;
   private long maxBytes = SeriesLimits.INPUT_BYTES;
   private long publishedAtUs = Long.MIN_VALUE;
@@ -120,6 +126,7 @@ final class OtlpReceiver {
     requireNonNull(feeds).unheard().publish(unheard.build(), nowUs);
     senders.values().stream().filter(sender -> sender.isForgotten(nowUs)).forEach(Sender::close);
     senders.values().removeIf(sender -> sender.isForgotten(nowUs));
+    splitters.removeIf(it -> splitters.size() > MAX_SPLITTERS && !senders.containsKey(it));
   }
 
   /** Returns what an operator should be told. */
@@ -142,7 +149,7 @@ final class OtlpReceiver {
   private @Nullable Sender senderOf(MetricCollection collection, SeriesStore store) {
     if (senders.size() < MAX_SENDERS && !collection.origin().areTooLong()) {
       senders.computeIfAbsent(
-          collection.resource(), first -> new Sender(collection, config, store, maxAge));
+          collection.resource(), first -> new Sender(collection, config, store, maxAge, splitters));
     }
     Sender sender = senders.get(collection.resource());
     if (sender == null) {

@@ -81,7 +81,7 @@ final class Sender implements AutoCloseable {
   private boolean mayBeReplaced;
 
   /** {@code maxAge} is the longest time between two calls of {@link #publish}. */
-  Sender(MetricCollection first, OtlpConfig config, SeriesStore store, Duration maxAge) {
+  Sender(MetricCollection first, OtlpConfig config, SeriesStore store, Duration maxAge, Set<UUID> splitters) {
     this.config = config;
     this.store = store;
     this.origin = first.origin();
@@ -89,7 +89,7 @@ final class Sender implements AutoCloseable {
         FeedConfig.of(config.staleness().maxSilence().plus(maxAge))
             .withLabels(origin.from(config.labels()));
     this.doubted = new UnknownMetrics(store, feedConfig.labels());
-    this.conduct = new SenderConduct(config, first.arrival());
+    this.conduct = new SenderConduct(config, first.arrival(), splitters);
     this.series = new SenderSeries(config.staleness());
     this.heardAtUs = first.arrival().atUs();
   }

@@ -5,19 +5,26 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a resource's requests are those of one process that sends whole collections in order.
  * After any sign of a second process or of a part, all are refused for {@code max_silence}, in
- * which time that would show again. A sender that has surely split twice on one connection is
- * refused for as long as it keeps that. A collection that is only late is refused alone.
+ * which time that would show again. A sender that has surely split a collection is refused for
+ * good, unless the operator promises whole ones. A collection that is only late is refused alone.
  */
 final class SenderConduct {
   private static final int REPEATS_NOTICED = 32;
 
+  /** What is kept of a recent request. {@code series} is the hash of one of its series. */
+  private record Earlier(long timeUs, int series) {}
+
   private final OtlpConfig config;
   private final long maxSilenceUs;
+  private final Set<UUID> splitters;
+  private final Deque<Earlier> recent = new ArrayDeque<>();
   private final Deque<Long> fingerprints = new ArrayDeque<>();
   private Arrival last;
   private long newestTimeUs = Long.MIN_VALUE;
@@ -30,18 +37,12 @@ final class SenderConduct {
   /** When each earlier connection that is still open was last used. */
   private final Map<Connection, Long> othersHeardAtUs = new HashMap<>();
 
-  /** The last connection that has surely carried a part of a collection. */
-  private @Nullable Connection splitOn;
-
-  private boolean hasSplitAgain;
-
-  /** The most series that a part has had, or -1 once a request has had more. */
-  private int batchSize = -1;
-
   private @Nullable Refusal refusal;
   private long refusedUntilUs = Long.MIN_VALUE;
 
-  SenderConduct(OtlpConfig config, Arrival first) {
+  /** {@code splitters} has the resources that have surely split, and outlives their senders. */
+  SenderConduct(OtlpConfig config, Arrival first, Set<UUID> splitters) {
+    this.splitters = splitters;
     this.config = config;
     this.maxSilenceUs = config.staleness().maxSilenceUs();
     this.last = first;
@@ -77,10 +78,10 @@ final class SenderConduct {
       newestTimeUs = collection.timeUs();
       newestHeardAtUs = last.atUs();
     }
-    if (last.atUs() <= refusedUntilUs) {
+    if (!config.wholeCollections() && splitters.contains(collection.resource())) {
+      return Refusal.HAS_SPLIT;
+    } else if (last.atUs() <= refusedUntilUs) {
       return refusal;
-    } else if (hasSplitAgain && splitOn != null && splitOn.isOpen()) {
-      return Refusal.IN_PARTS;
     }
     return isLate ? Refusal.OUT_OF_ORDER : null;
   }
@@ -128,7 +129,7 @@ final class SenderConduct {
 
   /**
    * Two requests may be parts if they have the same time, or no series in common. They surely are
-   * if the second has other series and is no later. After that, a full batch may be a part too.
+   * if the second has other series and is no later.
    */
   private boolean isPart(MetricCollection collection) {
     int[] before = lastSeries;
@@ -138,15 +139,22 @@ final class SenderConduct {
         before.length > 0
             && series.length > 0
             && Arrays.stream(series).allMatch(hash -> Arrays.binarySearch(before, hash) < 0);
-    if (areApart && collection.timeUs() <= newestTimeUs && collection.isDated()) {
-      hasSplitAgain = splitOn == collection.arrival().connection();
-      splitOn = collection.arrival().connection();
-      batchSize = Math.max(batchSize, Math.max(before.length, series.length));
-    } else if (series.length > batchSize) {
-      batchSize = -1;
+    if (collection.isDated() && series.length > 0) {
+      long timeUs = collection.timeUs();
+      if (continuesAnEarlierOne(timeUs, series) || (areApart && timeUs <= newestTimeUs)) {
+        splitters.add(collection.resource());
+      }
     }
-    return areApart
-        || series.length == batchSize
-        || (collection.timeUs() == newestTimeUs && collection.isDated());
+    return areApart || (collection.timeUs() == newestTimeUs && collection.isDated());
+  }
+
+  /** Notes a request, and returns whether a recent one had the same time and other series. */
+  private boolean continuesAnEarlierOne(long timeUs, int[] series) {
+    recent.add(new Earlier(timeUs, series[0]));
+    if (recent.size() > REPEATS_NOTICED) {
+      recent.remove();
+    }
+    return recent.stream()
+        .anyMatch(it -> it.timeUs() == timeUs && Arrays.binarySearch(series, it.series()) < 0);
   }
 }

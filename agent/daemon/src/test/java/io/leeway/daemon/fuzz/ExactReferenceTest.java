@@ -18,6 +18,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,7 @@ class ExactReferenceTest {
 
   private final FakeEndpoint endpoint = new FakeEndpoint();
   private boolean isAlone;
+  private boolean maySplit = true;
   private long readings;
   private long checked;
   private long values;
@@ -56,12 +59,7 @@ class ExactReferenceTest {
 
   @Test
   void whatTheAgentClaimsToKnowIsTrueAndItKnowsMostThings() {
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-      run(seed, false);
-    }
-    System.out.printf(
-        "Of %d readings, %d were known. Of their %d values, %d were narrow.%n",
-        readings, checked, values, narrow);
+    playWithAndWithoutSplits(SEEDS, seed -> run(seed, false));
     assertThat(checked).as("readings that were known").isGreaterThan(readings * 4 / 10);
     assertThat(answered).as("questions that were answered at once").isGreaterThan(asked / 4);
     assertThat(narrow).as("values within a billionth").isGreaterThan(values * 8 / 10);
@@ -77,21 +75,19 @@ class ExactReferenceTest {
   /** Totals appear late, senders stop or share a resource, and pages are slow or stale. */
   @Test
   void honestSendersThatCanPassForSomethingElseDoNotMisleadIt() {
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + 2 * SEEDS; seed++) {
-      run(seed, true);
-    }
+    playWithAndWithoutSplits(2 * SEEDS, seed -> run(seed, true));
     assertThat(checked).as("readings that were known").isGreaterThan(readings * 4 / 10);
   }
 
   @Test
   void sendersThatStopKeepingTheirConnectionsDoNotMisleadIt() {
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+    playWithAndWithoutSplits(SEEDS, seed -> {
       Wild wild = new Wild(seed, true);
       SeriesProbe agent = new SeriesProbe();
-      MessyOtlp sender = new MessyOtlp(wild, false, agent.store);
+      MessyOtlp sender = new MessyOtlp(wild, false, agent.store).splitting(maySplit);
       sender.reconnectFrom(HISTORY_US / 2);
       play(seed, wild, agent, List.of(sender));
-    }
+    });
     assertThat(checked).as("readings that were known").isGreaterThan(readings / 10);
   }
 
@@ -117,12 +113,26 @@ class ExactReferenceTest {
   @Test
   void anExpressionThatIsAloneIsTrueToo() {
     isAlone = true;
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + 3 * SEEDS; seed++) {
+    playWithAndWithoutSplits(3 * SEEDS, seed -> {
       Wild wild = new Wild(seed, false);
       SeriesProbe agent = new SeriesProbe();
-      play(seed, wild, agent, List.of(new MessyOtlp(wild, false, agent.store)));
-    }
+      play(seed, wild, agent, List.of(new MessyOtlp(wild, false, agent.store).splitting(maySplit)));
+    });
     assertThat(checked).as("readings that were known").isGreaterThan(readings / 3);
+  }
+
+  /**
+   * Plays each history twice, and demands the truth both times. A sender that splits is refused for
+   * good, so the share that is known is counted only in the histories without splits.
+   */
+  private void playWithAndWithoutSplits(long seeds, LongConsumer history) {
+    LongStream.range(FIRST_SEED, FIRST_SEED + seeds).forEach(history);
+    readings = checked = values = narrow = asked = answered = 0;
+    maySplit = false;
+    LongStream.range(FIRST_SEED, FIRST_SEED + seeds).forEach(history);
+    System.out.printf(
+        "Of %d readings, %d were known. Of their %d values, %d were narrow.%n",
+        readings, checked, values, narrow);
   }
 
   private void runSplitting(long seed, boolean setsTraps, boolean isUnreliable) {
@@ -141,7 +151,7 @@ class ExactReferenceTest {
     if (kind == 0) {
       inputs.add(new MessyStatsd(wild, agent.store));
     } else if (kind <= 2) {
-      inputs.add(new MessyOtlp(wild, kind == 2, agent.store));
+      inputs.add(new MessyOtlp(wild, kind == 2, agent.store).splitting(maySplit));
     }
     while (inputs.isEmpty() || (inputs.size() < 2 && wild.oneIn(3))) {
       inputs.add(new MessyExporter(wild, endpoint, agent.store));

@@ -50,6 +50,7 @@ final class MessyOtlp implements MessyInput {
   private long collectsAtUs;
   private boolean lostTheLast;
   private int splitsOneIn = 25;
+  private boolean maySplit = true;
   private long reconnectsFromUs = Long.MAX_VALUE;
   private long lastConnection = 2;
   private long twinSinceUs = Long.MAX_VALUE;
@@ -132,7 +133,7 @@ final class MessyOtlp implements MessyInput {
       found.total = found.old;
       streams.add(found);
     }
-    boolean isSplit = wild.oneIn(splitsOneIn);
+    boolean isSplit = wild.oneIn(splitsOneIn) && maySplit;
     for (int i = 0; i < streams.size(); i++) {
       Stream stream = streams.get(i);
       int part = isSplit && (i < known || !isUnreliable) ? i % 2 : 0;
@@ -165,6 +166,12 @@ final class MessyOtlp implements MessyInput {
     boolean resets = !isUnreliable && wild.oneIn(30) && stream.old == 0;
     stream.total = (resets ? 0 : stream.total) + rise;
     points.add(new Series(stream.labels, Real.of(stream.total)));
+  }
+
+  /** Says whether it splits at all, which changes nothing else of its history. */
+  MessyOtlp splitting(boolean isAllowed) {
+    maySplit = isAllowed;
+    return this;
   }
 
   void splitHalfOfItsCollections() {

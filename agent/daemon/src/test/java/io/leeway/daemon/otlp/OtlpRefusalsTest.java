@@ -84,24 +84,49 @@ class OtlpRefusalsTest extends OtlpFixture {
     for (int timeS = 185; timeS <= 200; timeS += 5) {
       pushAfter(5, "a", gauge(timeS, "x", 50), gauge(timeS, "y", 160));
     }
-    assertThat(probe.read(DEPTH)).isEqualTo("210.0");
+    assertThat(probe.read(DEPTH)).as("since a new connection is no new process").matches(UNKNOWN);
+    assertRefused(2, "batch size", "restart the agent");
   }
 
-  /** The sender's batch size is two, and its collections outgrow that twice. */
+  /** The sender splits at two series, sends four whole, and later sends a part of any size. */
+  @ParameterizedTest
+  @CsvSource({"1, 5", "2, 5", "4, 5", "4, 7200"})
+  void aSenderThatHasSplitOnceIsNeverBelievedAgain(int batchSize, int silentS) throws IOException {
+    splitOnceAndThenSendFourWhole();
+    publishAfter(silentS);
+    for (int timeS = 165 + silentS; timeS <= 200 + silentS; timeS += 5) {
+      pushAfter(5, "a", gauges(timeS, batchSize));
+      assertThat(probe.read(DEPTH)).as("while the rest may be on its way").matches(UNKNOWN);
+      assertRefused(batchSize, "batch size");
+    }
+  }
+
   @Test
-  void aFullBatchFromASenderThatHasSplitOnceIsNotTakenForAWholeCollection() throws IOException {
-    probe.want(DEPTH);
+  void aPartThatComesAfterTheNextCollectionShowsASplitToo() throws IOException {
     begin(10, "a", gauge(100, "x", 1));
     pushAfter(4, "a", gauge(105, "x", 1), gauge(105, "y", 2));
-    pushAfter(1, "a", gauge(105, "z", 4));
+    pushAfter(1, "a", gauge(100, "y", 2));
     for (int timeS = 110; timeS <= 160; timeS += 5) {
-      pushAfter(5, "a", gauge(timeS, "x", 1));
+      pushAfter(5, "a", gauge(timeS, "x", 1), gauge(timeS, "y", 2));
     }
-    assertThat(probe.read(DEPTH)).isEqualTo("1.0");
-
-    pushAfter(5, "a", gauge(165, "x", 1), gauge(165, "y", 2));
-    assertThat(probe.read(DEPTH)).as("while the rest may be on its way").matches(UNKNOWN);
+    assertThat(probe.read(DEPTH)).matches(UNKNOWN);
     assertRefused(2, "batch size");
+  }
+
+  @Test
+  void aSenderThatHasSplitIsBelievedAgainOnTheOperatorsPromise() throws IOException {
+    startAgainWith(promising(true, false));
+    splitOnceAndThenSendFourWhole();
+    assertThat(probe.read(DEPTH)).isEqualTo("4.0");
+  }
+
+  @Test
+  void aSenderWhoseOnlySeriesChangesItsLabelIsBelievedAgain() throws IOException {
+    begin(10, "a", gauge(100, "x", 1));
+    for (int timeS = 105; timeS <= 160; timeS += 5) {
+      pushAfter(5, "a", gauge(timeS, "y", 2));
+    }
+    assertThat(probe.read(DEPTH)).isEqualTo("2.0");
   }
 
   @Test
@@ -186,6 +211,19 @@ class OtlpRefusalsTest extends OtlpFixture {
       pushAfter(1, "a", counter(CUMULATIVE, timeS, 100 * timeS), gauge(timeS, "x", 7));
     }
     assertThat(probe.read(RATE)).isEqualTo("100.0");
+  }
+
+  private void splitOnceAndThenSendFourWhole() throws IOException {
+    begin(10, "a", gauges(100, 1));
+    pushAfter(4, "a", gauges(105, 2));
+    pushAfter(1, "a", gauge(105, "q2", 1));
+    for (int timeS = 110; timeS <= 160; timeS += 5) {
+      pushAfter(5, "a", gauges(timeS, 4));
+    }
+  }
+
+  private static String[] gauges(int timeS, int count) {
+    return IntStream.range(0, count).mapToObj(i -> gauge(timeS, "q" + i, 1)).toArray(String[]::new);
   }
 
   private void pushABatchOfTwoProcesses() throws IOException {

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OtlpTest extends OtlpFixture {
@@ -79,8 +81,9 @@ class OtlpTest extends OtlpFixture {
     assertThat(probe.read("depth")).isEqualTo("NOT_EVALUATED");
   }
 
-  @Test
-  void aWindowLosesNoSampleToACollectionThatWasNeverWholeOrCameOutOfOrder() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWindowLosesNoSampleToACollectionThatWasNeverWholeOrCameOutOfOrder(boolean isSplit) throws IOException {
     ServerExpression peak =
         Aggregation.of(
             Aggregation.Function.MAX,
@@ -93,11 +96,11 @@ class OtlpTest extends OtlpFixture {
     pushAfter(5, "a", gauge(105, "x", 9));
     pushAfter(5, "a", gauge(110, "x", 1), gauge(110, "y", 1));
     assertThat(probe.read(peak)).as("the peak is still on its way").isEqualTo("WINDOW_FILLING");
-    pushAfter(1, "a", gauge(105, "y", 20));
+    pushAfter(1, "a", (isSplit ? "" : gauge(105, "x", 9) + ",") + gauge(105, "y", 20));
     assertThat(probe.read(peak)).isEqualTo("INPUT_FAILED");
     pushAfter(5, "a", gauge(116, "x", 1), gauge(116, "y", 1));
     begin(8, "a", gauge(124, "x", 1), gauge(124, "y", 1));
-    assertThat(probe.read(peak)).isEqualTo("WINDOW_FILLING");
+    assertThat(probe.read(peak)).isEqualTo(isSplit ? "INPUT_FAILED" : "WINDOW_FILLING");
   }
 
   @Test
