@@ -52,10 +52,12 @@ final class ExpiredWindows {
 
   /** Those that a wrong clock has both started and ended have had their time, and are left out. */
   List<MaintenanceWindow> inForceAt(long beatUs) {
-    return byName.values().stream()
-        .filter(window -> startsUs.getOrDefault(window.name(), Long.MIN_VALUE) <= beatUs)
-        .filter(window -> beatUs < window.untilUs())
-        .toList();
+    return byName.values().stream().filter(window -> isInForce(window, beatUs)).toList();
+  }
+
+  /** Returns whether an instant is between the start and the end of a window, expired or not. */
+  boolean isInForce(MaintenanceWindow window, long instantUs) {
+    return startsAfterUs(window.name(), instantUs) == 0 && instantUs < window.untilUs();
   }
 
   private List<MaintenanceWindow> latestFirst() {

@@ -36,6 +36,7 @@ public final class Maintenance {
 
   private final ExpiredWindows expired = new ExpiredWindows();
   private Map<String, Long> untilUsBySource = Map.of();
+  private Map<String, List<MaintenanceWindow>> windowsBySource = Map.of();
   private long firstEndUs = Long.MAX_VALUE;
 
   /** By name. */
@@ -59,7 +60,8 @@ public final class Maintenance {
 
   /** Returns whether a window has the source at an instant, even if the source has no record. */
   public boolean holds(String source, long instantUs) {
-    return instantUs < untilUsBySource.getOrDefault(source, Long.MIN_VALUE);
+    return windowsBySource.getOrDefault(source, List.of()).stream()
+        .anyMatch(window -> expired.isInForce(window, instantUs));
   }
 
   /** Whether a token may replace or end the window of this name, if there is one. */
@@ -186,9 +188,13 @@ public final class Maintenance {
     added.forEach(window -> byName.put(window.name(), window));
     Map<String, Long> before = untilUsBySource;
     untilUsBySource = new HashMap<>();
+    windowsBySource = new HashMap<>();
     firstEndUs = Long.MAX_VALUE;
     for (MaintenanceWindow window : byName.values()) {
-      window.sources().forEach(id -> untilUsBySource.merge(id, window.untilUs(), Math::max));
+      for (String id : window.sources()) {
+        untilUsBySource.merge(id, window.untilUs(), Math::max);
+        windowsBySource.computeIfAbsent(id, first -> new ArrayList<>(1)).add(window);
+      }
       firstEndUs = Math.min(firstEndUs, window.untilUs());
     }
     zoneBySource.keySet().retainAll(untilUsBySource.keySet());

@@ -126,7 +126,9 @@ public final class UndescribedMembers {
         (zone, list) -> {
           List<Zone> homes =
               Stream.concat(Stream.ofNullable(roster.zone(zone)), ofInventory.stream()).toList();
-          list.named().forEach(run -> find(run, zone, homes, isResting).ifPresent(listed::add));
+          // The window of an id that another zone has recorded is that of the other server.
+          Predicate<String> restsHere = isResting.and(id -> !isEnrolledBeyond(roster, zone, id));
+          list.named().forEach(run -> find(run, zone, homes, restsHere).ifPresent(listed::add));
           if (list.unnamed() > 0) {
             unnamed.add(new Unnamed(zone, list.labelsOfUnnamed()));
           }
@@ -215,10 +217,10 @@ public final class UndescribedMembers {
   private boolean namesOnlyIdsBeyond(int zone, Matcher matcher) {
     List<String> ids = Member.isIdLabel(matcher.label()) ? matcher.namedValues() : List.of();
     return !ids.isEmpty()
-        && ids.stream().allMatch(id -> matcher.accepts(id) && isEnrolledBeyond(zone, id));
+        && ids.stream().allMatch(id -> matcher.accepts(id) && isEnrolledBeyond(roster, zone, id));
   }
 
-  private boolean isEnrolledBeyond(int zone, String id) {
+  private static boolean isEnrolledBeyond(Roster roster, int zone, String id) {
     return roster.zones().stream()
         .anyMatch(
             other ->
