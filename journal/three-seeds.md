@@ -32,6 +32,14 @@ Seed 3102021 with `--large` fails `Recovery` at `6a1438a2`, with true answers, a
 Seed 3102082 fails `AlertsEndOnEvidence` at `6a1438a2`, and the check is **left as it is**. With the dead server counted as it was last heard, the ratio was 3.53 against a threshold of 3.3, so the alert was clear by the documented rule.
 The check counts the value that the server's signal had reached 27 s after its death, which gives 3.27.
 
+## Seed 3402000 `--large`: a fault outside the assumptions
+
+At `0b04e5af` a ratio's `reported` missed the truth by a part in 5,000. We first suspected the ratio, but one server's reading was simply of the wrong moment.
+Its clock, declared right to 1 ms, had been stepped back by 27 ms, and its agent was then restarted. The new process could not see the step, and its relay knew the time only to 130 ms, so nothing refuted it.
+
+The guarantees name that very case as one that cannot be caught. The simulation means to leave it out, by putting such a clock right before the next start, but did so only for restarts after its own kills, and not for those of churn.
+The host now does it before every start. Neither the product nor any invariant changed.
+
 ## The sweep of seeds from 3090000
 
 The target was 5,000 new seeds in each mode, and 2,250 ran in all. None ran on a commit after `6a1438a2`.

@@ -14,6 +14,7 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
   private final HostClock clock;
   private SimulatedProcess program;
   private boolean powered = true;
+  private Runnable beforeStart = () -> {};
   private int lives;
   private @Nullable Effort effort;
 
@@ -50,6 +51,11 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
   }
 
   /** Does nothing if the process is alive. */
+  /** Sets what is done to the host before its process starts, whoever starts it. */
+  public void beforeStart(Runnable action) {
+    beforeStart = action;
+  }
+
   public void start() {
     startWith(() -> world.random().split());
   }
@@ -61,6 +67,7 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
 
   private void startWith(Supplier<RandomGenerator> random) {
     if (!isAlive()) {
+      beforeStart.run();
       if (!powered) {
         clock.restartMonotonicAt(drawUptimeUs());
       }

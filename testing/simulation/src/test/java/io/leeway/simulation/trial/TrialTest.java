@@ -93,6 +93,16 @@ class TrialTest {
         .isEmpty();
   }
 
+  /** In this one an agent restarts soon after its declared clock has been stepped by 27 ms. */
+  @Test
+  void noAgentStartsOnAClockThatBreaksItsDeclaredError() throws InterruptedException {
+    TrialResults findings =
+        Campaign.run(
+            3_402_000, 1, ClusterSize.LARGE, Inputs.GAUGES, Set.of(Hardship.CHURN), 1, trial -> {});
+
+    assertThat(findings.failures()).isEmpty();
+  }
+
   /** In these, an answer is first given out after its lease has been shortened. */
   @ParameterizedTest
   @ValueSource(longs = {3_300_200_145L, 3_300_100_988L})
