@@ -232,7 +232,7 @@
                     <data>
                       <src>${project.basedir}/..</src>
                       <type>directory</type>
-                      <includes>CHANGELOG.md, README.md, SECURITY.md, docs/*.md</includes>
+                      <includes>CHANGELOG.md, README.md, SECURITY.md, docs/**/*.md</includes>
                       <mapper><type>perm</type><prefix>/usr/share/doc/leeway-agent</prefix></mapper>
                     </data>
                   </dataSet>

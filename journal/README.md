@@ -9,7 +9,7 @@ the reference workloads, with 60,000 sources. The *referee* is a judge written o
 promise. Other words are in the [glossary](../docs/glossary.md). Older entries speak of *the deadline* when it was a fixed 550 ms after the beat.
 
 Entries that [cells](cells.md) supersedes describe the code at `4751128b`, and their commands need it checked out. They speak of *ticks*, the integers in which
-gauges were held, and of *pools*, a sum's members in one zone. [../docs/allocation.md](../docs/allocation.md) says how width is allocated today.
+gauges were held, and of *pools*, a sum's members in one zone. [../docs/internals/allocation.md](../docs/internals/allocation.md) says how width is allocated today.
 
 An entry with no command was decided by argument, or measured with a temporary patch or script that was not kept.
 

@@ -20,7 +20,7 @@ The [last million](separate-machines.md) was of a far older design, with 5,000 q
 
 ## Getting the bench there
 
-Earlier runs used scripts that were written anew each time. [`testing/tools/machines`](../docs/bench.md#on-several-machines) replaces them, and `SeveralMachinesIT` runs it on a living fleet.
+Earlier runs used scripts that were written anew each time. [`testing/tools/machines`](../docs/internals/bench.md#on-several-machines) replaces them, and `SeveralMachinesIT` runs it on a living fleet.
 
 | problem | what was done | otherwise |
 | --- | --- | --- |

@@ -192,7 +192,7 @@ The repairs are in 4fb23f88.
 | `Recovery` excuses `too_many_groups` (4fb23f88). | **Yes:** only when the truth has over 1,000 groups, which is the documented limit. |
 | True values are worked out once (66224cb6). | **Yes.** What is kept never changes, and the checks are the same. |
 | The judge of series counts the step that fills a window while it is being handed over (52b0be73). | **Yes.** Only that step's value passes, and before the handover any value is still an offence. |
-| The audit's `stranded_owners_gain_no_zone` failed in its first run, and became `stranded_owners_inherit_no_zone`. | **No:** a planned move to that owner now passes. The check asked for more than [the architecture](../docs/architecture.md) promises, which is of evictions only, and the new one holds that. The wider rule would need a change to the system, and is not made. |
+| The audit's `stranded_owners_gain_no_zone` failed in its first run, and became `stranded_owners_inherit_no_zone`. | **No:** a planned move to that owner now passes. The check asked for more than [the architecture](../docs/internals/architecture.md) promises, which is of evictions only, and the new one holds that. The wider rule would need a change to the system, and is not made. |
 | The audit's flood of a stuck coordinator has 240 s and not 60, and one of its bad puts is another. | **Yes.** The time was of the flood's own sending, and it now fails at 40,000 requests. The old put has become valid. |
 | `RosterRequestFloodTest` changes a label at each repeat. | **Yes.** A repeat is no longer proposed, so the old flood would not reach the limit, which is the same. |
 | The rest. | **Yes.** They follow new names, fields and a shared manual clock, or only add. |

@@ -10,8 +10,8 @@ series, which at full size took the user's whole 10%. Each path had its own plan
 ## The design
 
 A *subject* is one question of one group of servers in one zone, and a *cell* is one key of it. A relay turns gauges and series into the same
-readings (`Column`), adds them up for each subject, and reports the subjects that have left their filters. [Soundness](../docs/soundness.md) has the argument, and
-[allocation](../docs/allocation.md) the policy. These were the choices. Those with no figures were made by argument.
+readings (`Column`), adds them up for each subject, and reports the subjects that have left their filters. [Soundness](../docs/internals/soundness.md) has the argument, and
+[allocation](../docs/internals/allocation.md) the policy. These were the choices. Those with no figures were made by argument.
 
 - **Filters are derived, and not sent.** Both ends keep a `Layout` of centres and rules, and one function lays a filter around each centre. A new plan therefore costs no reports.
   The other option was to send intervals, which the coordinator cannot aim at a value that it has not heard lately.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The argument](../docs/soundness.md) began at the agent's result, and the agent calculated in plain doubles and guessed where its input was unclear. At 96d8d71b, on real processes:
+[The argument](../docs/internals/soundness.md) began at the agent's result, and the agent calculated in plain doubles and guessed where its input was unclear. At 96d8d71b, on real processes:
 
 - One read of 2^64-1 left a rate bounded at 0 for good, because a running total that large absorbs every later rise.
 - A counter that was off its page for 13 s came back with a rate of 145 and then 218, where it was 100.
@@ -43,7 +43,7 @@ make a fleet's sum useless for a window.
 
 ## The fuzzer
 
-`ExactReferenceTest` is [described with the other fuzzers](../docs/fuzzing.md#the-agent-against-an-exact-reference). All of its 30 histories fail at 96d8d71b, though some for differences
+`ExactReferenceTest` is [described with the other fuzzers](../docs/internals/fuzzing.md#the-agent-against-an-exact-reference). All of its 30 histories fail at 96d8d71b, though some for differences
 that are harmless, such as the last bit. On the new code it found three faults that the unit tests had not: labels were renamed in another order than Prometheus's, and
 [two about OTLP](split-collections.md#wrong-guesses).
 

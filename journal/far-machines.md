@@ -15,7 +15,7 @@ that followed were developed on one machine. These runs repeat that measurement.
   every run. The largest readings, in two runs, were 1.1 and 1.4 ms. Readings took round trips of up to 6 ms, so we cannot tell whether those were real.
 - **Judges.** The referee and `leeway bench judge`, with a slack of 2 ms. Beacons every 50 ms told when each fault began and ended.
 
-The commands are in [../docs/bench.md](../docs/bench.md#on-several-machines). No run had an unacknowledged write, and only one had an offence.
+The commands are in [../docs/internals/bench.md](../docs/internals/bench.md#on-several-machines). No run had an unacknowledged write, and only one had an offence.
 
 ## Four distances
 

@@ -77,5 +77,5 @@ undescribed runs, spikes, and completing a result with its missing members at ea
 
 ## What reallocation saves
 
-[allocation.md](../docs/allocation.md#what-it-saves) has the figures. Those that it had before were 6.13, 1.35 and 1.21% of groups for gauges (seed 7301, `97af575b`), and
+[allocation.md](../docs/internals/allocation.md#what-it-saves) has the figures. Those that it had before were 6.13, 1.35 and 1.21% of groups for gauges (seed 7301, `97af575b`), and
 8.06, 4.87 and 4.33% for every 24th pool of 60,000 series (seed 7302, `5c55809e`), or 2.85% with bounds four times as loose.

@@ -39,4 +39,4 @@ The trials under faults ask single aggregates and ratios of gauges, and eleven k
 mvn -pl common/model -am test -Dtest='FormulaTest,RangeTest,SplitterTest' -Dsurefire.failIfNoSpecifiedTests=false
 ```
 
-[docs/public-queries.md](../docs/public-queries.md) has the count of public queries: 36 of 40.
+[docs/internals/public-queries.md](../docs/internals/public-queries.md) has the count of public queries: 36 of 40.

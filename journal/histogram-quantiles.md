@@ -18,7 +18,7 @@ The interval holds the number that Prometheus interpolates, and the bound is on 
 
 Filters on the counts will not do: a p99 needs the total to a small part of 1%. But the *remainder* at an edge, `q * total - count`, is a plain sum, and the number depends only on the two around the answer.
 A relay makes remainders from its group's exact buckets, for the edges in a window. Agents cannot, since a server that lacks an exponential bucket still has a remainder there.
-A cell's key names the edges at which it applies, so zones need not agree on buckets or windows. [soundness.md](../docs/soundness.md#formulas) has the argument.
+A cell's key names the edges at which it applies, so zones need not agree on buckets or windows. [soundness.md](../docs/internals/soundness.md#formulas) has the argument.
 
 Each figure is one deterministic replay of 2,000 servers for 130 s, with no offence. *Groups* are reports of groups, and *reports* add the coordinators' messages, of which 0.7 are heartbeats.
 The bounds were multiplied by editing `queries.jsonl`, except those of alerts. The rows without filters come from a temporary patch. All were at least 99.99% bounded.

@@ -11,7 +11,7 @@ for good.
 Random bytes seldom get past a decoder, and almost never name a live session. So beside the targets that take bytes
 there is `liar`, which runs a small simulated cluster and uses the fuzzer's bytes to choose how one zone distorts its
 own real messages. It manages about 35 runs a second, against 10,000 to 280,000 inputs for a decoder, and found the
-only way for a relay to stop a coordinator. [docs/fuzzing.md](../docs/fuzzing.md) lists the targets.
+only way for a relay to stop a coordinator. [docs/internals/fuzzing.md](../docs/internals/fuzzing.md) lists the targets.
 
 | target | inputs | | target | inputs |
 | --- | --- | --- | --- | --- |

@@ -10,7 +10,7 @@ time in the measured window. 4,000 agents on a thread added 100 ms to every age.
 ## Who is a member
 
 The judge cannot ask the catalog, since a server that the catalog lost is the error to be found. So the fleet notes when each run started, was answered, was ready, said goodbye and stopped,
-and the clients note each retirement. [The rules](../docs/bench.md#what-the-judge-checks) use those times alone.
+and the clients note each retirement. [The rules](../docs/internals/bench.md#what-the-judge-checks) use those times alone.
 
 | option | outcome |
 | --- | --- |

@@ -10,7 +10,7 @@ Two collapses were mended on the way, and what is left is plain lack of processo
 
 About 30 virtual machines in one region, with security on: 16 coordinators of 4 cores and 10 GB, 3 catalog members of one core, 2 machines of clients, and 6 or 8
 of 8 cores for the servers and their relays. Traffic went through tunnels that used the machines' own cores. `--spread` was 200 ms. The workload is the generator's, seed 701,
-with a coordinator killed and later 1% of the servers [replaced](../docs/bench.md#workload-folder). Two coordinators ran under async-profiler.
+with a coordinator killed and later 1% of the servers [replaced](../docs/internals/bench.md#workload-folder). Two coordinators ran under async-profiler.
 
 The clients never finished putting the queries, so **no record was complete and none was judged**. The figures are counts of the answers that clients received.
 
@@ -79,4 +79,4 @@ for the history counts an answer as one, however many groups it has.
 
     ./leeway bench generate w --sources 240000 --queries 50000 --seconds 130 --seed 701
 
-Add the faults to `w/faults.jsonl`, and start the roles as in [../docs/bench.md](../docs/bench.md#on-several-machines).
+Add the faults to `w/faults.jsonl`, and start the roles as in [../docs/internals/bench.md](../docs/internals/bench.md#on-several-machines).

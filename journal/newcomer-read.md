@@ -15,7 +15,7 @@ answers in the code. Nothing was run, and no aggregate was added to prove the li
 
 - **A new aggregate** was said to need a name, a syntax and a `Reduction`. Planning, probing, widths, partials, costs, the catalog's
   version and the judges were left out, and the compiler finds few of them. [CONTRIBUTING.md](../CONTRIBUTING.md#add-an-aggregate) now lists them.
-- **A coordinator's death** is now [told in order](../docs/architecture.md#when-a-coordinator-dies). The row left out that a peer
+- **A coordinator's death** is now [told in order](../docs/internals/architecture.md#when-a-coordinator-dies). The row left out that a peer
   may evict with no second opinion, what answers say meanwhile, and how the coordinator comes back.
 - **`Failover` was said to move zones** when a beat closes. It joins and evicts. `ZoneMover` moves zones.
 - **`estimate` has two meanings.** The glossary calls it a guess, but `Answer.estimate` is the certain interval. The glossary and comments now say so.
@@ -30,7 +30,7 @@ not the new tests or the console's scripts. The three questions were answered fr
 
 | question | the documents' answer | what misled, and was mended |
 | --- | --- | --- |
-| Why is a bounded sum true? | Each member reports an interval that holds its value at the instant. The relay checks every claim against those readings. Each zone counts once, under a roster confirmed after the instant, and the label needs every member counted. | Formulas had one sentence, though every query of series passes through one. They now have [their own steps](../docs/soundness.md#formulas). The size of the trusted code was out of date: it has [grown back](trusted-code.md#since-then) to about three quarters of what it was. |
+| Why is a bounded sum true? | Each member reports an interval that holds its value at the instant. The relay checks every claim against those readings. Each zone counts once, under a roster confirmed after the instant, and the label needs every member counted. | Formulas had one sentence, though every query of series passes through one. They now have [their own steps](../docs/internals/soundness.md#formulas). The size of the trusted code was out of date: it has [grown back](trusted-code.md#since-then) to about three quarters of what it was. |
 | What happens when a coordinator dies? | Peers evict it through the catalog. Its zones' successors start empty sessions on open links, the queries that need those zones are widened meanwhile, and its clients move. | The steps left out the longer wait for a peer that is busy or unhealthy, and what becomes of its alerts. |
 | Where would `stddev` go? | In the places of [one table](../CONTRIBUTING.md#add-an-aggregate), with an argument of its own, since it is not monotone. | The table begins with naming it, but `Aggregate.STDDEV` exists, and `Terms` maps it to a sum. Only a refusal in `Splitter` keeps that from being answered. Estimates and `TermTuner` were missing from the table. |
 

@@ -25,7 +25,7 @@ A new stretch is five bytes in a plan. The market holds buyers, budgets and stak
 
 A replay of 12,000 servers took 11 minutes, so these are *slices*: every 24th pool of `--series --sources 60000 --queries 5000 --seconds 100 --seed 11`, in its own zones, with the queries that select those pools.
 That is 1,975 servers and 98 queries. Pools make most of the groups. A slice's zones are too small for scale factors, and spell keys for few subjects, so compare slices only with slices.
-All figures are in percent of streaming, from one replay each, with counters that were not kept. This seed was tuned on. [allocation.md](../docs/allocation.md#what-it-saves) has another.
+All figures are in percent of streaming, from one replay each, with counters that were not kept. This seed was tuned on. [allocation.md](../docs/internals/allocation.md#what-it-saves) has another.
 
 | each row keeps those above it | groups reported | with bounds four times as loose | plans' bytes, in messages |
 | --- | --- | --- | --- |

@@ -41,7 +41,7 @@ label in 21, `absent` in 11 and the buckets in 3. It cannot find the fifth, sinc
 The choice changed two checks of the simulation. `Recovery` demanded the bounded 0 of such a numerator. `GaugesAsSeries` took a label from the roster that the query reads from agents.
 
 **Refusals and the catalog.** A stored query is parsed again at every start, so a new refusal would have made the catalog unreadable. `Query.parseStored` keeps such a query, as one that is always unknown.
-One of the 40 [public queries](../docs/public-queries.md) is now refused. It has no result in Prometheus either.
+One of the 40 [public queries](../docs/internals/public-queries.md) is now refused. It has no result in Prometheus either.
 
 ## Wrong guesses
 

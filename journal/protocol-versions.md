@@ -24,5 +24,5 @@ coordinator has announced. It never falls, because entries in the newer version 
 ## What it costs
 
 A hello is always in the oldest supported version, so new information goes in a later message. There is no downgrade once all
-coordinators are upgraded. [The protocol](../docs/protocol.md#versions) has the rules, and `RollingUpgradeTest`, `DatagramCodecTest` and
+coordinators are upgraded. [The protocol](../docs/internals/protocol.md#versions) has the rules, and `RollingUpgradeTest`, `DatagramCodecTest` and
 `CatalogUpgradeTest` run two versions against each other.

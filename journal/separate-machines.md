@@ -3,7 +3,7 @@
 Until these runs, everything had been on loopback. The machines were virtual, with 4 GiB a core. Their traffic went through
 tunnels that used their own cores, and their processors differed by up to a factor of two, so speeds are rough. Security was
 on. Every record below was judged by the outside referee and by `leeway bench judge`, except where it says otherwise. The recipe
-is in [../docs/bench.md](../docs/bench.md). Misses are in bold.
+is in [../docs/internals/bench.md](../docs/internals/bench.md). Misses are in bold.
 
 **Clocks** began up to 46 ms apart, and up to 25 ppm. We slewed them to the clients' machine and declared 1 ms. Where we
 summarised the measured offsets, they were 0.25 ms or less at p99, and 0.45 ms at worst. The slack that round trips can prove

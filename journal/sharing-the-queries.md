@@ -13,7 +13,7 @@ coordinator's processor time should fall 2.5 times from 4 coordinators to 16.
 2. **A home answers, and forwards its answers.** That adds a hop to every answer, up to 110 ms on `planet`, whose median age has
    10 ms to spare. A forwarded answer would also rest on another coordinator's confirmation of the catalog. Not built.
 3. **A coordinator answers what its clients want, from partials that it subscribes to** (chosen). There is no hop, and the
-   [argument](../docs/soundness.md) is unchanged: a summary that was not sent leaves members uncounted.
+   [argument](../docs/internals/soundness.md) is unchanged: a summary that was not sent leaves members uncounted.
 
 ## What option 3 needed
 

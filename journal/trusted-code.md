@@ -18,7 +18,7 @@ The simulation's runs and the replays' figures are the same before and after.
 
 ## Size
 
-We count each file that holds a step of [the argument](../docs/soundness.md), or that could falsify one by what it passes
+We count each file that holds a step of [the argument](../docs/internals/soundness.md), or that could falsify one by what it passes
 on, with `wc -l`: comments and imports included. The encoding, the parser and the catalog are left out of both counts.
 
 | | files | lines |

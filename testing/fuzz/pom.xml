@@ -12,7 +12,7 @@
   </parent>
 
   <artifactId>leeway-fuzz</artifactId>
-  <description>Fuzz targets, and the inputs that once broke them. See docs/fuzzing.md.</description>
+  <description>Fuzz targets, and the inputs that once broke them. See docs/internals/fuzzing.md.</description>
 
   <dependencies>
     <dependency>

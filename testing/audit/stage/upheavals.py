@@ -166,7 +166,7 @@ class Datagrams(Upheaval):
     """Bug 502. A server with a key begins a session with a number that is out of range."""
 
     _ID, _NUMBERS = "z2-loot", (-5, -(2**63), 2**63 - 1)
-    # In version 5 of docs/protocol.md, with no labels and no gauges.
+    # In version 5 of docs/internals/protocol.md, with no labels and no gauges.
     _HELLO = bytes([5, 5, 1, len(_ID)]) + _ID.encode() + bytes(13)
 
     def run(self):

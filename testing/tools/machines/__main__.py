@@ -1,6 +1,6 @@
 """Runs the bench on several machines, each of which starts its own roles from one plan.
 
-docs/bench.md describes the plan and the order of the commands.
+docs/internals/bench.md describes the plan and the order of the commands.
 """
 
 import argparse

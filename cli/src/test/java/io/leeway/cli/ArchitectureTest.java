@@ -21,7 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
-/** The rules that docs/architecture.md states. Maven enforces those between modules. */
+/** The rules that docs/internals/architecture.md states. Maven enforces those between modules. */
 class ArchitectureTest {
   private static final JavaClasses LEEWAY =
       new ClassFileImporter()

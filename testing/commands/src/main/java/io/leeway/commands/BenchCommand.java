@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     description = {
       "Replay a workload against real processes, check every answer, and measure.",
-      "Its commands are the steps of a run, for use by hand on several machines: see docs/bench.md."
+      "Its commands are the steps of a run, for use by hand on several machines: see docs/internals/bench.md."
     },
     abbreviateSynopsis = true,
     sortOptions = false,

@@ -8,7 +8,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
 
-/** The rules of docs/architecture.md for code that is not in a release. */
+/** The rules of docs/internals/architecture.md for code that is not in a release. */
 class TestingArchitectureTest {
   @Test
   void theJudgeSharesNoCodeWithWhatItJudges() {

@@ -1,6 +1,6 @@
 package io.leeway.protocol.wire;
 
-/** The versions of the protocol. docs/protocol.md says how to raise them. */
+/** The versions of the protocol. docs/internals/protocol.md says how to raise them. */
 public final class Versions {
   /** The only version that coordinators and relays speak. */
   public static final int CURRENT = 9;

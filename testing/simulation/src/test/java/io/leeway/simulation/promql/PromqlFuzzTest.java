@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Puts random queries to a simulated cluster and to a real Prometheus, over the same series, and
- * compares labels as well as values. docs/fuzzing.md says how to run it for longer.
+ * compares labels as well as values. docs/internals/fuzzing.md says how to run it for longer.
  */
 class PromqlFuzzTest {
   private static final long FIRST_SEED = Long.getLong("promql.seed", 1);

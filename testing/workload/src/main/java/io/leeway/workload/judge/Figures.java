@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How useful a run was, from the end of its warm-up. A figure is null where there was nothing to
- * measure, or where what it waits for never happened. docs/bench.md defines each.
+ * measure, or where what it waits for never happened. docs/internals/bench.md defines each.
  */
 public record Figures(
     long answersBounded,
