@@ -22,7 +22,10 @@ import io.leeway.link.evidence.Layout;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Keeps the code of docs/internals/soundness.md apart from the code that only saves messages or time. */
+/**
+ * Keeps the code of docs/internals/soundness.md apart from the code that only saves messages or
+ * time.
+ */
 class TrustedCodeTest {
   private static final JavaClasses LEEWAY =
       new ClassFileImporter()

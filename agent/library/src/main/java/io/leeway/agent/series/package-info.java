@@ -13,8 +13,8 @@
  * the following scrapes for as long as it holds, and its results go on a {@code Tape}. Logs and
  * tapes are all that the agent's thread reads.
  *
- * <p>This is trusted code, and docs/internals/soundness.md has its argument. Every value is a range that
- * holds the exact result, and whatever cannot be kept apart or be sure of is unknown.
+ * <p>This is trusted code, and docs/internals/soundness.md has its argument. Every value is a range
+ * that holds the exact result, and whatever cannot be kept apart or be sure of is unknown.
  *
  * <p>Nothing here has a thread of its own, and time comes only from the clock that is handed in.
  */

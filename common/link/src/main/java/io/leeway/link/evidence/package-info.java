@@ -1,2 +1,4 @@
-/** Trusted code (docs/internals/soundness.md): what a digest says, as both ends of a link read it. */
+/**
+ * Trusted code (docs/internals/soundness.md): what a digest says, as both ends of a link read it.
+ */
 package io.leeway.link.evidence;

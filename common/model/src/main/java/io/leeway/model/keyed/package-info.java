@@ -1,2 +1,5 @@
-/** Trusted code (docs/internals/soundness.md): how servers' values of an expression combine, key by key. */
+/**
+ * Trusted code (docs/internals/soundness.md): how servers' values of an expression combine, key by
+ * key.
+ */
 package io.leeway.model.keyed;

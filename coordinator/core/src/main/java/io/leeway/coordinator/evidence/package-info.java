@@ -1,2 +1,5 @@
-/** Trusted code (docs/internals/soundness.md): from digests to partials, and from partials to answers. */
+/**
+ * Trusted code (docs/internals/soundness.md): from digests to partials, and from partials to
+ * answers.
+ */
 package io.leeway.coordinator.evidence;
