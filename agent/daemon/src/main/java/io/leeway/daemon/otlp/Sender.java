@@ -81,7 +81,12 @@ final class Sender implements AutoCloseable {
   private boolean mayBeReplaced;
 
   /** {@code maxAge} is the longest time between two calls of {@link #publish}. */
-  Sender(MetricCollection first, OtlpConfig config, SeriesStore store, Duration maxAge, Set<UUID> splitters) {
+  Sender(
+      MetricCollection first,
+      OtlpConfig config,
+      SeriesStore store,
+      Duration maxAge,
+      Set<UUID> splitters) {
     this.config = config;
     this.store = store;
     this.origin = first.origin();

@@ -81,13 +81,15 @@ class ExactReferenceTest {
 
   @Test
   void sendersThatStopKeepingTheirConnectionsDoNotMisleadIt() {
-    playWithAndWithoutSplits(SEEDS, seed -> {
-      Wild wild = new Wild(seed, true);
-      SeriesProbe agent = new SeriesProbe();
-      MessyOtlp sender = new MessyOtlp(wild, false, agent.store).splitting(maySplit);
-      sender.reconnectFrom(HISTORY_US / 2);
-      play(seed, wild, agent, List.of(sender));
-    });
+    playWithAndWithoutSplits(
+        SEEDS,
+        seed -> {
+          Wild wild = new Wild(seed, true);
+          SeriesProbe agent = new SeriesProbe();
+          MessyOtlp sender = new MessyOtlp(wild, false, agent.store).splitting(maySplit);
+          sender.reconnectFrom(HISTORY_US / 2);
+          play(seed, wild, agent, List.of(sender));
+        });
     assertThat(checked).as("readings that were known").isGreaterThan(readings / 10);
   }
 
@@ -113,11 +115,17 @@ class ExactReferenceTest {
   @Test
   void anExpressionThatIsAloneIsTrueToo() {
     isAlone = true;
-    playWithAndWithoutSplits(3 * SEEDS, seed -> {
-      Wild wild = new Wild(seed, false);
-      SeriesProbe agent = new SeriesProbe();
-      play(seed, wild, agent, List.of(new MessyOtlp(wild, false, agent.store).splitting(maySplit)));
-    });
+    playWithAndWithoutSplits(
+        3 * SEEDS,
+        seed -> {
+          Wild wild = new Wild(seed, false);
+          SeriesProbe agent = new SeriesProbe();
+          play(
+              seed,
+              wild,
+              agent,
+              List.of(new MessyOtlp(wild, false, agent.store).splitting(maySplit)));
+        });
     assertThat(checked).as("readings that were known").isGreaterThan(readings / 3);
   }
 

@@ -16,9 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OtlpTest extends OtlpFixture {
   @ParameterizedTest
@@ -83,7 +82,8 @@ class OtlpTest extends OtlpFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aWindowLosesNoSampleToACollectionThatWasNeverWholeOrCameOutOfOrder(boolean isSplit) throws IOException {
+  void aWindowLosesNoSampleToACollectionThatWasNeverWholeOrCameOutOfOrder(boolean isSplit)
+      throws IOException {
     ServerExpression peak =
         Aggregation.of(
             Aggregation.Function.MAX,
