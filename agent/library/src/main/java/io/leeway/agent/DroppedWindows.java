@@ -5,7 +5,7 @@ import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.time.ReportTimes;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Set;
 
 /**
  * The windows and offsets of dropped expressions, which go on filling for a few seconds. When a
@@ -25,8 +25,8 @@ final class DroppedWindows {
     }
   }
 
-  Stream<ServerExpression> stream() {
-    return keptUntilUs.keySet().stream();
+  Set<ServerExpression> windows() {
+ return keptUntilUs.keySet();
   }
 
   /** Gives up those whose time has passed, and returns whether there were any. */

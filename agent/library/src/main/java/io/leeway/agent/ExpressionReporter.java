@@ -13,13 +13,13 @@ import io.leeway.protocol.wire.MalformedMessageException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.WeakHashMap;
-import java.util.stream.Stream;
+
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the server expressions that relays have ordered, and reads them for reports. */
@@ -28,19 +28,21 @@ final class ExpressionReporter {
   /** Agents that share a thread make one report at a time, and so need only one set of rows. */
   private static final ThreadLocal<Readings> READINGS = ThreadLocal.withInitial(Readings::new);
 
-  /** Agents that share a process share one copy of each expression. */
-  private static final Map<ServerExpression, WeakReference<ServerExpression>> IN_USE =
+  /** Agents that share a process decode each expression once, and share the result. */
+  private static final Map<EncodedExpression, WeakReference<Decoded>> IN_USE =
       Collections.synchronizedMap(new WeakHashMap<>());
+
+  /** The expression is empty if this build cannot read it, and is then reported as unknown. */
+  private record Decoded(EncodedExpression encoded, Optional<ServerExpression> expression) {}
+
+  /** An expression that has been ordered, and its line once the store has been told of it. */
+  private record Ordered(Decoded decoded, int token, Sheet.@Nullable Line line) {}
 
   private final SeriesStore store;
   private final GaugeSeries gauges;
   private final ReadingsEncoder encoder = new ReadingsEncoder();
 
-  /** By id. Empty for one that this build cannot read, which is then reported as unknown. */
-  private final Map<Long, Optional<ServerExpression>> expressions = new LinkedHashMap<>();
-
-  /** By id, the number of the token that each is charged to. */
-  private final Map<Long, Integer> tokens = new HashMap<>();
+  private final Map<Long, Ordered> byId = new LinkedHashMap<>();
 
   private Sheet sheet = new Sheet(List.of());
 
@@ -52,19 +54,27 @@ final class ExpressionReporter {
   }
 
   void obey(ExpressionOrder order) {
+    boolean hasChanged = false;
     for (long id : order.dropped()) {
-      expressions.getOrDefault(id, Optional.empty()).ifPresent(droppedWindows::add);
-      expressions.remove(id);
-      tokens.remove(id);
+      Ordered dropped = byId.remove(id);
+      if (dropped != null) {
+        dropped.decoded().expression().ifPresent(droppedWindows::add);
+        hasChanged = true;
+      }
     }
     for (ExpressionOrder.Addition added : order.added()) {
       EncodedExpression expression = added.expression();
-      if (expressions.size() < EncodedReadings.MAX_EXPRESSIONS) {
-        expressions.computeIfAbsent(expression.id(), id -> decode(expression));
-        tokens.put(expression.id(), added.token());
+      Ordered known = byId.get(expression.id());
+      if (known == null
+          ? byId.size() < EncodedReadings.MAX_EXPRESSIONS
+          : known.token() != added.token()) {
+        byId.put(expression.id(), new Ordered(decode(expression), added.token(), null));
+        hasChanged = true;
       }
     }
-    evaluateAll();
+    if (hasChanged) {
+      evaluateAll();
+    }
   }
 
   void onNewId() {
@@ -73,29 +83,33 @@ final class ExpressionReporter {
 
   void recover() {
     encoder.startAgain();
-    evaluateAll();
+ takeOver(this);
   }
 
   void takeOver(ExpressionReporter predecessor) {
-    expressions.putAll(predecessor.expressions);
-    tokens.putAll(predecessor.tokens);
+    predecessor.byId.forEach((id, it) -> byId.put(id, new Ordered(it.decoded(), it.token(), null)));
     evaluateAll();
   }
 
   private void evaluateAll() {
-    List<ServerExpression> decoded =
-        expressions.values().stream().flatMap(Optional::stream).toList();
-    store.setExpressions(Stream.concat(decoded.stream(), droppedWindows.stream()).toList());
-    gauges.atInstant().setExpressions(decoded);
-    List<Sheet.Line> lines = new ArrayList<>();
-    expressions.forEach(
-        (id, expression) ->
-            lines.add(
-                new Sheet.Line(
-                    id,
-                    tokens.getOrDefault(id, 0),
-                    expression.map(gauges::readerOf).orElse(Reader.NOT_EVALUATED))));
-    sheet = new Sheet(lines);
+    List<ServerExpression> all = new ArrayList<>(byId.size());
+    byId.values().forEach(it -> it.decoded().expression().ifPresent(all::add));
+    gauges.atInstant().setExpressions(all);
+    all.addAll(droppedWindows.windows());
+    store.setExpressions(all);
+    List<Sheet.Line> lines = new ArrayList<>(byId.size());
+    for (Map.Entry<Long, Ordered> entry : byId.entrySet()) {
+      Ordered it = entry.getValue();
+      Sheet.Line line = it.line();
+      if (line == null) {
+        Reader reader =
+            it.decoded().expression().map(gauges::readerOf).orElse(Reader.NOT_EVALUATED);
+        line = new Sheet.Line(entry.getKey(), it.token(), reader);
+        entry.setValue(new Ordered(it.decoded(), it.token(), line));
+      }
+      lines.add(line);
+    }
+    sheet = sheet.withLines(lines);
   }
 
   /** The relay lacks names that earlier reports spelt out. */
@@ -108,7 +122,7 @@ final class ExpressionReporter {
     if (droppedWindows.expire(untilUs)) {
       evaluateAll();
     }
-    if (expressions.isEmpty()) {
+    if (byId.isEmpty()) {
       return null;
     }
     store.beginReport();
@@ -119,11 +133,21 @@ final class ExpressionReporter {
     return encoder.encode(readings);
   }
 
-  private static Optional<ServerExpression> decode(EncodedExpression encoded) {
+  private static Decoded decode(EncodedExpression encoded) {
+    WeakReference<Decoded> shared = IN_USE.get(encoded);
+    Decoded decoded = shared == null ? null : shared.get();
+    if (decoded == null) {
+      decoded = new Decoded(encoded, tryToDecode(encoded));
+      // The map would otherwise keep its earlier key, which nothing holds.
+      IN_USE.remove(encoded);
+      IN_USE.put(encoded, new WeakReference<>(decoded));
+    }
+    return decoded;
+  }
+
+  private static Optional<ServerExpression> tryToDecode(EncodedExpression encoded) {
     try {
-      ServerExpression own = encoded.decode();
-      ServerExpression shared = IN_USE.computeIfAbsent(own, WeakReference::new).get();
-      return Optional.of(shared == null ? own : shared);
+      return Optional.of(encoded.decode());
     } catch (MalformedMessageException e) {
       return Optional.empty();
     }

@@ -122,7 +122,7 @@ final class Block {
   void tryToCompile(LostTime lost, Clock clock) {
     if (pause > 0) {
       pause--;
-    } else if (roots.stream().allMatch(Root::hasPlainValues)) {
+    } else if (roots.stream().allMatch(Root::isPlain)) {
       futileAttempts = Math.min(futileAttempts + 1, LONGEST_PAUSE);
       pause = futileAttempts / 3 * 3;
       try {
@@ -146,7 +146,13 @@ final class Block {
         }
       }
     }
-    varying.forEach(root -> trace.addResults(trace.of(root.top())));
+    for (Root root : varying) {
+      if (root.isFilling()) {
+        trace.await(root.top());
+      } else {
+        trace.addResults(trace.of(root.top()));
+      }
+    }
     Feed read = trace.feed();
     if (read != null) {
       program = new Program(trace);

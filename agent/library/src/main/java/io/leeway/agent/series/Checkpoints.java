@@ -28,6 +28,7 @@ final class Checkpoints {
   private long nowUs;
   private long nowDoubtUs;
   private boolean filled;
+  private int firstCapacity = GROWTH;
 
   /**
    * Starts with no series.
@@ -45,9 +46,12 @@ final class Checkpoints {
     nowUs = scrape.atUs();
     nowDoubtUs = scrape.doubtUs();
     if (size == 0) {
+      // A scrape usually stands for two intervals, so a short span need never grow.
+      long expectedRows = 2 * spanUs / Math.max(1, scrape.maxAgeUs()) + 2;
+      firstCapacity = expectedRows <= STEPS / 2 ? (int) expectedRows : GROWTH;
       return Unknown.WINDOW_FILLING;
     }
-    filled |= ageUs(0) >= spanUs - spanUs / STEPS;
+    filled = isFilledAt(nowUs);
     int start = startAt(nowUs);
     first = slot(start);
     size -= start;
@@ -66,9 +70,21 @@ final class Checkpoints {
     return row;
   }
 
-  /** Returns whether a span that has filled can move on to a row and a time, in the same memory. */
+  boolean isFilled() {
+    return filled;
+  }
+
+  /**
+   * Returns whether the span can move on to a row and a time in the same memory, and be just as
+   * filled or unfilled as it is now.
+   */
   boolean goesOnFrom(int row, long endUs) {
-    return !isFarOff(row, endUs) && (size - row < capacity() || !isDue(endUs));
+    return (filled ? !isFarOff(row, endUs) : !isFilledAt(endUs))
+        && (size - row < capacity() || !isDue(endUs));
+  }
+
+  private boolean isFilledAt(long endUs) {
+    return filled || endUs - timeUs(0) >= spanUs - spanUs / STEPS;
   }
 
   /** Adds a copy of the row, as of the end of the span, unless the last is too recent. */
@@ -106,8 +122,8 @@ final class Checkpoints {
   void rearrange(int[] origins) {
     int nextWidth = origins.length * fields;
     Values next = new Values(capacity() * nextWidth);
-    for (int slot = 0; slot < capacity(); slot++) {
-      next.gather(slot * nextWidth, cells, slot * width, origins, fields);
+    for (int row = 0; row < size; row++) {
+      next.gather(slot(row) * nextWidth, cells, slot(row) * width, origins, fields);
     }
     cells = next;
     width = nextWidth;
@@ -174,8 +190,9 @@ final class Checkpoints {
   }
 
   private void grow() {
-    long[] nextTimesUs = new long[2 * (size + GROWTH)];
-    Values nextCells = new Values((size + GROWTH) * width);
+    int rows = size == 0 ? firstCapacity : size + GROWTH;
+    long[] nextTimesUs = new long[2 * rows];
+    Values nextCells = new Values(rows * width);
     for (int row = 0; row < size; row++) {
       nextTimesUs[2 * row] = timeUs(row);
       nextTimesUs[2 * row + 1] = doubtUs(row);

@@ -216,6 +216,13 @@ public final class Feed implements AutoCloseable {
     recording = null;
   }
 
+  /** Returns the list of a metric's series that was last published, if it is equal to this one. */
+  List<Labels> sharedCopy(String metric, List<Labels> series) {
+    Recording kept = recording;
+    List<Labels> published = kept == null ? series : kept.seriesOf(metric);
+    return published.equals(series) ? published : series;
+  }
+
   /** Returns its recent scrapes, or null if it has none. */
   @Nullable Recording recording() {
     return recording;

@@ -22,8 +22,11 @@ final class Groups {
   }
 
   Labels groupOf(Labels series) {
+    if (choice.labels().isEmpty()) {
+      return choice.mode() == LabelChoice.Mode.ONLY ? Labels.NONE : series;
+    }
     Labels group = series.keeping(choice::keeps);
-    return group.length() <= Copies.LONGEST_TEXT ? GROUPS.shared(group) : group;
+    return group.areOfAnInput() || group.length() > Copies.LONGEST_TEXT ? group : GROUPS.shared(group);
   }
 
   int numberOf(Labels group) {

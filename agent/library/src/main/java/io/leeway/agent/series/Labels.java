@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import io.leeway.protocol.keyed.Key;
 
 /**
  * The labels of a series, without its metric's name. A label with an empty value is the same as
@@ -41,19 +42,25 @@ public final class Labels {
 
   private final int hash;
 
-  /** This is their length once they have been found well formed, which every scrape asks. */
-  private int checkedLength;
+  private final int ownLength;
 
-  private int cells;
+  // These three remember what every scrape, or every window of every agent in a process, asks.
+  private boolean areKnownWellFormed;
+
+  /** Its own labels alone, with {@linkplain #withNormalNumbers normal numbers}. */
+  private @Nullable Labels normal;
+
+  private @Nullable Key key;
 
   private Labels(String[] own, String[] shared) {
-    this(own, shared, hashOf(own) + hashOf(shared));
+    this(own, shared, hashOf(own) + hashOf(shared), lengthOf(own));
   }
 
-  private Labels(String[] own, String[] shared, int hash) {
+  private Labels(String[] own, String[] shared, int hash, int ownLength) {
     this.own = own;
     this.shared = shared;
     this.hash = hash;
+    this.ownLength = ownLength;
   }
 
   /** From names and values in turn. */
@@ -111,24 +118,50 @@ public final class Labels {
    * same name gets the prefix {@code exported_}, as many times as it takes to find a free name.
    */
   public Labels from(Labels origin) {
-    Labels free = hasANameIn(origin) ? renamedApartFrom(origin) : this;
-    return new Labels(free.pairs(), origin.pairs(), free.hash + origin.hash);
+    Labels free = (hasANameIn(origin) ? renamedApartFrom(origin) : this).inOneArray();
+    Labels all = new Labels(free.own, origin.pairs(), free.hash + origin.hash, free.ownLength);
+    all.normal = free.normal;
+    return all;
   }
 
   /** Gives each of the {@link NumericLabels} its one spelling. */
   Labels withNormalNumbers() {
-    Labels normal = this;
+    Labels known = shared.length == 0 ? normal : null;
+    if (known != null) {
+      return known;
+    }
+    Labels spelt = inOneArray();
     for (String name : NumericLabels.NAMES) {
       String value = get(name);
       String spelling = value.isEmpty() ? value : NumericLabels.normalize(value);
-      normal = spelling.equals(value) ? normal : normal.with(name, spelling);
+      spelt = spelling.equals(value) ? spelt : spelt.with(name, spelling);
     }
-    return normal;
+    spelt.normal = spelt;
+    if (shared.length == 0) {
+      normal = spelt;
+    }
+    return spelt;
+  }
+
+  /** Whether they are the very labels of an input's series, which all its windows share. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean areOfAnInput() {
+    return normal == this;
+  }
+
+  /** Returns their values, in the order of the names. */
+  Key toKey() {
+    Key known = key;
+    if (known == null) {
+      known = size() == 0 ? Key.NONE : new Key(List.copyOf(toMap().values()));
+      key = known;
+    }
+    return known;
   }
 
   /** Returns equal labels, which {@link #from} can share among series without copying them. */
   Labels inOneArray() {
-    return new Labels(pairs(), NO_PAIRS);
+    return shared.length == 0 ? this : new Labels(pairs(), NO_PAIRS);
   }
 
   Labels keeping(Predicate<String> names) {
@@ -136,6 +169,10 @@ public final class Labels {
     String[] keptShared = keeping(shared, names);
     if (keptOwn.length + keptShared.length == 0) {
       return NONE;
+    }
+    Labels bare = normal;
+    if (keptShared.length == 0 && bare != null && bare.own == keptOwn) {
+      return bare;
     }
     return keptOwn == own && keptShared == shared ? this : new Labels(keptOwn, keptShared);
   }
@@ -150,8 +187,7 @@ public final class Labels {
 
   /** Counts the characters in the names and the values. */
   int length() {
-    int known = checkedLength;
-    return known > 0 ? known : lengthOf(own) + lengthOf(shared);
+    return ownLength + lengthOf(shared);
   }
 
   /**
@@ -159,12 +195,7 @@ public final class Labels {
    * shared.
    */
   int cells() {
-    int known = cells;
-    if (known == 0) {
-      known = size() + lengthOf(own) / Double.BYTES;
-      cells = known;
-    }
-    return known;
+    return size() + ownLength / Double.BYTES;
   }
 
   /** Returns about how much memory they take, with the text that they were parsed from. */
@@ -179,11 +210,10 @@ public final class Labels {
 
   /** Whether they are Unicode text. Labels that are not could become equal on the wire. */
   boolean areWellFormed() {
-    if (checkedLength == 0 && !Arrays.stream(pairs()).allMatch(WireWriter::isWellFormed)) {
-      return false;
+    if (!areKnownWellFormed) {
+      areKnownWellFormed = Arrays.stream(pairs()).allMatch(WireWriter::isWellFormed);
     }
-    checkedLength = length();
-    return true;
+    return areKnownWellFormed;
   }
 
   public SortedMap<String, String> toMap() {

@@ -19,17 +19,21 @@ final class Origins {
 
   /** Returns for each series its index in the earlier list, or -1 if it is new. */
   static <T> int[] of(List<T> series, List<T> earlier) {
-    int[] origins = new int[series.size()];
+    return of(series.toArray(), earlier.toArray());
+  }
+
+  static <T> int[] of(T[] series, T[] earlier) {
+    int[] origins = new int[series.length];
     Map<T, Integer> places = null;
     int expected = 0;
     int searches = 0;
     for (int i = 0; i < origins.length; i++) {
-      int origin = find(series.get(i), earlier, expected, expected + NEAR);
-      if (origin < 0 && searches++ < FEW) {
-        origin = find(series.get(i), earlier, 0, earlier.size());
+      int origin = find(series[i], earlier, expected, expected + NEAR);
+      if (origin < 0 && (searches++ < FEW || earlier.length < FEW)) {
+        origin = find(series[i], earlier, 0, earlier.length);
       } else if (origin < 0) {
         places = places == null ? placesOf(earlier) : places;
-        origin = places.getOrDefault(series.get(i), -1);
+        origin = places.getOrDefault(series[i], -1);
       }
       origins[i] = origin;
       expected = origin < 0 ? expected : origin + 1;
@@ -70,19 +74,19 @@ final class Origins {
     return next;
   }
 
-  private static <T> int find(T labels, List<T> list, int from, int until) {
-    for (int i = from; i < Math.min(until, list.size()); i++) {
-      if (Objects.equals(labels, list.get(i))) {
+  private static <T> int find(T labels, T[] list, int from, int until) {
+    for (int i = from; i < Math.min(until, list.length); i++) {
+      if (Objects.equals(labels, list[i])) {
         return i;
       }
     }
     return -1;
   }
 
-  private static <T> Map<T, Integer> placesOf(List<T> series) {
+  private static <T> Map<T, Integer> placesOf(T[] series) {
     Map<T, Integer> places = new HashMap<>();
-    for (int i = 0; i < series.size(); i++) {
-      places.put(series.get(i), i);
+    for (int i = 0; i < series.length; i++) {
+      places.put(series[i], i);
     }
     return places;
   }

@@ -29,6 +29,8 @@ final class ResultLog {
   static final int MAX_RESULTS = 64;
   private static final Key[] NO_KEYS = {};
   private static final double[] NO_ENDS = {};
+  private static final Result FORGOTTEN =
+      new Result(Long.MIN_VALUE, Long.MAX_VALUE, Unknown.NOT_EVALUATED, NO_KEYS, NO_ENDS, null, null);
 
   /** Reads a log. Without a reading, gauges have the values with which they were sampled. */
   record Reader(ResultLog log, Operands.@Nullable Reading reading) implements SeriesStore.Reader {
@@ -38,15 +40,17 @@ final class ResultLog {
     }
   }
 
-  /** One result, in which each key has its lower end and its upper end. */
+  /**
+   * One result, in which each key has its lower end and its upper end. If it has a tape, it stands
+   * for all the frames of that.
+   */
   @SuppressWarnings("ArrayRecordComponent") // Results are never compared, and never changed.
   private record Result(
       long sinceUs,
       long freshUntilUs,
       @Nullable Unknown problem,
       Key[] keys,
-      double[] ends,
-      @Nullable Operands operands) {}
+      double[] ends, @Nullable Operands operands, Tape.@Nullable Part tape) {}
 
   private final Clock clock;
   private final ReportedNaN nan;
@@ -54,10 +58,7 @@ final class ResultLog {
   /** The oldest result is first. */
   private final List<Result> results = new ArrayList<>(1);
 
-  // The log goes on in this tape, with these keys, and has copied its frames before this number.
-  private Tape.@Nullable Part tape;
-  private Key[] keysOnTape = NO_KEYS;
-  private long copied;
+  
 
   // The keys that were last read have these numbers in that table.
   private Key[] numberedKeys = NO_KEYS;
@@ -70,48 +71,38 @@ final class ResultLog {
   }
 
   synchronized void add(Key[] keys, double[] ends, long freshUntilUs, @Nullable Operands operands) {
-    leaveTape();
-    append(new Result(clock.monotonicUs(), freshUntilUs, null, keys, ends, operands));
+    leaveTape(); append(new Result(clock.monotonicUs(), freshUntilUs, null, keys, ends, operands, null));
   }
 
   synchronized void addUnknown(Unknown problem) {
     leaveTape();
-    append(new Result(clock.monotonicUs(), Long.MAX_VALUE, problem, NO_KEYS, NO_ENDS, null));
+    append(new Result(clock.monotonicUs(), Long.MAX_VALUE, problem, NO_KEYS, NO_ENDS, null, null));
   }
 
   /** Takes its later results from a tape, whose first frame repeats its newest. */
   synchronized void goOnIn(Tape.Part part) {
     leaveTape();
-    tape = part;
-    keysOnTape = newest().keys;
-    copied = 1;
+    Result last = newest();
+    append(
+        new Result(
+            clock.monotonicUs(), last.freshUntilUs, last.problem, last.keys, NO_ENDS, null, part));
   }
 
   /** Returns where its later results are, with their keys numbered in a table. */
   synchronized Sheet.@Nullable Place placeOnTape(KeyTable keys) {
-    return tape == null ? null : new Sheet.Place(tape, numbersOf(keysOnTape, keys));
-  }
-
-  /** Forgets the results, since the tape no longer has the frame that replaced the last of them. */
-  synchronized void forgetResults() {
-    results.clear();
-  }
-
-  synchronized void addFromTape(long sinceUs, long freshUntilUs, double[] ends) {
-    append(new Result(sinceUs, freshUntilUs, null, keysOnTape, ends, null));
+    Result last = results.isEmpty() ? FORGOTTEN : newest();
+    return last.tape == null
+        ? null
+        : new Sheet.Place(last.tape, numbersOf(last.keys, keys), last.problem);
   }
 
   private synchronized @Nullable Unknown read(
       long fromUs, long untilUs, Operands.@Nullable Reading reading, Rows into) {
-    copyTape();
     int start = into.nextCell();
     boolean isFirst = true;
     long stoodUntilUs = untilUs;
-    for (int i = results.size() - 1; i >= 0; i--) {
-      Result result = results.get(i);
-      if (result.sinceUs > untilUs) {
-        continue;
-      } else if (result.freshUntilUs < stoodUntilUs) {
+    for (Result result : standingDuring(fromUs, untilUs)) {
+      if (result.freshUntilUs < stoodUntilUs) {
         return Unknown.INPUT_FAILED;
       }
       ResultLog again =
@@ -139,17 +130,34 @@ final class ResultLog {
     return results.get(results.size() - 1);
   }
 
-  private void copyTape() {
-    if (tape != null) {
-      copied = tape.tape().copy(copied, tape, this);
+  /** Returns the results that stood during an instant, the newest first. */
+  private List<Result> standingDuring(long fromUs, long untilUs) {
+    List<Result> found = new ArrayList<>(2);
+    for (int i = results.size() - 1; i >= 0; i--) {
+      Result result = results.get(i);
+      if (result.sinceUs > untilUs) {
+        continue;
+      } else if (result.tape == null || result.problem != null) {
+        found.add(result);
+      } else {
+        Tape.Listener listener =
+            (sinceUs, freshUntilUs, ends) ->
+                found.add(new Result(sinceUs, freshUntilUs, null, result.keys, ends, null, null));
+        if (!result.tape.tape().play(fromUs, untilUs, result.tape, listener)) {
+          found.add(FORGOTTEN);
+        }
+      }
+      if (result.sinceUs < fromUs) {
+        break;
+      }
     }
+    return found;
   }
 
   private void leaveTape() {
-    if (tape != null) {
-      tape.tape().close();
-      copyTape();
-      tape = null;
+    Tape.Part part = results.isEmpty() ? null : newest().tape;
+    if (part != null) {
+      part.tape().close();
     }
   }
 

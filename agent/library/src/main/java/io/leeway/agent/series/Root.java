@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Root {
   private static final Key[] NO_KEYS = {};
+  private static final double[] NO_ENDS = {};
 
-  private static final Copies<Key> KEYS = new Copies<>(8_191);
+  
 
   private final ServerExpression expression;
   private final List<String> metrics;
@@ -44,7 +45,7 @@ final class Root {
   private @Nullable Unknown problemWithKeys;
 
   /** The ends of the last result's values, and whether that result is known and fits a tape. */
-  private double[] ends = {};
+  private double[] ends = NO_ENDS;
 
   private boolean hasPlainValues;
 
@@ -80,15 +81,20 @@ final class Root {
 
   /** Counts the values of its last result. */
   int size() {
-    return keys.length;
+    return ends.length / 2;
   }
 
   double[] ends() {
     return ends;
   }
 
-  boolean hasPlainValues() {
-    return hasPlainValues;
+  /** Whether its last result can be repeated by a program. */
+  boolean isPlain() {
+    return hasPlainValues || isFilling();
+  }
+
+  boolean isFilling() {
+    return !isSuspended() && top().problem == Unknown.WINDOW_FILLING;
   }
 
   boolean hasSeries() {
@@ -99,7 +105,7 @@ final class Root {
 
   /** Whether some feed has a bearing on its last result. */
   boolean readsAFeed() {
-    return top().freshUntilUs != Long.MAX_VALUE;
+    return top().freshUntilUs != Long.MAX_VALUE || isFilling();
   }
 
   boolean isSuspended() {
@@ -118,7 +124,7 @@ final class Root {
     keys = NO_KEYS;
     problemWithKeys = null;
     logged = false;
-    ends = new double[0];
+    ends = NO_ENDS;
     hasPlainValues = false;
     hasHadAValue = false;
     suspendedUntilUs = untilUs;
@@ -146,6 +152,7 @@ final class Root {
     if (top.problem == null) {
       logValues(top, graph);
     } else {
+      ends = NO_ENDS;
       log.addUnknown(top.problem);
     }
   }
@@ -198,11 +205,13 @@ final class Root {
   }
 
   private Key keyOf(Labels labels) {
-    List<String> values =
-        expression instanceof Aggregation top && top.by().mode() == LabelChoice.Mode.ONLY
-            ? top.by().labels().stream().map(labels::get).toList()
-            : labels.keeping(name -> !labels.get(name).equals(server.get(name))).namesAndValues();
-    Key key = values.isEmpty() ? Key.NONE : new Key(values);
-    return key.length() <= Copies.LONGEST_TEXT ? KEYS.shared(key) : key;
+    if (expression instanceof Aggregation top && top.by().mode() == LabelChoice.Mode.ONLY) {
+      List<String> names = top.by().labels();
+      return names.size() == labels.size()
+          ? labels.toKey()
+          : new Key(names.stream().map(labels::get).toList());
+    }
+    Labels own = labels.keeping(name -> !labels.get(name).equals(server.get(name)));
+    return own.size() == 0 ? Key.NONE : new Key(own.namesAndValues());
   }
 }

@@ -71,6 +71,9 @@ final class SampleNotes {
         creations.put(created.series().get(i), created.values()[i]);
       }
     }
+    if (creations.isEmpty()) {
+      return Double.NaN;
+    }
     Labels labels = family.series().get(indexes[series]);
     return creations.getOrDefault(labels.with(NumericLabels.EDGE, ""), Double.NaN);
   }

@@ -123,10 +123,11 @@ final class SelectedSeries {
 
   /** Tells a trace how it got its values, which must be samples or rates of them. */
   int[] trace(Trace trace) {
-    if (offered == null || feed.isOfGauges() || stages.length > 1) {
+    if (offered == null || feed.isOfGauges() || stages.length > 1 || !isSoundSoFar()) {
       throw new Trace.Refused();
     }
     abandoned = null;
+    offered = feed.sharedCopy(metric, offered);
     if (series.length > indexes.length) {
       trace.holdUntil(firstGoneUs + Math.max(reachUs * 3 / 2, MEMORY_US));
     }
@@ -164,7 +165,7 @@ final class SelectedSeries {
   /** Returns whether it knows all that a window over fewer series does, even of those that left. */
   boolean canStandFor(SelectedSeries part) {
     long ageUs = sampledAtUs - beganAtUs;
-    if (problem() != null) {
+    if (!isSoundSoFar() || (problem != null && part.selection.selector().allowsPartial())) {
       return false;
     } else if (ageUs > 3 * reachUs + MEMORY_US) {
       return true;
@@ -172,6 +173,11 @@ final class SelectedSeries {
     return part.sampled
         ? beganAtUs <= part.beganAtUs || (ageUs >= lookBackUs() && part.lastAbsenceUs < beganAtUs)
         : !hasAbandonedOne;
+  }
+
+  /** Returns whether it has taken every scrape, and lacks nothing but perhaps the time to fill. */
+  private boolean isSoundSoFar() {
+    return problem() == null || (problem() == Unknown.WINDOW_FILLING && sampled && !isBehind());
   }
 
   /** Begins with a copy of what an equal window holds of some of its series. */

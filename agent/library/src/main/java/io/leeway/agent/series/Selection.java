@@ -27,7 +27,7 @@ record Selection(
     boolean isGauge,
     Labels server,
     WorkBudget budget) {
-  private static final Copies<Labels> SERIES = new Copies<>(1_021);
+  
   private static final String BUCKET = "bucket";
   private static final String EXPORTED = "exported_";
 
@@ -110,7 +110,7 @@ record Selection(
         if (testsBucket && hasDisplacedBucket(labels)) {
           return null;
         }
-        labels = matches.test(labels) ? SERIES.shared(labels) : null;
+        labels = matches.test(labels) ? labels : null;
       }
       if (labels != null) {
         indexes[selected.size()] = i;

@@ -195,6 +195,7 @@ final class SelectorNode extends Node {
 
   @Override
   int[] trace(Trace trace) {
+    Trace.require(!mayLackSamples);
     int[] symbols = {};
     for (FeedPart part : byFeed) {
       if (part.window().isRelevant()) {

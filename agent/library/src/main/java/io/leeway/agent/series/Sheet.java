@@ -17,9 +17,9 @@ public final class Sheet {
   /** An expression's id, the number of the token that it is charged to, and its reader. */
   public record Line(long id, int token, Reader reader) {}
 
-  /** Where a line's results are, and the numbers of their keys. */
+  /** Where a line's results are, and the numbers of their keys, or why it has none. */
   @SuppressWarnings("ArrayRecordComponent") // Places are never compared, and never changed.
-  record Place(Tape.Part part, int[] keys) {}
+  record Place(Tape.Part part, int[] keys, @Nullable Unknown problem) {}
 
   // Each line has these fields.
   private static final int ID = 0;
@@ -32,9 +32,10 @@ public final class Sheet {
   private final @Nullable Place[] places;
   private @Nullable KeyTable table;
 
-  // These repeat the lines and their places, so that a steady report reads only three arrays.
+  // These repeat the lines and their places, so that a steady report reads only four arrays.
   private final long[] fields;
   private final @Nullable Tape[] tapes;
+  private final @Nullable Unknown[] problems;
   private int[] keys = {};
 
   public Sheet(List<Line> lines) {
@@ -42,11 +43,22 @@ public final class Sheet {
     places = new @Nullable Place[lines.size()];
     fields = new long[FIELDS * lines.size()];
     tapes = new @Nullable Tape[lines.size()];
+ problems = new @Nullable Unknown[lines.size()];
     for (int i = 0; i < readers.length; i++) {
       fields[FIELDS * i + ID] = lines.get(i).id();
       fields[FIELDS * i + TOKEN] = lines.get(i).token();
       readers[i] = lines.get(i).reader();
     }
+  }
+
+  /** Returns a sheet of other lines, which knows the places of those that this one has too. */
+  public Sheet withLines(List<Line> lines) {
+    Sheet next = new Sheet(lines);
+    int[] origins = Origins.of(next.readers, readers);
+    Arrays.setAll(next.places, line -> origins[line] < 0 ? null : places[origins[line]]);
+    next.table = table;
+    next.flatten();
+    return next;
   }
 
   /** Adds a row for each line, for an instant between two readings of the monotonic clock. */
@@ -55,13 +67,14 @@ public final class Sheet {
     if (rows.keys() != table) {
       table = rows.keys();
       Arrays.fill(tapes, null);
+ Arrays.fill(places, null);
     }
     boolean hasMoved = false;
     for (int line = 0, at = 0, firstKey = 0; line < tapes.length; line++, at += FIELDS) {
       Tape tape = tapes[line];
       int start = (int) fields[at + START];
       int count = (int) fields[at + COUNT];
-      Unknown reason = null;
+      Unknown reason = problems[line];
       if (tape == null || !tape.read(fromUs, untilUs, start, count, keys, firstKey, rows)) {
         reason = readers[line].read(fromUs, untilUs, rows);
         if (readers[line] instanceof ResultLog.Reader own) {
@@ -83,6 +96,7 @@ public final class Sheet {
       Place place = places[line];
       int[] own = place == null ? new int[0] : place.keys();
       tapes[line] = place == null ? null : place.part().tape();
+ problems[line] = place == null ? null : place.problem();
       fields[FIELDS * line + START] = place == null ? 0 : place.part().start();
       fields[FIELDS * line + COUNT] = own.length;
       keys = size + own.length > keys.length ? Arrays.copyOf(keys, 2 * (size + own.length)) : keys;

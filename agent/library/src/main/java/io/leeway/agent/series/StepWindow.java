@@ -118,6 +118,10 @@ final class StepWindow implements Stage {
     return this;
   }
 
+  boolean isFilled() {
+    return past.isFilled();
+  }
+
   long startUs() {
     return past.timeUs(0);
   }
@@ -169,7 +173,9 @@ final class StepWindow implements Stage {
   /** Writes the results of the last scrape that {@link #takeRises} took. */
   void settle(Values results, ScrapeContext last) {
     Arrays.fill(lastSeenUs, 0, offered, lastAtUs);
-    writeResults(results, last);
+    if (isFilled()) {
+      writeResults(results, last);
+    }
   }
 
   @Override

@@ -14,6 +14,11 @@ final class Tape {
   /** The cells of each frame that one expression has. */
   record Part(Tape tape, int start, int count) {}
 
+  /** Takes the ends of one part of a frame. */
+  interface Listener {
+    void onFrame(long sinceUs, long freshUntilUs, double[] ends);
+  }
+
   // A frame has these two times, and then the bits of each cell's two ends.
   private static final int SINCE = 0;
   private static final int FRESH_UNTIL = 1;
@@ -52,7 +57,7 @@ final class Tape {
     if (next - first == capacity) {
       grow();
     }
-    int at = indexOf(next++);
+    int at = (int) (next++ % capacity) * width;
     newestAt = at;
     frames[at + SINCE] = nowUs;
     frames[at + FRESH_UNTIL] = freshUntilUs;
@@ -66,35 +71,62 @@ final class Tape {
   }
 
   /**
-   * Adds some cells to a row if one fresh frame stood throughout an instant, and says if it did.
+   * Adds the hull of some cells to a row if fresh frames stood throughout an instant, and says
+   * whether it did.
    */
   synchronized boolean read(
       long fromUs, long untilUs, int start, int count, int[] keys, int firstKey, Rows into) {
-    int at = newestAt;
-    for (long frame = next - 2; frame >= first && frames[at + SINCE] > untilUs; frame--) {
-      at = indexOf(frame);
-    }
-    if (isClosed || frames[at + SINCE] >= fromUs || frames[at + FRESH_UNTIL] < untilUs) {
+    long newest = lastUntil(untilUs);
+    long oldest = lastUntil(Math.min(fromUs - 1, untilUs)); if (isClosed || oldest < first || !wereFresh(oldest, newest, untilUs)) {
       return false;
     }
+    int shift = into.nextCell() - start;
+    int at = indexOf(newest);
     for (int cell = start; cell < start + count; cell++) {
       into.add(keys[firstKey + cell - start], endAt(at, 2 * cell), endAt(at, 2 * cell + 1), 1, 1);
+    }
+    for (long frame = oldest; frame < newest; frame++) {
+      at = indexOf(frame);
+      for (int cell = start; cell < start + count; cell++) {
+        double lo = Math.min(into.lo(shift + cell), endAt(at, 2 * cell));
+        into.set(shift + cell, lo, Math.max(into.hi(shift + cell), endAt(at, 2 * cell + 1)), 1, 1);
+      }
     }
     return true;
   }
 
-  /** Gives a log its part of each frame from a number on, and returns the number of the next. */
-  synchronized long copy(long from, Part part, ResultLog log) {
-    if (from < first) {
-      log.forgetResults();
-    }
-    for (long frame = Math.max(from, first); frame < next; frame++) {
+  /**
+   * Hands over a part of each frame that stood during an instant, the newest first. Returns false
+   * if it has forgotten one that may have.
+   */
+  synchronized boolean play(long fromUs, long untilUs, Part part, Listener listener) {
+    long oldest = lastUntil(Math.min(fromUs - 1, untilUs)); for (long frame = lastUntil(untilUs); frame >= Math.max(oldest, first); frame--) {
       int at = indexOf(frame);
       double[] ends = new double[2 * part.count()];
-      Arrays.setAll(ends, i -> endAt(at, 2 * part.start() + i));
-      log.addFromTape(frames[at + SINCE], frames[at + FRESH_UNTIL], ends);
+      for (int i = 0; i < ends.length; i++) {
+        ends[i] = endAt(at, 2 * part.start() + i);
+      }
+      listener.onFrame(frames[at + SINCE], frames[at + FRESH_UNTIL], ends);
     }
-    return next;
+    return oldest >= first || first == 0;
+  }
+
+  /** Returns the newest frame that was added by some time, or else the one before the first. */
+  private long lastUntil(long untilUs) {
+    long frame = next - 1;
+    while (frame >= first && frames[indexOf(frame) + SINCE] > untilUs) {
+      frame--;
+    }
+    return frame;
+  }
+
+  private boolean wereFresh(long oldest, long newest, long untilUs) {
+    for (long frame = oldest; frame < newest; frame++) {
+      if (frames[indexOf(frame) + FRESH_UNTIL] < frames[indexOf(frame + 1) + SINCE]) {
+        return false;
+      }
+    }
+    return frames[indexOf(newest) + FRESH_UNTIL] >= untilUs;
   }
 
   private double endAt(int frameAt, int index) {
@@ -102,7 +134,7 @@ final class Tape {
   }
 
   private int indexOf(long frame) {
-    return (int) (frame % capacity) * width;
+    return frame == next - 1 ? newestAt : (int) (frame % capacity) * width;
   }
 
   private void grow() {

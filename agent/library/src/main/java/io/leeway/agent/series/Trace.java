@@ -8,8 +8,9 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+
 import org.jspecify.annotations.Nullable;
+import io.leeway.protocol.expression.Unknown;
 
 /**
  * Writes a {@link Program} that repeats what some nodes have just computed. Each node says how it
@@ -94,6 +95,17 @@ final class Trace {
     return known;
   }
 
+  /** Follows a node that has no value until some windows have filled, and so needs no symbols. */
+  void await(Node node) {
+    if (node.problem != Unknown.WINDOW_FILLING) {
+      of(node);
+    } else if (node instanceof SelectorNode) {
+      node.trace(this);
+    } else {
+      node.operands().forEach(this::await);
+    }
+  }
+
   /** Returns the symbol of each of a window's series. The array must not be changed. */
   int[] of(SelectedSeries window) {
     require(feed == null || feed == window.feed());
@@ -113,16 +125,16 @@ final class Trace {
     return samples;
   }
 
-  /** Reads a window's rates, of which the last are given. */
+  /** Reads a window's rates, of which the last are given. It has none until it has filled. */
   int[] rates(String name, List<Labels> series, StepWindow window, Values last) {
     metricsOfWindows.add(numberOf(name, series));
     int own = fill(Program.RISES, windows.size());
     windows.add(window);
-    int divisor = Objects.requireNonNullElse(registers.putIfAbsent(window.startUs(), own), own);
+    int divisor = window.isFilled() ? registers.computeIfAbsent(window.startUs(), first -> own) : own;
     int[] rates = new int[last.size()];
     for (int i = 0; i < rates.length; i++) {
       int rise = next();
-      rates[i] = last.isPresent(i) ? over(rise, divisor) : ABSENT;
+      rates[i] = window.isFilled() && last.isPresent(i) ? over(rise, divisor) : ABSENT;
     }
     expect(own, divisor);
     return rates;
