@@ -72,6 +72,19 @@ final class Block {
     return leader;
   }
 
+  /** Prefetches for the programs that read a feed. Each pass needs what the one before has read. */
+  static long prefetch(Block[] blocks, Feed read) {
+    long sum = 0;
+    for (int pass = 0; pass < Program.PREFETCH_PASSES; pass++) {
+      for (Block block : blocks) {
+        if (block.feed == read && block.program != null && block.tape != null) {
+          sum += block.program.prefetch(pass, block.tape);
+        }
+      }
+    }
+    return sum;
+  }
+
   List<Root> roots() {
     return roots;
   }

@@ -70,6 +70,17 @@ final class Checkpoints {
     return row;
   }
 
+  long prefetch() {
+    return timesUs.length + cells.prefetch();
+  }
+
+  /** Reads the rows at which the span will most likely start and end after its next move. */
+  long prefetchRows() {
+    return Prefetch.of(timesUs, 0, timesUs.length)
+        + cells.prefetch(indexOf(filled ? 1 : 0, 0), width)
+        + cells.prefetch(indexOf(size, 0), width);
+  }
+
   boolean isFilled() {
     return filled;
   }

@@ -61,6 +61,10 @@ record Chunk(long first, List<Labels> labels, byte[] bytes, long weight) {
       this.first = first;
     }
 
+    long prefetch() {
+      return out.lastOctet() + codec.prefetch();
+    }
+
     void add(Family family, boolean mayBeOld) {
       if (family.isWithheld()) {
         out.octet(WITHHELD);

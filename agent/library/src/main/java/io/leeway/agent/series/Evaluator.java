@@ -146,7 +146,8 @@ final class Evaluator {
     change(
         () -> {
           if (!feed.isClosed()) {
-            graph.beforeScrape(feed);
+            Prefetch.keep(feed.prefetch() + Block.prefetch(blocks, feed));
+ graph.beforeScrape(feed);
             if (!feed.keepsItsMetricsIn(scrape)) {
               wakeAll();
               feed.noteMetricsOf(scrape);

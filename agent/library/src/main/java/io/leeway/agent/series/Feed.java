@@ -164,6 +164,11 @@ public final class Feed implements AutoCloseable {
     return scrapes;
   }
 
+  long prefetch() {
+    Recording kept = recording;
+    return kept == null ? 0 : kept.prefetch();
+  }
+
   void onRead(Scrape scrape, ScrapeContext context, long nowUs) {
     Recording kept = recording;
     if (kept == null) {

@@ -44,7 +44,9 @@ final class Program {
   /** Takes a divisor or 0, a count, and so many registers. Their quotients are the next results. */
   static final char RESULTS = 9;
 
-  private static final Operator[] OPERATORS = Operator.values();
+  static final int PREFETCH_PASSES = 3;
+
+ private static final Operator[] OPERATORS = Operator.values();
 
   /** Programs that share a thread share its registers, which thus stay in the cache. */
   private static final ThreadLocal<double[]> REGISTERS =
@@ -84,6 +86,18 @@ final class Program {
     samplesAt = trace.nextRegister;
     length = samplesAt + kept.length + trace.results;
     holdsUntilUs = trace.holdsUntilUs;
+  }
+
+  /** Reads its own arrays in the first pass, then the windows' objects, and then their numbers. */
+  long prefetch(int pass, Tape tape) {
+    if (pass == 0) {
+      return tape.prefetch() + code.length + windows.length + metrics.length + kept.length;
+    }
+    long sum = pass == 1 ? tape.prefetchFrame(0) : 0;
+    for (StepWindow window : windows) {
+      sum += pass == 1 ? window.prefetch() : window.prefetchNumbers();
+    }
+    return sum;
   }
 
   /** Moves the windows on and adds the results to a tape, or else returns false. */

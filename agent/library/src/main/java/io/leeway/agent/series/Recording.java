@@ -121,6 +121,14 @@ final class Recording {
     }
   }
 
+  long prefetch() {
+    long sum = 0;
+    for (int i = 0; i < tracks.size(); i++) {
+      sum += tracks.get(i).prefetch();
+    }
+    return sum;
+  }
+
   void add(Scrape scrape, ScrapeContext context) {
     long number = next();
     if (context.atUs() <= timeline.lastAtUs()) {

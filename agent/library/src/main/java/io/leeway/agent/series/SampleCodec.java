@@ -33,6 +33,10 @@ final class SampleCodec {
     last = Origins.rearranged(last, origins, 0);
   }
 
+  long prefetch() {
+    return (long) last.length + places.length;
+  }
+
   void write(double[] values, WireWriter out) {
     int run = 0;
     for (int i = 0; i < last.length; i++) {

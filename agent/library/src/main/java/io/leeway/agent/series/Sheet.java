@@ -8,6 +8,8 @@ import io.leeway.protocol.keyed.Rows;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.HashSet;
 
 /**
  * Reads the expressions of one report after another. It remembers where on a {@link Tape} each
@@ -37,6 +39,8 @@ public final class Sheet {
   private final @Nullable Tape[] tapes;
   private final @Nullable Unknown[] problems;
   private int[] keys = {};
+
+ private Tape[] distinctTapes = {};
 
   public Sheet(List<Line> lines) {
     readers = new Reader[lines.size()];
@@ -69,7 +73,8 @@ public final class Sheet {
       Arrays.fill(tapes, null);
  Arrays.fill(places, null);
     }
-    boolean hasMoved = false;
+    Prefetch.keep(prefetch());
+ boolean hasMoved = false;
     for (int line = 0, at = 0, firstKey = 0; line < tapes.length; line++, at += FIELDS) {
       Tape tape = tapes[line];
       int start = (int) fields[at + START];
@@ -90,7 +95,19 @@ public final class Sheet {
     }
   }
 
+  private long prefetch() {
+    long sum = (long) fields.length + keys.length;
+    for (Tape tape : distinctTapes) {
+      sum += tape.prefetch();
+    }
+    for (Tape tape : distinctTapes) {
+      sum += tape.prefetchFrame(1);
+    }
+    return sum;
+  }
+
   private void flatten() {
+    Set<Tape> distinct = new HashSet<>();
     int size = 0;
     for (int line = 0; line < places.length; line++) {
       Place place = places[line];
@@ -102,6 +119,10 @@ public final class Sheet {
       keys = size + own.length > keys.length ? Arrays.copyOf(keys, 2 * (size + own.length)) : keys;
       System.arraycopy(own, 0, keys, size, own.length);
       size += own.length;
+      if (place != null) {
+        distinct.add(place.part().tape());
+      }
     }
+    distinctTapes = distinct.toArray(Tape[]::new);
   }
 }

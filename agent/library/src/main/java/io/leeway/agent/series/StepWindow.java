@@ -118,6 +118,14 @@ final class StepWindow implements Stage {
     return this;
   }
 
+  long prefetch() {
+    return lastValues.length + totals.prefetch() + past.prefetch();
+  }
+
+  long prefetchNumbers() {
+    return Prefetch.of(lastValues, 0, offered) + totals.prefetch(0, offered) + past.prefetchRows();
+  }
+
   boolean isFilled() {
     return past.isFilled();
   }

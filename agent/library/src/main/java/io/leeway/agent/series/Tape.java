@@ -66,6 +66,17 @@ final class Tape {
     }
   }
 
+  long prefetch() {
+    return frames.length;
+  }
+
+  /** Reads the frame that is so many before the next. It takes no lock, and may read another. */
+  long prefetchFrame(int age) {
+    long[] ring = frames;
+    int at = Math.floorMod(next - age, ring.length / width) * width;
+    return Prefetch.of(ring, at, at + width);
+  }
+
   synchronized void close() {
     isClosed = true;
   }

@@ -69,6 +69,10 @@ final class Track {
     return closedWeight + (open == null ? 0 : open.weight());
   }
 
+  long prefetch() {
+    return open == null ? 0 : open.prefetch();
+  }
+
   /** Adds a scrape. One that would start the metric's windows again ends all that came before. */
   void add(long number, Family family, boolean mayBeOld) {
     if (family.problem() != null || !family.series().isEmpty()) {

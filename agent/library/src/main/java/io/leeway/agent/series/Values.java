@@ -51,6 +51,14 @@ final class Values {
     return size;
   }
 
+  long prefetch() {
+    return ends.length;
+  }
+
+  long prefetch(int from, int count) {
+    return Prefetch.of(ends, from << shift, (from + count) << shift);
+  }
+
   boolean isPresent(int index) {
     return Double.doubleToRawLongBits(lo(index)) != ABSENT_BITS;
   }

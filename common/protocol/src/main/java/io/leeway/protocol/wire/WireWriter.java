@@ -195,6 +195,11 @@ public final class WireWriter {
     return size;
   }
 
+  /** Returns the byte that was written last. It means nothing if none has been. */
+  public int lastOctet() {
+    return bytes[Math.max(0, size - 1)] & 0xFF;
+  }
+
   public byte[] toBytes() {
     return Arrays.copyOf(bytes, size);
   }
