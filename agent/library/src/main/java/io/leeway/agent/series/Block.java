@@ -7,6 +7,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Collection;
+import java.util.Collections;
 
 /**
  * Some expressions that share no metric with any others, and so are evaluated apart. A block is in
@@ -24,6 +28,7 @@ final class Block {
   private static final int LONGEST_PAUSE = 32;
 
   private final List<Root> roots;
+ private final Set<String> metrics;
   private final List<SelectorNode> leaves = new ArrayList<>(0);
   private boolean isAwake = true;
   private @Nullable Feed feed;
@@ -35,10 +40,33 @@ final class Block {
 
   private Block(List<Root> roots) {
     this.roots = roots;
+    Set<String> named = new HashSet<>();
+    roots.forEach(root -> named.addAll(root.metrics()));
+    this.metrics = Set.copyOf(named);
   }
 
-  /** Divides expressions into blocks. It keeps the earlier blocks that fit, and wakes the rest. */
-  static Block[] divide(List<Root> roots, Block[] earlier) {
+  /** Wakes the blocks whose metrics gain or lose an expression, and divides those anew. */
+  static Block[] divide(Block[] earlier, List<Root> added, List<Root> dropped) {
+    Set<String> affected = new HashSet<>();
+    added.forEach(root -> affected.addAll(root.metrics()));
+    dropped.forEach(root -> affected.addAll(root.metrics()));
+    List<Block> blocks = new ArrayList<>();
+    List<Root> loose = new ArrayList<>();
+    for (Block block : earlier) {
+      if (Collections.disjoint(affected, block.metrics)) {
+        blocks.add(block);
+      } else {
+        block.wake();
+        loose.addAll(block.roots);
+      }
+    }
+    loose.removeAll(Set.copyOf(dropped));
+    loose.addAll(added);
+    groupsOf(loose).forEach(group -> blocks.add(new Block(group)));
+    return blocks.toArray(Block[]::new);
+  }
+
+  private static Collection<List<Root>> groupsOf(List<Root> roots) {
     Map<String, String> links = new HashMap<>();
     for (Root root : roots) {
       for (String metric : root.metrics()) {
@@ -47,20 +75,10 @@ final class Block {
     }
     Map<String, List<Root>> groups = new LinkedHashMap<>();
     for (Root root : roots) {
-      String leader = root.metrics().isEmpty() ? "" : leaderOf(root.metrics().get(0), links);
+      String leader = leaderOf(root.metrics().get(0), links);
       groups.computeIfAbsent(leader, first -> new ArrayList<>()).add(root);
     }
-    Map<List<Root>, Block> unused = new HashMap<>();
-    for (Block block : earlier) {
-      unused.put(block.roots, block);
-    }
-    List<Block> blocks = new ArrayList<>();
-    for (List<Root> group : groups.values()) {
-      Block same = unused.remove(group);
-      blocks.add(same == null ? new Block(group) : same);
-    }
-    unused.values().forEach(Block::wake);
-    return blocks.toArray(Block[]::new);
+    return groups.values();
   }
 
   private static String leaderOf(String metric, Map<String, String> links) {
@@ -123,6 +141,9 @@ final class Block {
   }
 
   void wake() {
+    if (program != null) {
+      prefetchNodes();
+    }
     settle();
     isAwake = true;
     leaves.clear();
@@ -144,6 +165,19 @@ final class Block {
         leaves.clear();
       }
     }
+  }
+
+  private void prefetchNodes() {
+    long sum = 0;
+    for (int i = 0; i < roots.size(); i++) {
+      sum += roots.get(i).prefetch();
+    }
+    for (int i = 0; i < roots.size(); i++) {
+      for (Node node : roots.get(i).nodes()) {
+        sum += node.series.length + node.values.prefetch();
+      }
+    }
+    Prefetch.keep(sum);
   }
 
   private void compile(LostTime lost, Clock clock) {

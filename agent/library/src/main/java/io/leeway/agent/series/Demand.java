@@ -15,6 +15,9 @@ final class Demand {
   private final List<String> metrics;
   private final ResultLog log;
 
+  /** The number of the last request in which the evaluator found it. */
+  long lastRequest;
+
   Demand(ServerExpression expression, Clock clock) {
     this.expression = expression;
     this.hash = expression.hashCode();

@@ -6,7 +6,7 @@ import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.function.Predicate;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -63,7 +63,9 @@ final class Evaluator {
   private Block[] blocks = {};
   private volatile Request requested = new Request(List.of());
   private @Nullable Request adopted = requested;
-  private LostTime lost;
+  private long requests = 1;
+ private long ranks;
+ private LostTime lost;
   private volatile boolean isIdNew;
 
   /** It stays set if a change throws, after which no node can be trusted. */
@@ -247,7 +249,7 @@ final class Evaluator {
       }
     }
     if (!due.isEmpty()) {
-      due.sort(Comparator.comparingInt(root -> root.rank));
+      due.sort(Comparator.comparingLong(Root::rank));
       evaluate(due, feed, change);
       awake.forEach(block -> block.tryToCompile(lost, clock));
     }
@@ -343,20 +345,22 @@ final class Evaluator {
     }
     boolean hasUnusedNodes = adopted == null;
     adopted = request;
-    Set<ResultLog> running = roots.stream().map(Root::log).collect(Collectors.toSet());
-    Set<ResultLog> wanted = new HashSet<>();
+    long number = ++requests;
+    List<Root> added = new ArrayList<>();
+    int kept = 0;
     for (Demand demand : request.demands) {
-      if (wanted.add(demand.log()) && !running.contains(demand.log())) {
-        roots.add(
-            new Root(
-                demand.expression(), graph.nodesOf(demand.expression()), server, demand.log()));
+      if (demand.lastRequest == number - 1 && !hasUnusedNodes) {
+        kept++;
+      } else if (demand.lastRequest != number) {
+        added.add(new Root(demand, graph.nodesOf(demand.expression()), server, ranks++));
       }
+      demand.lastRequest = number;
     }
-    hasUnusedNodes |= roots.removeIf(root -> !wanted.contains(root.log()));
-    for (int rank = 0; rank < roots.size(); rank++) {
-      roots.get(rank).rank = rank;
-    }
-    blocks = Block.divide(roots, blocks);
+    Predicate<Root> isDropped = root -> root.demand().lastRequest != number;
+    List<Root> dropped = kept == roots.size() ? List.of() : roots.stream().filter(isDropped).toList();
+    hasUnusedNodes |= !dropped.isEmpty() && roots.removeIf(isDropped);
+    roots.addAll(added);
+    blocks = Block.divide(blocks, added, dropped);
     if (hasUnusedNodes) {
       graph.keepOnly(roots);
     }

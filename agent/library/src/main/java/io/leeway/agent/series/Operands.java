@@ -65,8 +65,8 @@ final class Operands {
 
   private ResultLog evaluate(Map<ServerExpression, Node> given, Reading reading) {
     WorkBudget budget = reading.budget();
-    ResultLog log = new ResultLog(expression, reading.clock());
-    Graph graph = new Graph(reading.clock(), reading.server(), budget);
+    Demand again = new Demand(expression, reading.clock());
+ Graph graph = new Graph(reading.clock(), reading.server(), budget);
     List<Node> nodes = new ArrayList<>();
     budget.beginTurn(false, reading.clock().monotonicUs());
     try {
@@ -74,8 +74,8 @@ final class Operands {
     } catch (WorkBudget.Overrun e) {
       return logOf(Unknown.TOO_MUCH_WORK, reading);
     }
-    new Root(expression, nodes, reading.server(), log).logResult(graph);
-    return log;
+    new Root(again, nodes, reading.server(), 0).logResult(graph);
+ return again.log();
   }
 
   /** Computes a part from those that are given, and lists each node after its operands. */

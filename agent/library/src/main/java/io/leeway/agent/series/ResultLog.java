@@ -74,6 +74,11 @@ final class ResultLog {
     leaveTape(); append(new Result(clock.monotonicUs(), freshUntilUs, null, keys, ends, operands, null));
   }
 
+  /** Only the thread that adds results may call this. */
+  long prefetch() {
+    return results.isEmpty() ? 0 : newest().sinceUs;
+  }
+
   synchronized void addUnknown(Unknown problem) {
     leaveTape();
     append(new Result(clock.monotonicUs(), Long.MAX_VALUE, problem, NO_KEYS, NO_ENDS, null, null));

@@ -22,8 +22,8 @@ final class Root {
 
   
 
-  private final ServerExpression expression;
-  private final List<String> metrics;
+  private final Demand demand;
+private final ServerExpression expression;
   private final Labels server;
   private final ResultLog log;
 
@@ -50,17 +50,26 @@ final class Root {
   private boolean hasPlainValues;
 
   /** Older expressions have lower ranks. */
-  int rank;
+  private final long rank;
 
   private boolean logged;
   private boolean hasHadAValue;
 
-  Root(ServerExpression expression, List<Node> nodes, Labels server, ResultLog log) {
-    this.expression = expression;
+  Root(Demand demand, List<Node> nodes, Labels server, long rank) {
+    this.demand = demand;
+    this.expression = demand.expression();
     this.nodes = nodes.toArray(Node[]::new);
-    this.metrics = List.copyOf(expression.metrics());
     this.server = server;
-    this.log = log;
+    this.log = demand.log();
+    this.rank = rank;
+  }
+
+  Demand demand() {
+    return demand;
+  }
+
+  long rank() {
+    return rank;
   }
 
   Node[] nodes() {
@@ -71,12 +80,17 @@ final class Root {
     return log;
   }
 
+  long prefetch() {
+    return log.prefetch() + nodes.length + present.length + demand.metrics().size();
+  }
+
   Node top() {
     return nodes[nodes.length - 1];
   }
 
+  /** Returns its metrics, or the empty name if it has none. */
   List<String> metrics() {
-    return metrics;
+    return demand.metrics().isEmpty() ? List.of("") : demand.metrics();
   }
 
   /** Counts the values of its last result. */

@@ -80,7 +80,7 @@ final class SampleCodec {
       return;
     }
     while (needed < NO_DECIMAL && !isDecimal(value, needed)) {
-      needed++;
+      needed = mayBeDecimal(value) ? needed + 1 : NO_DECIMAL;
     }
     if (needed != places[series]) {
       out.signed(PLACES + 4L * needed);
@@ -101,6 +101,11 @@ final class SampleCodec {
 
   private static boolean isCount(double value) {
     return value > 0 && value < Arithmetic.WHOLE_NUMBERS_END && value == Math.rint(value);
+  }
+
+  /** A short decimal is also one of the most places, if a double can count so many digits. */
+  private static boolean mayBeDecimal(double value) {
+    return Math.abs(value) > 1e6 || isDecimal(value, NO_DECIMAL - 1);
   }
 
   private static boolean isDecimal(double value, int places) {

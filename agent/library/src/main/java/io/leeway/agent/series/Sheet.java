@@ -55,12 +55,13 @@ public final class Sheet {
     }
   }
 
-  /** Returns a sheet of other lines, which knows the places of those that this one has too. */
+  /** Returns a sheet to replace this one, which knows the places of the lines that both have. */
   public Sheet withLines(List<Line> lines) {
     Sheet next = new Sheet(lines);
     int[] origins = Origins.of(next.readers, readers);
     Arrays.setAll(next.places, line -> origins[line] < 0 ? null : places[origins[line]]);
     next.table = table;
+ next.keys = keys;
     next.flatten();
     return next;
   }
@@ -111,15 +112,18 @@ public final class Sheet {
     int size = 0;
     for (int line = 0; line < places.length; line++) {
       Place place = places[line];
-      int[] own = place == null ? new int[0] : place.keys();
       tapes[line] = place == null ? null : place.part().tape();
- problems[line] = place == null ? null : place.problem();
+      problems[line] = place == null ? null : place.problem();
       fields[FIELDS * line + START] = place == null ? 0 : place.part().start();
-      fields[FIELDS * line + COUNT] = own.length;
-      keys = size + own.length > keys.length ? Arrays.copyOf(keys, 2 * (size + own.length)) : keys;
-      System.arraycopy(own, 0, keys, size, own.length);
-      size += own.length;
+      fields[FIELDS * line + COUNT] = place == null ? 0 : place.keys().length;
+      size += (int) fields[FIELDS * line + COUNT];
+    }
+    keys = size > keys.length ? new int[size + size / 2] : keys;
+    int at = 0;
+    for (Place place : places) {
       if (place != null) {
+        System.arraycopy(place.keys(), 0, keys, at, place.keys().length);
+        at += place.keys().length;
         distinct.add(place.part().tape());
       }
     }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import io.leeway.protocol.wire.MessageCodec;
 
 /**
  * A piece of a {@link Report} that does not fit one datagram. The report counts once all its pieces
@@ -33,8 +34,9 @@ public record Fragment(
   /** Leaves room for the longest id and the other fields. */
   private static final int BYTES = MAX_BYTES - Names.MAX_LENGTH - 30 - Dating.MAX_BYTES;
 
-  public Fragment {
-    if (count > MAX_COUNT || index >= count) {
+  private static final ThreadLocal<WireWriter> SCRATCH = ThreadLocal.withInitial(WireWriter::new);
+
+public Fragment { if (count > MAX_COUNT || index >= count) {
       throw new IllegalArgumentException("no report has piece " + index + " of " + count);
     }
   }
@@ -46,12 +48,10 @@ public record Fragment(
 
   /** The report itself if it fits one datagram, or else its pieces. */
   public static List<Datagram> split(Report report, long serial) {
-    // Gauges alone always fit.
-    byte[] whole =
-        report.expressions() == null ? new byte[0] : WIRE.encode(report.withDating(null));
-    if (whole.length + Dating.MAX_BYTES <= MAX_BYTES) {
+    if (fitsOneDatagram(report)) {
       return List.of(report);
     }
+    byte[] whole = WIRE.encode(report.withDating(null));
     int count = (whole.length + BYTES - 1) / BYTES;
     List<Datagram> pieces = new ArrayList<>();
     for (int index = 0; index < count; index++) {
@@ -62,6 +62,16 @@ public record Fragment(
               report.source(), report.incarnation(), serial, index, count, piece, report.dating()));
     }
     return pieces;
+  }
+
+  /** Gauges alone always fit. */
+  private static boolean fitsOneDatagram(Report report) {
+    if (report.expressions() == null) {
+      return true;
+    }
+    WireWriter fields = SCRATCH.get().clear();
+    report.withDating(null).write(fields);
+    return MessageCodec.HEADER_BYTES + fields.size() + Dating.MAX_BYTES <= MAX_BYTES;
   }
 
   @Override

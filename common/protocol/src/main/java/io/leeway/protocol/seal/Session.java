@@ -3,6 +3,7 @@ package io.leeway.protocol.seal;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /** A pair of nonces, one drawn by each end, and the packets numbered under them. */
 final class Session {
@@ -11,7 +12,14 @@ final class Session {
   private final InetSocketAddress peer;
   private final long salt;
   private long sent;
-  private @Nullable SentDatagram last;
+  
+  // The last datagram is copied into these. Kept as it is, each would outlive a young collection.
+  private byte[] lastBody = {};
+  private int lastLength;
+  private long lastWrittenAtUs;
+  private int lastResends;
+
+
   private final ReplayWindow received = new ReplayWindow(Long.SIZE);
 
   Session(long ownNonce, long peerNonce, InetSocketAddress peer, long salt) {
@@ -44,11 +52,17 @@ final class Session {
 
   /** What to send again if the peer turns out not to know this session. */
   @Nullable SentDatagram last() {
-    return last;
+    return sent == 0 ? null : new SentDatagram(Arrays.copyOf(lastBody, lastLength), lastWrittenAtUs, lastResends);
   }
 
   Packet next(SentDatagram datagram) {
-    last = datagram;
+    lastLength = datagram.body().length;
+    lastWrittenAtUs = datagram.writtenAtUs();
+    lastResends = datagram.resends();
+    if (lastLength > lastBody.length) {
+      lastBody = new byte[lastLength + lastLength / 4];
+    }
+    System.arraycopy(datagram.body(), 0, lastBody, 0, lastLength);
     return new Packet(ownNonce, peerNonce, ++sent, ByteBuffer.wrap(datagram.body()));
   }
 
