@@ -11,6 +11,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
+import java.nio.ByteOrder;
 
 /**
  * Writes the primitives of Leeway's binary formats. Integers are LEB128, zigzagged if signed;
@@ -26,6 +29,8 @@ public final class WireWriter {
   private static final int SPARE_BYTES = 128;
   private static final int LONGEST_NUMBER = 10;
   private static final byte[] NO_TEXT = {};
+  private static final VarHandle LITTLE_ENDIAN =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] bytes;
   private int size;
@@ -57,6 +62,20 @@ public final class WireWriter {
 
   public WireWriter unsigned(long value) {
     makeRoom(LONGEST_NUMBER);
+    if (value >>> 7 * Long.BYTES != 0) {
+      return unsignedByteByByte(value);
+    }
+    // Numbers' lengths are as good as random, so this spreads their bits without a branch.
+    long spread = (value & 0xFFF_FFFFL) | (value & 0xFF_FFFF_F000_0000L) << 4;
+    spread = (spread & 0x0000_3FFF_0000_3FFFL) | (spread & 0x0FFF_C000_0FFF_C000L) << 2;
+    spread = (spread & 0x007F_007F_007F_007FL) | (spread & 0x3F80_3F80_3F80_3F80L) << 1;
+    int continued = (Long.SIZE - 1 - Long.numberOfLeadingZeros(spread | 1)) >>> 3;
+    LITTLE_ENDIAN.set(bytes, size, spread | (0x8080_8080_8080_8080L & ~(-1L << 8 * continued)));
+    size += continued + 1;
+    return this;
+  }
+
+  private WireWriter unsignedByteByByte(long value) {
     byte[] into = bytes;
     int at = size;
     long rest = value;
