@@ -55,10 +55,25 @@ record Chunk(long first, List<Labels> labels, byte[] bytes, long weight) {
     private List<Labels> series = List.of();
     private long bytesOfGone;
 
-    /** Expects a few more bytes than the chunk before had, if there was one. */
-    Writer(long first, int bytesBefore) {
-      this.out = new WireWriter(bytesBefore + bytesBefore / 8);
+ /** The size of the largest earlier chunk that was made in the same memory. */
+ private int mostBytes;
+
+    Writer(long first) {
+      this(first, new WireWriter());
+    }
+
+    private Writer(long first, WireWriter out) {
       this.first = first;
+      this.out = out;
+    }
+
+    /** Begins the next chunk, in the same memory unless that has become far too large. */
+    Writer next(long number) {
+      int largest = Math.max(mostBytes, out.size());
+      boolean fits = largest <= out.size() * 3 / 2;
+      Writer next = new Writer(number, fits ? out.clear() : new WireWriter());
+      next.mostBytes = fits ? largest : 0;
+      return next;
     }
 
     long prefetch() {

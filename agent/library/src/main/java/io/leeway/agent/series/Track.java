@@ -86,11 +86,9 @@ final class Track {
     if (open != null && number % Timeline.SCRAPES_PER_CHUNK == 0) {
       open.chargeForGone(family.series());
       keep(open.toChunk());
-      open = null;
-    }
-    if (open == null) {
-      int bytesBefore = chunks.isEmpty() ? 0 : chunks.get(chunks.size() - 1).bytes().length;
-      open = new Chunk.Writer(number, bytesBefore);
+      open = open.next(number);
+    } else if (open == null) {
+      open = new Chunk.Writer(number);
     }
     open.add(family, mayBeOld);
     if (family.isWithheld()) {

@@ -29,6 +29,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A block that runs as a program, or sleeps, gives what its nodes would. */
 class ProgramTest extends StoreFixture {
@@ -45,17 +47,19 @@ class ProgramTest extends StoreFixture {
     return nowUs;
   }
 
-  @Test
-  void programsAgreeWithNodesThatAreKeptAwake() {
+  @ParameterizedTest
+ @ValueSource(ints = {0, 3, 20})
+ void programsAgreeWithNodesThatAreKeptAwake(int stepsBetweenOrders) {
     for (int seed = 0; seed < Integer.getInteger("fuzz.seeds", 500); seed++) {
       random = new Random(seed * 7_919L);
-      compare(Stream.generate(() -> expression(random.nextInt(4))).limit(3).toList(), seed);
+      compare(Stream.generate(() -> expression(random.nextInt(4))).limit(3).toList(), seed, stepsBetweenOrders);
     }
   }
 
-  @Test
-  void aSteadyScrapeAllocatesNextToNothingHoweverManyExpressionsLackTheirMetrics() {
-    List<ServerExpression> all = new ArrayList<>(List.of(sum(over(RATE, 10), "k"), sum(X)));
+  @ParameterizedTest
+  @ValueSource(ints = {10, 3_600})
+  void aSteadyScrapeAllocatesNextToNothingThoughWindowsAreFillingOrLackTheirMetrics(int seconds) {
+    List<ServerExpression> all = new ArrayList<>(List.of(sum(over(RATE, seconds), "k"), sum(X)));
     for (int i = 0; i < 1_000; i++) {
       all.add(sum(WindowCall.of(RATE, SeriesSelector.of("other" + i), Duration.ofSeconds(10))));
     }
@@ -97,19 +101,24 @@ class ProgramTest extends StoreFixture {
     assertThat(read("x") + " " + read("y")).isEqualTo("4.0 4.0");
   }
 
-  private void compare(List<ServerExpression> expressions, int seed) {
+  private void compare(List<ServerExpression> expressions, int seed, int stepsApart) {
     SeriesStore running = new SeriesStore(this, "s1", Map.of());
     SeriesStore awake = new SeriesStore(this, "s1", Map.of());
     FeedConfig config = EXPORTER.withNewCounters(oneOf(FeedConfig.NewCounters.values()));
     List<Feed> feeds = List.of(running.addFeed(config), awake.addFeed(config));
-    running.setExpressions(expressions);
-    awake.setExpressions(expressions);
+    
     List<Sheet.Line> lines = new ArrayList<>();
-    expressions.forEach(it -> lines.add(new Sheet.Line(lines.size(), 0, running.readerOf(it))));
+    
     Sheet sheet = new Sheet(lines);
     double[] totals = random.doubles(12, -300, 1_000).map(Math::rint).toArray();
     double unit = oneOf(1.0, 1.0, 0.01);
     for (int step = 0; step < 60; step++) {
+      while (lines.size() < expressions.size() && step >= lines.size() * stepsApart) {
+        running.setExpressions(expressions.subList(0, lines.size() + 1));
+        awake.setExpressions(expressions.subList(0, lines.size() + 1));
+        lines.add(new Sheet.Line(lines.size(), 0, running.readerOf(expressions.get(lines.size()))));
+        sheet = sheet.withLines(lines);
+      }
       nowUs += random.nextInt(40) == 0 ? 2_500_000 : random.nextInt(300_000, 1_200_000);
       Scrape page = next(totals, unit);
       boolean fails = random.nextInt(50) == 0;

@@ -1,0 +1,3 @@
+# Agents that are cheap from the first second
+
+The figures follow.
