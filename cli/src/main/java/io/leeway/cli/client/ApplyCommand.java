@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
         "Make the cluster's metrics and queries match a file, or load Prometheus's rule files.",
     footer = {
       "%nThe whole file is checked first, and then only what differs is written, so it is safe to run again, and after a failure.",
-      "%nFiles named *.yml, *.yaml, *.rules or *.json hold Prometheus's rules. Each rule that cannot run is listed, the rest are applied, and the exit code is then 1. Give a rule together with the recording rules that it reads.",
+      "%nFiles named *.yml, *.yaml, *.rules or *.json hold Prometheus's rules. Each rule that cannot run is listed, the rest are applied, and the exit code is then 1. Other files' rules follow the recording rules that they read.",
       "%nAny other file is TOML:",
       "%n  [metrics.egress_mbps]",
       "  unit = \"Mbit/s\"",
@@ -146,14 +146,14 @@ public final class ApplyCommand implements Callable<Integer> {
     Set<Path> read = new HashSet<>();
     List<Rule> rules = new ArrayList<>();
     for (Path file : files) {
-      rules.addAll(read.add(file.toAbsolutePath().normalize()) ? RuleFile.read(file) : List.of());
+      rules.addAll(read.add(file.toAbsolutePath().normalize()) ? RuleFile.read(file, ruleFlags) : List.of());
     }
     LeewayClient client = options.client();
     List<Query> registered = client.listQueries();
-    RulePlan plan = new RulePlan(files, rules, registered, ruleFlags);
+    RulePlan plan = new RulePlan(files, rules, registered, ruleFlags, prune);
     planQueries(plan.manifest(), registered, client);
     if (prune) {
-      List<Query> dropped = registered.stream().filter(plan::hasDropped).toList();
+      List<Query> dropped = plan.dropped();
       dropped.stream()
           .collect(Collectors.groupingBy(RulePlan::fileOf))
           .forEach(
@@ -172,7 +172,7 @@ public final class ApplyCommand implements Callable<Integer> {
     } else if (!refusals.isEmpty()) {
       options.remark(
           "%d of %d rules cannot run. Any earlier version of them stays"
-              .formatted(refusals.size(), rules.size()));
+              .formatted(refusals.size(), plan.size()));
     }
     return refusals.isEmpty();
   }
@@ -217,11 +217,11 @@ public final class ApplyCommand implements Callable<Integer> {
               String text = entry.query().toString();
               Metadata metadata = entry.metadata();
               String wanted = spell(text, metadata);
-              if (old != null && wanted.equals(spell(old))) {
+              if (old != null && text.equals(old.query()) && metadata.equals(metadataOf(old))) {
                 applied.put(id, old);
               } else {
                 steps.put(
-                    new Change("query", id, old == null ? null : spell(old), wanted),
+                    new Change("query", id, old == null ? null : spell(old.query(), metadataOf(old)), wanted),
                     () ->
                         applied.put(
                             id,
@@ -300,15 +300,16 @@ public final class ApplyCommand implements Callable<Integer> {
         .collect(Collectors.joining(System.lineSeparator()));
   }
 
-  private static String spell(Query query) {
-    return spell(query.query(), Metadata.of(query.labels(), query.annotations()));
+  private static Metadata metadataOf(Query query) {
+    return Metadata.of(query.labels(), query.annotations());
   }
 
+  /** A rule's source is left out, since it would only repeat the query. */
   private static String spell(String query, Metadata metadata) {
+    Map<String, String> annotations = new TreeMap<>(metadata.annotations());
+    annotations.remove(Metadata.RULE_SOURCE);
     String labels = metadata.labels().isEmpty() ? "" : ", labels " + metadata.labels();
-    return query
-        + labels
-        + (metadata.annotations().isEmpty() ? "" : ", annotations " + metadata.annotations());
+    return query + labels + (annotations.isEmpty() ? "" : ", annotations " + annotations);
   }
 
   private static String spell(Metric metric) {

@@ -7,12 +7,14 @@ import java.util.SortedMap;
 /**
  * One rule, as its file has it. A time that is not given is empty.
  *
+ * @param flags those with which its file is applied
  * @param labels its own and its group's
  * @param unknownKeys those of its keys that Prometheus does not have for its kind
  */
 record Rule(
     Path file,
     int line,
+    RuleFlags flags,
     String name,
     boolean isAlert,
     String expression,
@@ -22,12 +24,20 @@ record Rule(
     SortedMap<String, String> annotations,
     List<String> unknownKeys) {
 
+  /** This is the line of a rule that was read back from the cluster. */
+  static final int NO_LINE = 0;
+
   /** Something that the user should know of a rule. */
   record Remark(String file, int line, String rule, String reason) {
     @Override
     public String toString() {
-      return "%s:%d: %s: %s".formatted(file, line, rule, reason);
+      return "%s%s: %s: %s".formatted(file, line == NO_LINE ? "" : ":" + line, rule, reason);
     }
+  }
+
+  /** Returns what the cluster knows the rule's file by. */
+  String fileName() {
+    return flags.nameOf(file);
   }
 
   Remark remark(String reason) {

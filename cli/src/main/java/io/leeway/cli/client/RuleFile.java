@@ -41,13 +41,13 @@ final class RuleFile {
     return file.toString().matches("(?i).*\\.(ya?ml|rules?|json)");
   }
 
-  static List<Rule> read(Path file) throws IOException {
+  static List<Rule> read(Path file, RuleFlags flags) throws IOException {
     byte[] content = Files.readAllBytes(file);
     List<Rule> rules = new ArrayList<>();
     try {
       for (Node document : YamlNodes.documents(content, Integer.MAX_VALUE)) {
         for (Node group : groupsOf(document)) {
-          rules.addAll(rulesOf(file, group));
+          rules.addAll(rulesOf(file, flags, group));
         }
       }
     } catch (IOException e) {
@@ -65,7 +65,7 @@ final class RuleFile {
     return groups == null ? List.of() : itemsOf(groups);
   }
 
-  private static List<Rule> rulesOf(Path file, Node group) throws IOException {
+  private static List<Rule> rulesOf(Path file, RuleFlags flags, Node group) throws IOException {
     Map<String, Node> fields = fieldsOf(group);
     for (Map.Entry<String, Node> field : fields.entrySet()) {
       if (!GROUP_KEYS.contains(field.getKey())) {
@@ -76,12 +76,12 @@ final class RuleFile {
     Node listed = fields.get("rules");
     List<Rule> rules = new ArrayList<>();
     for (Node rule : listed == null ? List.<Node>of() : itemsOf(listed)) {
-      rules.add(ruleOf(file, rule, textsOf(fields.get("labels"))));
+      rules.add(ruleOf(file, flags, rule, textsOf(fields.get("labels"))));
     }
     return rules;
   }
 
-  private static Rule ruleOf(Path file, Node rule, SortedMap<String, String> labels)
+  private static Rule ruleOf(Path file, RuleFlags flags, Node rule, SortedMap<String, String> labels)
       throws IOException {
     Map<String, Node> fields = fieldsOf(rule);
     boolean isAlert = fields.containsKey("alert");
@@ -94,6 +94,7 @@ final class RuleFile {
     return new Rule(
         file,
         YamlNodes.lineOf(rule),
+        flags,
         name,
         isAlert,
         textOf(fields.get("expr")),

@@ -1,5 +1,6 @@
 package io.leeway.cli.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -12,6 +13,7 @@ import io.leeway.model.query.Metadata;
 import io.leeway.protocol.datagram.Names;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,44 +22,51 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
  * The queries that some rule files ask for. A rule's id is its name, with a number if that is
  * taken. It keeps the id when rules are edited or moved in their file, and so keeps its pages.
+ * Other files' rules that read what these files record, or once recorded, are written again too.
  */
 final class RulePlan {
-  private final RuleFlags flags;
+  private final boolean prunes;
   private final Set<String> fileNames;
+  private final Set<String> ruleNames;
   private final List<Rule> rules;
   private final RuleTranslator translator;
   private final Map<Rule, Manifest.Entry> entries = new HashMap<>();
   private final Map<Rule, String> reasons = new HashMap<>();
   private final Map<String, Rule> byId = new LinkedHashMap<>();
+  private final List<Query> dropped;
+  private final List<Rule.Remark> warnings = new ArrayList<>();
 
-  RulePlan(List<Path> files, List<Rule> rules, List<Query> registered, RuleFlags flags) {
-    this.flags = flags;
-    this.rules = rules;
+  RulePlan(List<Path> files, List<Rule> own, List<Query> registered, RuleFlags flags, boolean prunes) {
+    this.prunes = prunes;
+    this.ruleNames = own.stream().map(Rule::name).collect(toSet());
+    this.rules = new ArrayList<>(own);
     this.fileNames = files.stream().map(flags::nameOf).collect(toSet());
-    List<Query> ofOtherFiles =
-        registered.stream().filter(query -> !fileOf(query).isEmpty() && !owns(query)).toList();
     if (flags.name == null) {
-      ofOtherFiles.stream().collect(groupingBy(RulePlan::fileOf)).forEach(this::refuseIfMovedFrom);
+      registered.stream()
+          .filter(query -> !fileOf(query).isEmpty() && !owns(query))
+          .collect(groupingBy(RulePlan::fileOf))
+          .forEach(this::refuseIfMovedFrom);
     }
-    Map<String, String> recordedElsewhere = new HashMap<>();
-    ofOtherFiles.stream()
-        .filter(query -> query.labels().isEmpty())
-        .forEach(query -> recordedElsewhere.put(ruleNameOf(query), fileOf(query)));
-    this.translator = new RuleTranslator(rules, recordedElsewhere, flags);
-    Map<String, String> readElsewhere = new HashMap<>();
-    for (Query query : ofOtherFiles) {
-      for (String metric :
-          io.leeway.model.query.Query.parse(query.query()).expression().metrics()) {
-        readElsewhere.put(metric, fileOf(query));
-      }
-    }
-    rules.forEach(rule -> translate(rule, readElsewhere));
+    OtherRules others = new OtherRules(registered, (name, file) -> fileNames.contains(file) && (prunes || ruleNames.contains(name)));
+    this.translator =
+        new RuleTranslator(
+            Stream.concat(own.stream(), others.rules().keySet().stream()), others.unknownRecords());
+    own.forEach(this::translate);
+    warnings.addAll(translator.warnings());
     assignIds(registered);
+    this.dropped =
+        registered.stream().filter(query -> owns(query) && !byId.containsKey(query.id())).toList();
+    Set<String> recorded =
+        own.stream().filter(rule -> !rule.isAlert()).map(Rule::name).collect(toSet());
+    refuseIfReadersCannotFollow(others, recorded, registered);
+    others.rules().forEach((rule, query) -> follow(rule, query, recorded));
   }
 
   /** Returns the name of the rule file that put a query, or the empty text. */
@@ -65,19 +74,48 @@ final class RulePlan {
     return query.annotations().getOrDefault(Metadata.RULE_FILE, "");
   }
 
+  static String ruleNameOf(Query query) {
+    return query.labels().getOrDefault("alertname", query.id().replaceFirst("-\\d+$", ""));
+  }
+
+  /** Returns whether a rule's query is of a recording rule, and not of an alert. */
+  static boolean isRecord(Query query) {
+    return query.labels().isEmpty();
+  }
+
+  static List<String> metricsOf(Query query) {
+    return io.leeway.model.query.Query.parse(query.query()).expression().metrics();
+  }
+
+  /** Returns the queries to put. A replaced recording rule that stays is marked, and not read. */
   Manifest manifest() {
     SortedMap<String, Manifest.Entry> queries = new TreeMap<>();
     byId.forEach((id, rule) -> queries.compute(id, (same, none) -> entries.get(rule)));
+    for (Query query : dropped) {
+      if (!prunes && isRecord(query) && ruleNames.contains(ruleNameOf(query))) {
+        Metadata metadata = Metadata.of(query.labels(), query.annotations());
+        queries.put(
+            query.id(),
+            new Manifest.Entry(
+                io.leeway.model.query.Query.parse(query.query()),
+                RuleTranslator.withSource(metadata, RuleSource.DROPPED)));
+      }
+    }
     return new Manifest(List.of(), queries);
   }
 
-  /** Returns whether these files put a query, and no longer have its rule in any state. */
-  boolean hasDropped(Query query) {
-    return owns(query) && !byId.containsKey(query.id());
+  /** Returns the queries that these files put, and whose rules they no longer have in any state. */
+  List<Query> dropped() {
+    return dropped;
+  }
+
+  /** Returns how many rules are written, with those of other files that follow. */
+  int size() {
+    return rules.size();
   }
 
   int rulesIn(String fileName) {
-    return (int) rules.stream().filter(rule -> flags.nameOf(rule.file()).equals(fileName)).count();
+    return (int) rules.stream().filter(rule -> rule.fileName().equals(fileName)).count();
   }
 
   /** Returns true, and notes it, if a step failed because the cluster refuses one rule. */
@@ -99,7 +137,7 @@ final class RulePlan {
   }
 
   List<Rule.Remark> warnings() {
-    return translator.warnings();
+    return warnings;
   }
 
   private boolean owns(Query query) {
@@ -122,16 +160,50 @@ final class RulePlan {
     }
   }
 
-  private void translate(Rule rule, Map<String, String> readElsewhere) {
+  private void refuseIfReadersCannotFollow(
+      OtherRules others, Set<String> recorded, List<Query> registered) {
+    Set<String> files = new TreeSet<>();
+    if (!recorded.isEmpty()) {
+      files.addAll(others.filesThatMayHold(recorded));
+    }
+    for (Query old : registered) {
+      Manifest.Entry next = entries.get(byId.get(old.id()));
+      boolean changes =
+          next == null ? dropped.contains(old) && (prunes || recorded.contains(ruleNameOf(old))) : !next.query().toString().equals(old.query());
+      if (changes && isRecord(old)) {
+        files.addAll(others.filesThatMayHold(metricsOf(old)));
+      }
+    }
+    if (!files.isEmpty()) {
+      throw new CommandFailure(
+          Exit.CONFLICT,
+          "rules of %s may read what is recorded here, and the cluster lacks their source. Nothing was changed; apply the files together, with --prune if they have dropped those rules"
+              .formatted(String.join(", ", files)));
+    }
+  }
+
+  /** Writes another file's rule again, if it reads what these files record or once recorded. */
+  private void follow(Rule rule, Query query, Set<String> recorded) {
+    Set<String> readBefore = new TreeSet<>();
+    requireNonNull(RuleSource.of(query))
+        .reads()
+        .forEach((file, names) -> readBefore.addAll(fileNames.contains(file) ? names : Set.of()));
+    if (readBefore.isEmpty() && Collections.disjoint(recorded, translator.namesReadBy(rule))) {
+      return;
+    }
+    rules.add(rule);
+    byId.put(query.id(), rule);
+    translate(rule);
+    readBefore.retainAll(translator.namesReadBy(rule));
+    readBefore.stream()
+        .filter(name -> !translator.records(name))
+        .forEach(name -> warnings.add(rule.remark(name + " is no longer recorded")));
+  }
+
+  private void translate(Rule rule) {
     try {
       Names.checkText("rule's name", rule.name());
-      if (!rule.isAlert() && readElsewhere.containsKey(rule.name())) {
-        // A recorded name has no series, so the other file's alert would stay clear for ever.
-        throw new IllegalArgumentException(
-            "%s is read by %s; apply both files together"
-                .formatted(rule.name(), readElsewhere.get(rule.name())));
-      }
-      entries.put(rule, translator.translate(rule, flags.nameOf(rule.file())));
+      entries.put(rule, translator.translate(rule));
     } catch (IllegalArgumentException e) {
       reasons.put(rule, String.valueOf(e.getMessage()));
     }
@@ -149,7 +221,7 @@ final class RulePlan {
         List.<BiPredicate<Rule, Query>>of(
             sameLabels.and(sameText), sameLabels, sameText, (rule, query) -> true)) {
       for (Rule rule : List.copyOf(rest)) {
-        namesakes.getOrDefault(List.of(flags.nameOf(rule.file()), rule.name()), List.of()).stream()
+        namesakes.getOrDefault(List.of(rule.fileName(), rule.name()), List.of()).stream()
             .filter(query -> !byId.containsKey(query.id()) && fits.test(rule, query))
             .findFirst()
             .ifPresent(
@@ -174,9 +246,5 @@ final class RulePlan {
       Manifest.Entry entry = entries.get(rule);
       return entry != null && test.test(entry, query);
     };
-  }
-
-  private static String ruleNameOf(Query query) {
-    return query.labels().getOrDefault("alertname", query.id().replaceFirst("-\\d+$", ""));
   }
 }

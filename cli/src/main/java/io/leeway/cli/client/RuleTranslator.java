@@ -1,5 +1,9 @@
 package io.leeway.cli.client;
 
+import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Metadata;
@@ -14,8 +18,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Makes the query that means what a rule does in Prometheus. */
 final class RuleTranslator {
@@ -25,16 +34,29 @@ final class RuleTranslator {
 
   private final RecordedRules recorded = new RecordedRules();
   private final Map<String, String> recordedElsewhere;
-  private final RuleFlags flags;
+  private final Map<String, List<Rule>> recordsByName;
   private final List<Rule.Remark> warnings = new ArrayList<>();
 
-  /** Takes all the rules that are applied together, and the files of the other recorded names. */
-  RuleTranslator(List<Rule> rules, Map<String, String> recordedElsewhere, RuleFlags flags) {
+  /** Takes all the rules that are known, and the files of the other recorded names. */
+  RuleTranslator(Stream<Rule> rules, Map<String, String> recordedElsewhere) {
     this.recordedElsewhere = recordedElsewhere;
-    this.flags = flags;
-    rules.stream()
-        .filter(rule -> !rule.isAlert())
-        .forEach(rule -> recorded.add(rule.name(), rule.expression(), rule.labels()));
+    // The order makes a reader's text the same, whichever files are applied together.
+    this.recordsByName =
+        rules
+            .filter(rule -> !rule.isAlert())
+            .sorted(comparing(rule -> rule.labels() + canonical(rule.expression())))
+            .collect(groupingBy(Rule::name));
+    recordsByName.forEach(
+        (name, some) -> some.forEach(rule -> recorded.add(name, rule.expression(), rule.labels())));
+  }
+
+  /** Returns the names that a rule reads, by itself or through recording rules. */
+  Set<String> namesReadBy(Rule rule) {
+    return recorded.namesReadBy(rule.expression());
+  }
+
+  boolean records(String name) {
+    return recordsByName.containsKey(name);
   }
 
   List<Rule.Remark> warnings() {
@@ -42,16 +64,25 @@ final class RuleTranslator {
   }
 
   /** Throws {@link IllegalArgumentException}, which says why the rule cannot run. */
-  Manifest.Entry translate(Rule rule, String fileName) {
+  Manifest.Entry translate(Rule rule) {
     if (!rule.unknownKeys().isEmpty()) {
       throw new IllegalArgumentException(
           "such a rule has no key \"%s\"".formatted(rule.unknownKeys().get(0)));
     } else if (rule.expression().isBlank()) {
       throw new IllegalArgumentException("give its expr");
     }
+    for (String name : namesReadBy(rule)) {
+      if (recordedElsewhere.containsKey(name)) {
+        // A recorded name has no series, so a rule that still read one could never fire.
+        throw new IllegalArgumentException(
+            "%s is recorded by %s; apply both files together"
+                .formatted(name, recordedElsewhere.get(name)));
+      }
+    }
     try {
       return new Manifest.Entry(
-          rule.isAlert() ? alertOf(rule) : recordOf(rule), metadataOf(rule, fileName));
+          rule.isAlert() ? alertOf(rule) : recordOf(rule),
+          withSource(metadataOf(rule), sourceOf(rule).toJson()));
     } catch (QuerySyntaxException e) {
       // The column is of a text that the user has not seen.
       throw new IllegalArgumentException(e.problem(), e);
@@ -59,7 +90,8 @@ final class RuleTranslator {
   }
 
   private Query alertOf(Rule rule) {
-    Syntax syntax = checked(recorded.writtenOut(rule.expression(), Collections.emptySortedMap()));
+    RuleFlags flags = rule.flags();
+ Syntax syntax = recorded.writtenOut(rule.expression(), Collections.emptySortedMap());
     boolean countsSilence = Liveness.saysTargetIsDown(syntax);
     Query query =
         Query.parse(
@@ -93,7 +125,8 @@ final class RuleTranslator {
   }
 
   private Query recordOf(Rule rule) {
-    Syntax syntax = checked(recorded.writtenOut(rule.expression(), rule.labels()));
+    RuleFlags flags = rule.flags();
+ Syntax syntax = recorded.writtenOut(rule.expression(), rule.labels());
     String clauses =
         " within %s tolerate %s allow partial windows"
             .formatted(flags.bound == null ? BOUND_OF_RECORDS : flags.bound, flags.tolerance);
@@ -102,19 +135,43 @@ final class RuleTranslator {
     return query.alert() == null ? query : Query.parse("(" + syntax + ") * 1" + clauses);
   }
 
-  /** A recorded name has no series, so a rule that still read one could never fire. */
-  private Syntax checked(Syntax syntax) {
-    for (Syntax part : syntax.parts().toList()) {
-      if (part instanceof Syntax.Series series && recordedElsewhere.containsKey(series.metric())) {
-        throw new IllegalArgumentException(
-            "%s is recorded by %s; apply both files together"
-                .formatted(series.metric(), recordedElsewhere.get(series.metric())));
+  private RuleSource sourceOf(Rule rule) {
+    SortedMap<String, SortedSet<String>> reads = new TreeMap<>();
+    for (String name : namesReadBy(rule)) {
+      for (Rule record : recordsByName.getOrDefault(name, List.of())) {
+        reads.computeIfAbsent(record.fileName(), first -> new TreeSet<>()).add(name);
       }
     }
-    return syntax;
+    return new RuleSource(
+        canonical(rule.expression()),
+        rule.isAlert() ? Collections.emptySortedMap() : rule.labels(),
+        rule.forTime(),
+        rule.keepTime(),
+        requireNonNullElse(rule.flags().bound, ""),
+        rule.flags().tolerance,
+        reads);
   }
 
-  private Metadata metadataOf(Rule rule, String fileName) {
+  /** A rule with no room for its source still runs, and is applied together with what it reads. */
+  static Metadata withSource(Metadata metadata, String source) {
+    Map<String, String> annotations = new TreeMap<>(metadata.annotations());
+    annotations.put(Metadata.RULE_SOURCE, source);
+    try {
+      return Metadata.of(metadata.labels(), annotations);
+    } catch (IllegalArgumentException tooLong) {
+      return metadata;
+    }
+  }
+
+  private static String canonical(String expression) {
+    try {
+      return Syntax.parse(expression).toString();
+    } catch (QuerySyntaxException refusedWithItsRule) {
+      return expression;
+    }
+  }
+
+  private Metadata metadataOf(Rule rule) {
     Map<String, String> labels = new TreeMap<>();
     Map<String, String> annotations = new TreeMap<>(rule.annotations());
     if (rule.isAlert()) {
@@ -133,7 +190,7 @@ final class RuleTranslator {
       labels.put("alertname", rule.name());
       annotations.forEach((name, text) -> checkTemplate(rule, name, text));
     }
-    annotations.put(Metadata.RULE_FILE, fileName);
+    annotations.put(Metadata.RULE_FILE, rule.fileName());
     return Metadata.of(labels, annotations);
   }
 

@@ -79,28 +79,118 @@ class ApplyRulesTest {
   }
 
   @Test
-  void aRecordedComparisonPagesNobodyAndIsReadOnlyTogetherWithItsFile() throws IOException {
+  void aRecordedComparisonPagesNobodyAndIsReadByALaterFile() throws IOException {
     String records = file("a.yml", "{record: busy, expr: load > 5}");
     String alerts = file("b.yml", "{alert: Busy, expr: count(busy) > 3, for: 0m}");
     apply(records);
     assertThat(textOf("busy")).startsWith("(load > 5) * 1 within 1%");
 
-    assertThat(apply(alerts).err()).contains("b.yml:4: Busy: busy is recorded by " + records);
-    assertThat(apply(alerts, records).exit()).isZero();
+    assertThat(apply(alerts).exit()).isZero();
     assertThat(textOf("Busy")).startsWith("count(load > 5) > 3 within");
+    assertThat(apply(alerts, records).out()).isEqualTo("Nothing to change.\n");
   }
 
   @Test
-  void aRecordingRuleIsRefusedWhileAnotherFilesAlertReadsItsName() throws IOException {
+  void aNewRecordingRuleIsWrittenIntoAnotherFilesAlertThatReadsItsName() throws IOException {
     String alerts = file("a.yml", "{alert: Busy, expr: count(busy) > 3}");
     String records = file("b.yml", "{record: busy, expr: load > 5}");
     apply(alerts);
 
-    Run alone = apply(records);
-    assertThat(alone.exit()).isEqualTo(1);
-    assertThat(alone.err()).contains("busy is read by " + alerts + "; apply both files together");
-    assertThat(apply(alerts, records).exit()).isZero();
+    assertThat(apply(records).exit()).isZero();
     assertThat(textOf("Busy")).startsWith("count(load > 5) > 3 within");
+    assertThat(apply(alerts, records).out()).isEqualTo("Nothing to change.\n");
+  }
+
+  @Test
+  void readersInOtherFilesFollowARecordingRuleThatIsEditedAlone() throws IOException {
+    String records = file("a.yml", "{record: busy, expr: load > 5, labels: {team: web}}");
+    String middle = file("b.yml", "{record: Hot, expr: 'count(busy{team=\"web\"})'}");
+    String alerts = file("c.yml", "{alert: Busy, expr: Hot > 3, for: 1m, labels: {to: ops}}", DOWN);
+    apply(records, middle, alerts, "--tolerate", "7");
+
+    file("a.yml", "{record: busy, expr: load > 9, labels: {team: web}}");
+    Run alone = apply(records);
+
+    assertThat(alone.exit()).isZero();
+    assertThat(alone.out()).doesNotContain("Down");
+    assertThat(textOf("Hot")).contains("load > 9");
+    assertThat(textOf("Busy")).contains("load > 9", "> 3 for 60s", "tolerate 7 missing");
+    assertThat(apply(records).out()).isEqualTo("Nothing to change.\n");
+    assertThat(apply(alerts, "--tolerate", "7").out()).isEqualTo("Nothing to change.\n");
+  }
+
+  @Test
+  void aReaderThatCannotFollowIsListedEachTime() throws IOException {
+    String alerts = file("b.yml", "{alert: Busy, expr: 'max_over_time(busy[1m]) > 3'}");
+    apply(file("a.yml", "{record: busy, expr: load}"), alerts);
+
+    for (int time = 0; time < 2; time++) {
+      Run alone = apply(file("a.yml", "{record: busy, expr: sum(load)}"));
+      assertThat(alone.exit()).isEqualTo(1);
+      assertThat(alone.err()).contains(alerts + ": Busy: in the recording rule busy");
+    }
+  }
+
+  @Test
+  void oneFileOfANamedSetCanBeAppliedAlone() throws IOException {
+    String alerts = file("b.yml", "{alert: Busy, expr: count(busy) > 3}");
+    apply(file("a.yml", "{record: busy, expr: load > 5}"), alerts, "--name", "team");
+
+    apply(file("a.yml", "{record: busy, expr: load > 9}"), "--name", "team");
+
+    assertThat(textOf("Busy")).startsWith("count(load > 9) > 3");
+    assertThat(apply(alerts, "--name", "team").out()).isEqualTo("Nothing to change.\n");
+  }
+
+  @Test
+  void aNameMeansOnlyWhatItsFileNowRecords() throws IOException {
+    String alerts = file("b.yml", "{alert: Busy, expr: count(Hot) > 3}");
+    apply(file("a.yml", "{record: Hot, expr: t > 5}", "{record: Hot, expr: u > 5}"), alerts);
+
+    apply(file("a.yml", "{record: Hot, expr: t > 5}"));
+
+    assertThat(textOf("Busy")).startsWith("count(t > 5) > 3");
+    assertThat(apply(alerts).out()).isEqualTo("Nothing to change.\n");
+  }
+
+  @Test
+  void aPrunedRecordingRuleIsNoLongerRead() throws IOException {
+    String alerts = file("b.yml", "{alert: Busy, expr: count(busy) > 3}");
+    apply(file("a.yml", "{record: busy, expr: load > 5}", DOWN), alerts);
+
+    assertThat(apply(file("a.yml", DOWN), "--prune").err()).contains("Busy: busy is no longer recorded");
+
+    assertThat(textOf("Busy")).startsWith("count(busy) > 3");
+    assertThat(apply(alerts).out()).isEqualTo("Nothing to change.\n");
+  }
+
+  @Test
+  void aRecordingRuleThatTheClusterRefusedIsReadOnlyTogetherWithItsFile() throws IOException {
+    coordinator.reply(
+        "PUT /v1/queries/busy", 400, "{\"error\":{\"code\":\"invalid\",\"message\":\"no room\"}}");
+    String records = file("a.yml", "{record: busy, expr: load > 5}");
+    String alerts = file("b.yml", "{alert: Busy, expr: count(busy) > 3}");
+    apply(records, alerts);
+
+    assertThat(apply(alerts).err()).contains("b.yml:4: Busy: busy is recorded by " + records);
+    assertThat(textOf("Busy")).startsWith("count(load > 5) > 3 within");
+  }
+
+  @Test
+  void filesWhoseSourcesWereNotKeptAreAppliedOnlyTogether() throws IOException {
+    String records = file("a.yml", "{record: busy, expr: load > 5}");
+    String alerts = file("b.yml", "{alert: Busy, expr: count(busy) > 3}");
+    apply(records, alerts, file("c.yml", DOWN));
+    registered.values().forEach(query -> query.withObject("/annotations").remove("leeway_rule"));
+    assertThat(apply(alerts).err()).contains("b.yml:4: Busy: busy is recorded by " + records);
+
+    Run alone = apply(file("a.yml", "{record: busy, expr: load > 9}"));
+
+    assertThat(alone.exit()).isNotZero();
+    assertThat(alone.err()).contains(alerts, "together").doesNotContain("c.yml");
+    assertThat(textOf("busy")).contains("load > 5");
+    assertThat(apply(records, alerts).exit()).isZero();
+    assertThat(textOf("Busy")).contains("load > 9");
   }
 
   @Test

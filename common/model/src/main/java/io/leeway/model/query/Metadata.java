@@ -4,6 +4,7 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -18,6 +19,9 @@ import java.util.stream.Stream;
 public record Metadata(SortedMap<String, String> labels, SortedMap<String, String> annotations) {
   /** This annotation names the file of Prometheus's rules that put a query. It is not sent. */
   public static final String RULE_FILE = "leeway_rule_file";
+
+  /** This annotation holds such a rule as its file has it. It is not sent. */
+  public static final String RULE_SOURCE = "leeway_rule";
 
   private static final Pattern NAME = Pattern.compile("[a-zA-Z_][a-zA-Z0-9_]*");
   private static final int MAX_ENTRIES = 24;
@@ -44,6 +48,13 @@ public record Metadata(SortedMap<String, String> labels, SortedMap<String, Strin
   /** Returns whether the query is a rule, whose pages are labelled as Prometheus would. */
   public boolean isOfRuleFile() {
     return annotations.containsKey(RULE_FILE);
+  }
+
+  /** Returns the annotations but for those that only keep track of a rule. */
+  public SortedMap<String, String> annotationsToSend() {
+    SortedMap<String, String> sent = new TreeMap<>(annotations);
+    sent.keySet().removeAll(Set.of(RULE_FILE, RULE_SOURCE));
+    return sent;
   }
 
   public int characters() {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,27 @@ public final class RecordedRules {
    */
   public Syntax writtenOut(String expression, SortedMap<String, String> labels) {
     return withLabels(Syntax.parse(expression).rewritten(this::writtenOut), labels);
+  }
+
+  /** Returns the names that an expression reads, by itself or through recording rules. */
+  public Set<String> namesReadBy(String expression) {
+    Set<String> names = new TreeSet<>();
+    addNamesReadBy(expression, names);
+    return names;
+  }
+
+  private void addNamesReadBy(String expression, Set<String> names) {
+    try {
+      for (Syntax part : Syntax.parse(expression).parts().toList()) {
+        if (part instanceof Series reader && names.add(reader.metric())) {
+          byName
+              .getOrDefault(reader.metric(), List.of())
+              .forEach(rule -> addNamesReadBy(rule.expression(), names));
+        }
+      }
+    } catch (QuerySyntaxException ignored) {
+      // Such an expression reads nothing, and is refused when it is written out.
+    }
   }
 
   private Syntax writtenOut(Syntax part) {
@@ -106,7 +128,6 @@ public final class RecordedRules {
 
   /** Returns those of an expression's series that pass a test, or null if none can. */
   private static @Nullable Syntax tested(Syntax syntax, Matcher test) {
-
     if (Shapes.isScalar(syntax) || syntax instanceof Syntax.Text) {
       return syntax;
     } else if (syntax instanceof Apply call && mayMake(call, test.label())) {

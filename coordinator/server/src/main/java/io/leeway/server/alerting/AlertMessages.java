@@ -81,8 +81,7 @@ final class AlertMessages {
           "summary",
           "Some groups of %s have fired, and have no pages of their own".formatted(query));
     }
-    Map<String, String> templates = new TreeMap<>(metadata.annotations());
-    templates.remove(Metadata.RULE_FILE);
+    Map<String, String> templates = metadata.annotationsToSend();
     return expand(templates, metadata.isOfRuleFile() ? seriesOf(metadata, page) : labels, facts);
   }
 

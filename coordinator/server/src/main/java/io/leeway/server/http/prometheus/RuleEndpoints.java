@@ -104,7 +104,7 @@ record RuleEndpoints(PrometheusRoutes routes, AlertOnsets onsets) {
     rule.put("query", standing.query().toString());
     rule.put("duration", requireNonNull(standing.query().alert()).forUs() / 1e6);
     rule.put("labels", standing.metadata().labels());
-    rule.put("annotations", standing.metadata().annotations());
+    rule.put("annotations", standing.metadata().annotationsToSend());
     rule.put("state", spell(state));
     rule.put("alerts", alertsOf(active));
     rule.put("health", state == AlertState.UNKNOWN ? "err" : "ok");
