@@ -23,7 +23,19 @@ Ids by position in the file would have restarted pages whenever a namesake was i
 ## Recording rules
 
 Leeway stores no series, so a recorded name is replaced by its expression. PromQL cannot test the labels of an expression, so the reader's tests move inwards, to the metrics that give each label.
-That is wrong through a `topk`, through `or on (...)`, and where a function makes the label, and those are refused. So is a name that another file records: with no series meaning clear, its reader would never have fired.
+That is wrong through a `topk`, through `or on (...)`, and where a function makes the label, and those are refused.
+
+A name that another file records was refused too, at first. That missed a case (1512): once its expression was written out, nothing showed that a query had read the name. So a recording file that was edited and applied alone left the old expression in force.
+
+| option | outcome |
+| --- | --- |
+| Note the names that each rule read, and refuse the edit. | It is safe, but a team could not change its file without the files of all its readers. |
+| Find the old expression in the readers' texts. | Tests of labels have moved into it, and a reader may have typed the same text itself. |
+| Let the catalog hold recorded names. | It needs a new stored format, and a query would no longer be compiled once. |
+| **Keep each rule's source in an annotation, and have `apply` write the readers again.** | Files can be applied in any order. It costs about 40 characters and the expression, for each rule. |
+
+The refusal remains for a rule with no source: one that has no room for it, or was put before sources were kept.
+The first version looked only at other files' rules. One file of a set with a `--name` had the same fault, so now every rule that stays in the cluster counts.
 
 ## The server's labels are in the row
 
