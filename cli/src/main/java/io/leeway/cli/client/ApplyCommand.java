@@ -146,7 +146,8 @@ public final class ApplyCommand implements Callable<Integer> {
     Set<Path> read = new HashSet<>();
     List<Rule> rules = new ArrayList<>();
     for (Path file : files) {
-      rules.addAll(read.add(file.toAbsolutePath().normalize()) ? RuleFile.read(file, ruleFlags) : List.of());
+      rules.addAll(
+          read.add(file.toAbsolutePath().normalize()) ? RuleFile.read(file, ruleFlags) : List.of());
     }
     LeewayClient client = options.client();
     List<Query> registered = client.listQueries();
@@ -221,7 +222,11 @@ public final class ApplyCommand implements Callable<Integer> {
                 applied.put(id, old);
               } else {
                 steps.put(
-                    new Change("query", id, old == null ? null : spell(old.query(), metadataOf(old)), wanted),
+                    new Change(
+                        "query",
+                        id,
+                        old == null ? null : spell(old.query(), metadataOf(old)),
+                        wanted),
                     () ->
                         applied.put(
                             id,

@@ -31,7 +31,9 @@ final class OtherRules {
       String file = RulePlan.fileOf(query);
       RuleSource source = RuleSource.of(query);
       if (source != null) {
-        source.reads().forEach((by, names) -> names.forEach(it -> recorded.add(new Recorded(it, by))));
+        source
+            .reads()
+            .forEach((by, names) -> names.forEach(it -> recorded.add(new Recorded(it, by))));
       }
       if (file.isEmpty() || isReplaced.test(RulePlan.ruleNameOf(query), file) || isDropped(query)) {
         continue;
@@ -41,7 +43,9 @@ final class OtherRules {
         withoutSource.add(query);
       }
     }
-    withSource.keySet().forEach(rule -> recorded.remove(new Recorded(rule.name(), rule.fileName())));
+    withSource
+        .keySet()
+        .forEach(rule -> recorded.remove(new Recorded(rule.name(), rule.fileName())));
     recorded.stream()
         .filter(record -> !isReplaced.test(record.name(), record.file()))
         .forEach(record -> unknownRecords.put(record.name(), record.file()));

@@ -81,8 +81,8 @@ final class RuleFile {
     return rules;
   }
 
-  private static Rule ruleOf(Path file, RuleFlags flags, Node rule, SortedMap<String, String> labels)
-      throws IOException {
+  private static Rule ruleOf(
+      Path file, RuleFlags flags, Node rule, SortedMap<String, String> labels) throws IOException {
     Map<String, Node> fields = fieldsOf(rule);
     boolean isAlert = fields.containsKey("alert");
     String name = textOf(fields.get(isAlert ? "alert" : "record"));

@@ -43,7 +43,8 @@ final class RulePlan {
   private final List<Query> dropped;
   private final List<Rule.Remark> warnings = new ArrayList<>();
 
-  RulePlan(List<Path> files, List<Rule> own, List<Query> registered, RuleFlags flags, boolean prunes) {
+  RulePlan(
+      List<Path> files, List<Rule> own, List<Query> registered, RuleFlags flags, boolean prunes) {
     this.prunes = prunes;
     this.ruleNames = own.stream().map(Rule::name).collect(toSet());
     this.rules = new ArrayList<>(own);
@@ -54,7 +55,10 @@ final class RulePlan {
           .collect(groupingBy(RulePlan::fileOf))
           .forEach(this::refuseIfMovedFrom);
     }
-    OtherRules others = new OtherRules(registered, (name, file) -> fileNames.contains(file) && (prunes || ruleNames.contains(name)));
+    OtherRules others =
+        new OtherRules(
+            registered,
+            (name, file) -> fileNames.contains(file) && (prunes || ruleNames.contains(name)));
     this.translator =
         new RuleTranslator(
             Stream.concat(own.stream(), others.rules().keySet().stream()), others.unknownRecords());
@@ -169,7 +173,9 @@ final class RulePlan {
     for (Query old : registered) {
       Manifest.Entry next = entries.get(byId.get(old.id()));
       boolean changes =
-          next == null ? dropped.contains(old) && (prunes || recorded.contains(ruleNameOf(old))) : !next.query().toString().equals(old.query());
+          next == null
+              ? dropped.contains(old) && (prunes || recorded.contains(ruleNameOf(old)))
+              : !next.query().toString().equals(old.query());
       if (changes && isRecord(old)) {
         files.addAll(others.filesThatMayHold(metricsOf(old)));
       }

@@ -91,7 +91,7 @@ final class RuleTranslator {
 
   private Query alertOf(Rule rule) {
     RuleFlags flags = rule.flags();
- Syntax syntax = recorded.writtenOut(rule.expression(), Collections.emptySortedMap());
+    Syntax syntax = recorded.writtenOut(rule.expression(), Collections.emptySortedMap());
     boolean countsSilence = Liveness.saysTargetIsDown(syntax);
     Query query =
         Query.parse(
@@ -126,7 +126,7 @@ final class RuleTranslator {
 
   private Query recordOf(Rule rule) {
     RuleFlags flags = rule.flags();
- Syntax syntax = recorded.writtenOut(rule.expression(), rule.labels());
+    Syntax syntax = recorded.writtenOut(rule.expression(), rule.labels());
     String clauses =
         " within %s tolerate %s allow partial windows"
             .formatted(flags.bound == null ? BOUND_OF_RECORDS : flags.bound, flags.tolerance);

@@ -158,7 +158,8 @@ class ApplyRulesTest {
     String alerts = file("b.yml", "{alert: Busy, expr: count(busy) > 3}");
     apply(file("a.yml", "{record: busy, expr: load > 5}", DOWN), alerts);
 
-    assertThat(apply(file("a.yml", DOWN), "--prune").err()).contains("Busy: busy is no longer recorded");
+    assertThat(apply(file("a.yml", DOWN), "--prune").err())
+        .contains("Busy: busy is no longer recorded");
 
     assertThat(textOf("Busy")).startsWith("count(busy) > 3");
     assertThat(apply(alerts).out()).isEqualTo("Nothing to change.\n");
