@@ -373,7 +373,7 @@
         </plugins>
       </build>
     </profile>
-    <!-- Microbenchmarks, which are no part of the usual build: see docs/agent.md. -->
+    <!-- Microbenchmarks, which are no part of the usual build: see CONTRIBUTING.md. -->
     <profile>
       <id>jmh</id>
       <modules>

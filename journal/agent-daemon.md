@@ -52,3 +52,31 @@ daemon does not keep under 1%.
   2 microseconds, and with nothing else changed it passed 30,000 histories.
 - Three writers on two cores starved the reader of a gauge's history, which gave up its time slice at every failed
   attempt: the race test took 33 s. Trying 500 times before each yield brought the same test to under 2 s.
+
+## What it cost with gauges alone
+
+The figures below are for gauges alone, from before StatsD kept every name. They are peak resident memory, and CPU over 3 minutes after 90 s of warming up, with the default interval and a real cluster.
+There were two runs, on a virtual machine with 32 Xeon cores and OpenJDK 17. Other work kept it overloaded, more so in
+the second run (load averages of about 65 and 90), so the difference in CPU cannot be put down to the keys.
+They are of an early version, `441e216`. Only the first row was measured again at `1d24298`, once and without keys: 65 MB and 0.17%.
+
+| inputs | without keys | with keys and TLS |
+| --- | --- | --- |
+| host | 64 MB, 0.13% of a core | 70 MB, 0.26% |
+| and nginx, at 1,000 requests a second | 66 MB, 0.28% | 71 MB, 0.46% |
+| and a Prometheus page of 1,000 series, and 1,000 StatsD lines a second in 100 datagrams | 70 MB, 0.99% | 72 MB, 1.87% |
+| and a relay, serving only this agent | 78 MB, 1.17% | 94 MB, 2.28% |
+
+So the aim of 100 MB is met throughout, and that of 1% of a core is met for the host and nginx but not with this much
+StatsD, which was over half of the third row when measured by thread. A relay that serves a whole zone will need more
+of both. The memory depends on the JVM options that `leeway` gives an agent: the third row takes over 240 MB without
+them. `LEEWAY_JAVA_OPTS` overrides them.
+
+The library's `set` was timed with the microbenchmarks in `testing/jmh`.
+
+| JMH at `1d24298`, on the same machine while it was busy | time | allocated |
+| --- | --- | --- |
+| reading the clock, for comparison | 24 ns | 0 |
+| `set` | 51 ns | 0 |
+| `set` on one gauge from four threads (most calls are dropped) | 25 ns | 0 |
+| `set` when every call is a spike | 111 ns | 2 bytes, on the agent's thread |

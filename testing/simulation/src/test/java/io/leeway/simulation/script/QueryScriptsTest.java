@@ -13,7 +13,7 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
-/** Runs each script in src/test/resources/queries. docs/queries.md describes their language. */
+/** Runs each script in src/test/resources/queries. README.md describes their language. */
 class QueryScriptsTest {
   @TestFactory
   List<DynamicTest> scripts() throws IOException, URISyntaxException {
