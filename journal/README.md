@@ -11,7 +11,9 @@ promise. Other words are in the [glossary](../docs/glossary.md). Older entries s
 Entries that [cells](cells.md) supersedes describe the code at `4751128b`, and their commands need it checked out. They speak of *ticks*, the integers in which
 gauges were held, and of *pools*, a sum's members in one zone. [../docs/internals/allocation.md](../docs/internals/allocation.md) says how width is allocated today.
 
-An entry with no command was decided by argument, or measured with a temporary patch or script that was not kept.
+An entry with no command was decided by argument, or measured with a temporary patch or script that was not kept. A command that names
+`../shared` needs the reference workloads and the referee, which are kept beside the checkout. A review or a test is called *independent* if
+it was made apart from the work on the code that it checks.
 
 ## Begin here
 
@@ -222,7 +224,7 @@ These explain today's design.
 | [one-version](one-version.md) | Coordinators and relays speak one version, and one converter opens old catalogs and backups. |
 | [what-a-release-contains](what-a-release-contains.md) | Testing commands are an extension, which a release leaves out. |
 | [packages-and-reloading](packages-and-reloading.md) | Two Debian packages share one command, and a changed config replaces the service inside its process. |
-| [newcomer-read](newcomer-read.md) | Twice a newcomer followed three questions from the README into the code, and what misled was mended. |
+| [newcomer-read](newcomer-read.md) | Twice a fresh review followed three questions from the README into the code, and what misled was mended. |
 | [reviewing-cells](reviewing-cells.md) | A second reading of the cell pipeline found six faults, and a zone's digests now have a budget of work. |
 | [ci-side-by-side](ci-side-by-side.md) | CI builds once, and runs shards of the tests and the real programs side by side, in namespaces. |
 

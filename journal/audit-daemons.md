@@ -32,7 +32,7 @@ These were made by argument, and the other options were not tried.
 
 ## Changes to fault tests
 
-Each followed a failure, and was reviewed by someone else.
+Each followed a failure, and was reviewed independently.
 
 1. `tolerant_alerts_are_decided` demanded `clear` while the servers that had made the alert fire were cut off (seed 52), which is now forbidden. It excuses only an `unknown` while
    such a witness is missing: 8 of 306 answers. The new `no_witness_is_overlooked` demands the opposite there. Its first draft also failed a true `clear` over all the members.

@@ -5,7 +5,7 @@ This is history, newest first. Each section says what was known when it was writ
 
 ## The check before the last, 3b554832 to a11d1720
 
-Someone who wrote none of Leeway ran these, each on four cores of a machine that ran other tests, in one region. Fixes were still landing, so the runs are of several commits, and **none is of the final code.**
+An independent check ran these, each on four cores of a machine that ran other tests, in one region. Fixes were still landing, so the runs are of several commits, and **none is of the final code.**
 **Neither the audit nor the recorder found a lost write, a wrong interval or a false page.** One of the bugs' scripts showed a wrong interval that is a known issue (212). R is the [recorder](#an-independent-recorder).
 
 | commit | seed | what ran | result |
@@ -54,9 +54,9 @@ The histogram asked for 0.1% under 40 ms of jitter. Each of its 102 groups that 
 | a11d1720 | the recorder, 9316 | 89 **miscounts** of members, which fit 811 |
 | three commits | the 114 scripts of the known bugs | 111 were clean, and three show 212, 518 and 607 |
 
-### Another tester's runs, before those fixes
+### Other runs, before those fixes
 
-These are of 289226e4, on four cores that the tester's own scripts shared at times. They are given as that tester reported them.
+These are of 289226e4, on four cores that the test's own scripts shared at times. They are given as that test reported them.
 
 | seed | what ran | result |
 | --- | --- | --- |

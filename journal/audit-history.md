@@ -115,7 +115,7 @@ Besides the forgeries, it was run on builds with planted bugs.
 
 ## Changes to other fault tests
 
-Each was reviewed by someone who wrote neither the test nor the change. From `SealedFleetTest` on, they were judged by reading alone, unless a figure from a record is given.
+Each was reviewed independently of both the test and the change. From `SealedFleetTest` on, they were judged by reading alone, unless a figure from a record is given.
 
 | change | as strict? |
 | --- | --- |
@@ -162,7 +162,7 @@ Each was reviewed by someone who wrote neither the test nor the change. From `Se
 
 ## Changes to fault tests since ff7000a1
 
-[audit-in-the-field.md](audit-in-the-field.md) has those before. Each was read by someone who wrote neither the test nor the change.
+[audit-in-the-field.md](audit-in-the-field.md) has those before. Each was reviewed independently of both the test and the change.
 The repairs are in 4fb23f88.
 
 | change | as strict? |
@@ -204,7 +204,7 @@ With the repairs, 650 new seeds were run with `--series` at about 556016d2: 1001
 | 2463 | With a 60 s lease and a query that was polled often, a relay's store of an agent's readings filled, and each report pushed out the one before. That server stayed `warming_up` for good. No interval was wrong. | The reading that is farthest in time goes (1b2eccff). `AgentExpressionsTest` |
 | 2128 | The check's own fault. An inventory expected a server at another site than its agent named, and the truth grouped it by the agent's. | The truth goes by the roster, as queries do (aeb2bb52). |
 
-These later changes were read by one more reviewer, who wrote none of them:
+These later changes were read by one more independent review:
 
 | change | as strict? |
 | --- | --- |
@@ -214,7 +214,7 @@ These later changes were read by one more reviewer, who wrote none of them:
 | The audit goes on after a 409 to a start of maintenance that took longer than the window (0bc53a40). | **Not quite.** The run used to stop there. Now that window's servers may be in or out until the reply, so neither its start nor its stated end is checked, and any 409 passes. Other windows are checked as before. It can also fail wrongly: the catalog drops a window a beat before its end, so the 409 can come while it is still in effect. |
 | `GaugesAsSeries` (d034ee69), and two fuzz targets (dd7f2d56). | **Yes.** They only add. The invariant has no planted bug, so it has not been seen to fail in a build. `Distortion` has two more cases, so the inputs of `liar` may make other choices. |
 
-The auditor of seeds 46 and 47 wrote the first of these, and read the others:
+The audit of seeds 46 and 47 wrote the first of these, and read the others:
 
 | change | as strict? |
 | --- | --- |
@@ -222,11 +222,11 @@ The auditor of seeds 46 and 47 wrote the first of these, and read the others:
 | `MemberSetTest` allowed fewer than 10 steps of progress, and not exactly one (93148332). | **Looser,** since it allowed none. It is exact again. |
 | A new case of `RosterRequestFloodTest` expects a large entry to wait a second longer, and not three times as long (c5d52ac7). | **Looser, but the case was wrong:** it asked for more than the longest wait that there is. |
 | The server's integration tests use G1, and not the serial collector (0e63f5fc). | **Not by itself.** The limits and attacks are the same, but `HostileClientIT` measured the heap only after an attack, so only the pauses would have shown one that filled meanwhile. And a coordinator on a small machine got the serial collector. |
-| The `leeway` script gives a coordinator G1, and that test fails on any full collection during an attack (0f2dea57, 4e9e09d3). | **Yes,** for what is now shipped. The system was changed to match, and a heap that fills is now checked directly. The new assertion has not been seen to fail, and the reviewer did not repeat [the measurements](many-queries.md) of a flat heap. The test no longer covers a coordinator that is given the serial collector, as the audit's are. |
+| The `leeway` script gives a coordinator G1, and that test fails on any full collection during an attack (0f2dea57, 4e9e09d3). | **Yes,** for what is now shipped. The system was changed to match, and a heap that fills is now checked directly. The new assertion has not been seen to fail, and the review did not repeat [the measurements](many-queries.md) of a flat heap. The test no longer covers a coordinator that is given the serial collector, as the audit's are. |
 
 ## Late changes to the system
 
-These were read, by someone who wrote none of them, for anything that could give a wrong answer or hide a lapsed lease.
+These were reviewed independently for anything that could give a wrong answer or hide a lapsed lease.
 
 | change | verdict |
 | --- | --- |

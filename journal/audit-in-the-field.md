@@ -81,7 +81,7 @@ All four were then fixed, and seed 35 passed at d465f464:
 
 ## Changes to fault tests since fa388a0
 
-Each was read by someone who wrote neither the test nor the change.
+Each was reviewed independently of both the test and the change.
 
 | change | as strict? |
 | --- | --- |
@@ -99,7 +99,7 @@ Each was read by someone who wrote neither the test nor the change.
 | `LostPacketsTest` compares with a lossless twin. | **Yes.** The first form failed equally with no loss. The limits are the same. |
 | `FarRegionsTest` has 260 ms in place of 300 on one link. | **Yes.** With 300 again, only the case that names the successor fails, and 12 pass. |
 | `UplinkTest` was rewritten, and the test of a newcomer's share moved. | **Yes,** for a new design. A scenario still checks that zones move in steps. |
-| `HostileClientIT` waits for watches to close, and `HostileAgentTest` counts by timestamp. Judged from their authors' notes. | **Yes.** The attacks and limits are the same. |
+| `HostileClientIT` waits for watches to close, and `HostileAgentTest` counts by timestamp. Judged from their own notes. | **Yes.** The attacks and limits are the same. |
 | `HostileDigestTest`, `GreedyQueryTest`, `AccessTest`, `RosterRetention`, `Footprint`, the `*IT` tests and the other planted bugs. | **Yes.** They follow new names, types and roles. |
 | `Recovery` reads its allowance for a shortened lease at each beat (fcdb7add). | **Yes.** It is the same allowance, for a change that is committed late. |
 | `BusyCoordinatorTest` expects a doubted route in place of a closed link (ad0ae91f). | **Yes,** for a new design. A new scenario checks that the zone then moves. |

@@ -73,7 +73,7 @@ None of these found a fault in the product. The stricter judge was run on hand-m
 
 ## With the flat data path
 
-Each of these was read by someone who did not write it, unless it says otherwise. Ports to new signatures are left out.
+Each of these was reviewed independently, unless it says otherwise. Ports to new signatures are left out.
 
 | check | change | verdict |
 | --- | --- | --- |

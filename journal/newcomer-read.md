@@ -1,8 +1,8 @@
-# A newcomer's reading
+# Reading as a newcomer would
 
 ## The first reading
 
-An engineer who had not seen the project started at the README, answered three questions from the documents, and checked the
+A review with no knowledge of the project started at the README, answered three questions from the documents, and checked the
 answers in the code. Nothing was run, and no aggregate was added to prove the list.
 
 | question | documents | source files | outcome |

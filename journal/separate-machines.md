@@ -23,7 +23,7 @@ unacknowledged write.
    machines (two cores) may differ from the second's. Its last two faults fell after the end again. So a coordinator was cut
    from the relays in a short run of its own, once in each region.
 4. The fourth was on 03be191, after two fixes for the third's misses. It had the same workload, victims and times, with
-   the last two faults where they had been meant to be, and the processes started 45 s before the start and not 60. A reviewer
+   the last two faults where they had been meant to be, and the processes started 45 s before the start and not 60. A review
    who compared the two found it as strict, as far as the kept files show; those do not include the seed.
 
 Each cell has the time to recover, and then the bounded share of the dependent queries. The limits are the one-machine

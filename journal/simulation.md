@@ -182,7 +182,7 @@ For `Order`, a lone coordinator could stay down after a step until it is restart
 ## Seeds from 3300000000
 
 At 4810f515, 50,000 new seeds were run in each mode. Of the 200,000, **43 failed:** 3 plain, 9 `--series`, 9 `--large` and 22 `--large --series`.
-Eighteen pass now. The other 25 did not when they were last run. Each change to a check below was reviewed by someone who had not written it.
+Eighteen pass now. The other 25 did not when they were last run. Each change to a check below was reviewed independently.
 
 | seed | invariant | cause | remedy |
 | --- | --- | --- | --- |

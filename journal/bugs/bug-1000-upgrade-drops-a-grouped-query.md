@@ -1,6 +1,6 @@
 # Bug 1000: an upgrade from version 5 deleted a query that was grouped by server
 
-Found by a tester of the operator's tools, with real processes.
+Found by a test of the operator's tools, with real processes.
 
 **How it showed.** Ten of 1,050 servers had a gauge, and `max by (instance) (gpu_temp) > 90` was acknowledged at bbc28c73. After a rolling upgrade with no fault, the query was gone.
 

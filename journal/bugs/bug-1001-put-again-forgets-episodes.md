@@ -1,6 +1,6 @@
 # Bug 1001: putting an outdated alert again forgot its episodes
 
-Found by a tester of queries and alerts, with real processes.
+Found by a test of queries and alerts, with real processes.
 
 **How it showed.** An alert was applied before its servers enrolled. It fired, and the server at fault died. The same file was applied again, and the alert was `clear` although that server was still silent. A page without a tolerance was lost at the next restart of Alertmanager.
 
@@ -12,4 +12,4 @@ Found by a tester of queries and alerts, with real processes.
 
 **Cost.** None.
 
-**Attack.** A tester reran the first cases, which were right, and found that the excused were still forgotten ([1067](bug-1067-culprit-excused.md)).
+**Attack.** An independent test reran the first cases, which were right, and found that the excused were still forgotten ([1067](bug-1067-culprit-excused.md)).

@@ -1,6 +1,6 @@
 # Bug 1002: an alert that fired over no members had no page
 
-Found by a tester of queries and alerts, with real processes.
+Found by a test of queries and alerts, with real processes.
 
 **How it showed.** A site's servers were retired, and `(sum(temp{site="b"}) or vector(0)) < 5` fired. Alertmanager got no page, and one that was open was resolved.
 
@@ -12,4 +12,4 @@ Found by a tester of queries and alerts, with real processes.
 
 **Cost.** None.
 
-**Attack.** A tester paused the catalog, so that such an alert with `for` was unknown for a window, and its page was resolved. The rule had left out queries of gauges, and those such as `x < 5 or absent(x)` that also have an ordinary term. Any term whose lack the query gives a meaning now keeps the group (`ExcusesTest`).
+**Attack.** An independent test paused the catalog, so that such an alert with `for` was unknown for a window, and its page was resolved. The rule had left out queries of gauges, and those such as `x < 5 or absent(x)` that also have an ordinary term. Any term whose lack the query gives a meaning now keeps the group (`ExcusesTest`).

@@ -1,6 +1,6 @@
 # Bug 1003: pages of formulas named healthy servers
 
-Found by a tester of queries and alerts, with real processes.
+Found by a test of queries and alerts, with real processes.
 
 **How it showed.** One of four servers was hot. The pages of `max(temp) * 100 > 9000` and `90 < max(temp)` named all four. That of `max(g{site="a"}) > 90 or max(g{site="b"}) > 90` named only the healthy site's.
 
@@ -14,4 +14,4 @@ Found by a tester of queries and alerts, with real processes.
 
 **What is no bug.** With all of one side's members retired, such an `or` of gauges is unknown, and keeps its page until the query is changed. That is promised of any alert with an aggregate over no members, and `LeewayAlertUnknown` tells of it.
 
-**Attack.** A tester tried 20 formulas, and none named a healthy server. An `and` of two maxima names only the first one's server.
+**Attack.** An independent test tried 20 formulas, and none named a healthy server. An `and` of two maxima names only the first one's server.

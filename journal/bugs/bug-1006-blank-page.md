@@ -1,6 +1,6 @@
 # Bug 1006: a blank page from an exporter resolved its pages
 
-Found by a tester of queries and alerts, with real processes.
+Found by a test of queries and alerts, with real processes.
 
 **How it showed.** The exporter of the server at fault replied 200 with no body, and three pages were resolved. Beside a series that fired, one whose server was dead raised no `LeewayAlertUnknown`, and the firing page said that it waited for that server.
 
@@ -12,4 +12,4 @@ Found by a tester of queries and alerts, with real processes.
 
 **Cost.** An exporter that rightly serves nothing has `up` at 0, and makes its server's series unknown, until it serves a comment or a sample.
 
-**Attack.** A tester confirmed that cost, and showed that a page of only `# TYPE` lines still ends its series. That is meant: it is how an exporter says that a metric's last series has gone, and to distrust it would keep such a page open for good.
+**Attack.** An independent test confirmed that cost, and showed that a page of only `# TYPE` lines still ends its series. That is meant: it is how an exporter says that a metric's last series has gone, and to distrust it would keep such a page open for good.

@@ -1,6 +1,6 @@
 # Bug 1007: a series' label `id` in `on (...)` was taken for the server's id
 
-Found by a tester of queries and alerts, with real processes.
+Found by a test of queries and alerts, with real processes.
 
 **How it showed.** With cAdvisor's series, `mem / on (instance, id) lim` was bounded with one group for each server, in which its containers' ratios were added up. `count(wanted unless on (id) running)` matched only within each server, and its alert paged falsely.
 
@@ -12,4 +12,4 @@ Found by a tester of queries and alerts, with real processes.
 
 **Cost.** A match `on (id)` alone of undeclared metrics is refused, as it is for any other label of series.
 
-**Attack.** A tester reran the first cases, and took 16 old queries through an upgrade and two restores. None was lost.
+**Attack.** An independent test reran the first cases, and took 16 old queries through an upgrade and two restores. None was lost.

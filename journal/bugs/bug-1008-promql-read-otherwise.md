@@ -1,6 +1,6 @@
 # Bug 1008: `Inf`, `NaN`, escapes and octal numbers were read otherwise than in PromQL
 
-Found by a tester of queries and alerts, with real processes and a real Prometheus.
+Found by a test of queries and alerts, with real processes and a real Prometheus.
 
 **How it showed.** `sum(a < Inf) or vector(0)` was bounded at 0 for a true 219. `sum(a{name!="x\ty"})` counted the series that it should have left out. `010` was ten, and is eight in PromQL.
 
@@ -12,4 +12,4 @@ Found by a tester of queries and alerts, with real processes and a real Promethe
 
 **Cost.** A file with such a query no longer applies until it is edited.
 
-**Attack.** A tester reran the first cases, and took 16 old queries through an upgrade and two restores. None was lost.
+**Attack.** An independent test reran the first cases, and took 16 old queries through an upgrade and two restores. None was lost.

@@ -1,6 +1,6 @@
 # Bug 1009: a ranking's leader and its group had one name in Prometheus
 
-Found by a tester of the clients, with real processes.
+Found by a test of the clients, with real processes.
 
 **How it showed.** For `topk by (instance) (2, x)`, `/metrics/queries` had `leeway_query_hi{instance="s1"}` twice, as the cut-off of 1 and as the leader's 10.
 

@@ -1,6 +1,6 @@
 # Bug 1011: a relay that returned from a cut undid a relabelling
 
-**How it showed.** Found by a tester of relays and membership, with real processes. A zone's active relay was cut off, and a server was relabelled through the other. That one stopped, and the first returned.
+**How it showed.** Found by a test of relays and membership, with real processes. A zone's active relay was cut off, and a server was relabelled through the other. That one stopped, and the first returned.
 The roster went back to the old labels, so sums were bounded and wrong: for one beat if the server was healthy, and for as long as it was silent otherwise.
 
 **Cause.** A relay repeats a relabelling until the roster shows it ([bug 212](bug-212-pending-and-refused-servers.md)). It took any difference between the roster and what it had last heard for one.

@@ -2,7 +2,7 @@
 
 *Mended since, by [runs and the list in the digest](../who-counts.md). This entry describes the code before that.*
 
-**How it showed.** Found by a tester of relays and membership, with real processes. A second agent with the id of a healthy server, and another `pool`, started in the same zone. The sum of the first one's pool was then bounded at zero, with no member, for good.
+**How it showed.** Found by a test of relays and membership, with real processes. A second agent with the id of a healthy server, and another `pool`, started in the same zone. The sum of the first one's pool was then bounded at zero, with no member, for good.
 
 **Cause.** The second agent's first hello looks like a restart, and relabels the source. Twins may not relabel it back, and the roster has one description for each id. Only a twin in another zone got a stand-in.
 
@@ -11,7 +11,7 @@ The stand-in stays until the source is heard alone and as the roster describes i
 
 **Test.** `RelabellingTest.twinsAreMissingUnderBothTheirLabelsUntilOneStops` and `twinsThatAreCutOffStayMissingUnderBothTheirLabels`.
 
-The tester's script now passes. The first server is still left out at the one beat at which the two are first heard to alternate, which is [bug 1243](bug-1243-twin-taken-for-a-restart.md).
+The original script now passes. The first server is still left out at the one beat at which the two are first heard to alternate, which is [bug 1243](bug-1243-twin-taken-for-a-restart.md).
 
 **Cost.** One more frame a beat while there are such twins. The queries of the one that stops are widened for two or three leases longer. A restart with new labels that is mistaken for twins, through a delayed datagram, costs the same.
 
@@ -29,5 +29,5 @@ Such a fix is possible, but it lets one server's key make unavailable the querie
 
 ## A review of the argument
 
-Someone who wrote none of it read it again. **It is sound against a summary of labels,** which must take in queries that select no twin. **One fix is left to try.** The relay could pass on every description, at a limited rate, and the owner match each with the standing queries and keep only which of them it touched.
+It had a second independent review. **It is sound against a summary of labels,** which must take in queries that select no twin. **One fix is left to try.** The relay could pass on every description, at a limited rate, and the owner match each with the standing queries and keep only which of them it touched.
 That takes room for each query and none for each twin, and costs only queries that do include that id. It would still miss a query that is put after the twin has fallen silent.

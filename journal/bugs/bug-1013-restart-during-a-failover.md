@@ -1,6 +1,6 @@
 # Bug 1013: an agent that restarted during a failover stayed with the replaced relay
 
-**How it showed.** Found by a tester of relays and membership, with real processes. A zone's active relay lost its coordinators, and an agent restarted before the standby took over.
+**How it showed.** Found by a test of relays and membership, with real processes. A zone's active relay lost its coordinators, and an agent restarted before the standby took over.
 The server was `source_silent` for the whole cut. If it had new labels, bounded answers of those left it out.
 
 **Cause.** The standby ignored the agent's hello, and knew only its old port. The replaced relay served the agent, and could not pass its address on. The fix of [bug 880](bug-880-new-server-at-a-replaced-relay.md) covers only servers that are not enrolled.

@@ -1,7 +1,7 @@
 # Bug 1020: an application that the catalog could not take silenced its zone
 
 **How it showed.** A zone and its annex were full, and one more server kept applying. After a restart of the owner, all the zone's queries were widened for two more leases, though they did not select that server. No answer was wrong.
-Found by the author of the fix of bug [916](bug-916-old-application-silences-a-zone.md), by reading, and then shown in the simulation.
+Found during the fix of bug [916](bug-916-old-application-silences-a-zone.md), by reading, and then shown in the simulation.
 
 **Cause.** A new owner passes on no evidence of a zone while the catalog lacks one of its applications (`OverdueApplications`). It did not ask whether the catalog could ever have it.
 

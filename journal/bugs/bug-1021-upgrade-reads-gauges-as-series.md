@@ -1,6 +1,6 @@
 # Bug 1021: a rolling upgrade made queries of gauges wrong or unanswered
 
-Found by a tester of the operator's tools, with real processes.
+Found by a test of the operator's tools, with real processes.
 
 **How it showed.** Only some of a query's selected servers had its gauge, and the cluster was half-way from bbc28c73 to this release. Either release alone answered rightly.
 
@@ -17,6 +17,6 @@ No sound way to keep it was found. Only an expression can show whether an old ag
 To count each of those servers as missing instead would widen a healthy fleet for the whole upgrade.
 
 **Tests.** `SeriesOfAGaugeTest.anAgentOfVersion5WithoutTheGaugeDilutesNoTolerance` and `FleetTest.aSourceOfAnOlderCatalogIsNoMemberForAGaugeThatItLacks`.
-The tester's upgrades of real processes then gave no wrong answer, and every answer of the healthy fleet was bounded in all six phases.
+The original upgrades of real processes then gave no wrong answer, and every answer of the healthy fleet was bounded in all six phases.
 
 **Cost.** Series under a gauge's name are left out until their server is upgraded, as they were before the upgrade began. That is an open part of 900, and needs a name that is used in both ways.

@@ -19,4 +19,4 @@ A slow proxy may drop a request whose client has gone, and then no page would ev
 The new client was tried with names, IPv4 and IPv6 addresses, TLS, a wrong name, an unknown authority, a password and a proxy. That found two faults with IPv6 addresses, which are mended.
 A post can still arrive up to 0.5 s after its answers expire, a second more if the previous post was slow, and later still if its sender is paused. That remains under bug 405.
 
-**A tester's attack** on real processes put nine kinds of proxy before Alertmanager, with 450 pages, and found nothing.
+**An attack** on real processes put nine kinds of proxy before Alertmanager, with 450 pages, and found nothing.

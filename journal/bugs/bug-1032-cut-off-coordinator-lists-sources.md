@@ -1,6 +1,6 @@
 # Bug 1032: a coordinator that was cut off called every server silent, or none missing
 
-**How it showed.** Found by a tester of the clients, with real processes. `leeway source list --silent` at a coordinator that was cut off listed every live server, and the documented recipe then retired them through another coordinator.
+**How it showed.** Found by a test of the clients, with real processes. `leeway source list --silent` at a coordinator that was cut off listed every live server, and the documented recipe then retired them through another coordinator.
 `leeway query missing` said that no member was missing while one was dead. A coordinator that had started without the catalog had no sources, no such query and no series. Each reply was a success, so no client failed over.
 
 **The cause.** These endpoints gave the coordinator's own view, and had no field in which to say that it was blind. [Bug 408](bug-408-all-clear-without-a-catalog.md) had mended only the lists of alerts.
@@ -18,6 +18,6 @@
 
 **The cost.** The sources cannot be listed without a quorum, in the console either, and each list costs a confirmation. If a zone is dark, they cannot be listed for up to a beat and its deadline after a coordinator's trouble.
 
-**The attack.** The tester's scripts no longer show it. The sources of a zone that no relay speaks for are still listed as silent, as its answers have them.
+**The attack.** The original scripts no longer show it. The sources of a zone that no relay speaks for are still listed as silent, as its answers have them.
 
-**A tester's attack** on real processes made 16 kills and pauses under about 3,700 reads of each list, and found nothing.
+**An attack** on real processes made 16 kills and pauses under about 3,700 reads of each list, and found nothing.

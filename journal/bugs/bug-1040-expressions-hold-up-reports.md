@@ -1,6 +1,6 @@
 # Bug 1040: one token's new expressions held up a server's report
 
-**How it showed.** Found by the author of the fix of [bug 977](bug-977-burst-of-costly-queries.md), by reading, and then measured. With 128 new expressions that each match a costly pattern against a gauge's label, one evaluation took 0.45 to 0.67 s on a core of its own.
+**How it showed.** Found during the fix of [bug 977](bug-977-burst-of-costly-queries.md), by reading, and then measured. With 128 new expressions that each match a costly pattern against a gauge's label, one evaluation took 0.45 to 0.67 s on a core of its own.
 An agent makes two such evaluations just before a report, which has about half a second to arrive. So one write token could make every server silent in everyone's queries, on any hardware.
 
 **Cause.** Gauges are evaluated by the thread that reports, and new expressions could take ten million steps there, as they may on an input's thread. A match was also charged only when it had ended, so one could take a million steps beyond its share.

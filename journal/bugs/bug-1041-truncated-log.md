@@ -2,7 +2,7 @@
 
 Superseded by [host-and-log-without-guesses](../host-and-log-without-guesses.md).
 
-**How it showed.** Found by a tester of the agent's inputs, with real processes. 300 responses of 500 came just before logrotate's `copytruncate`. The true `error_rate` was 37.5, and it was bounded at 0 with its alert clear.
+**How it showed.** Found by a test of the agent's inputs, with real processes. 300 responses of 500 came just before logrotate's `copytruncate`. The true `error_rate` was 37.5, and it was bounded at 0 with its alert clear.
 
 **Cause.** `LogTail` went back to the start of a file that had shrunk, and told nobody that the lines since its last read were gone. It did not notice a file that had already grown past its position again.
 
@@ -16,7 +16,7 @@ Superseded by [host-and-log-without-guesses](../host-and-log-without-guesses.md)
 
 ## A log that was empty
 
-**How it showed.** That case gave a bounded 0 for 50. Found by the author of the first fix, by reading.
+**How it showed.** That case gave a bounded 0 for 50. Found by reading, during the first fix.
 
 **Fix.** A log that was empty at the last sample must show exactly the requests that nginx says have ended since: those that it has counted, less those that it is reading or writing. Otherwise `error_rate` is unknown for a window.
 A log is excused while the one that it replaced is still followed, which is for a minute after a renaming.
@@ -34,5 +34,5 @@ For the same reason, lost lines go unseen if exactly as many requests end betwee
 
 ## A review of the argument
 
-Someone who wrote none of it read it again. **It is sound for a loss of a few lines. For a large loss one fix is left to try.** In the minute after a renaming, the lines of both logs could be held against nginx's count with a margin, as [bug 1266](bug-1266-replaced-log-with-old-lines.md) does for too many lines.
+It had a second independent review. **It is sound for a loss of a few lines. For a large loss one fix is left to try.** In the minute after a renaming, the lines of both logs could be held against nginx's count with a margin, as [bug 1266](bug-1266-replaced-log-with-old-lines.md) does for too many lines.
 To do that only where the count matched before the renaming would spare the servers that log some requests elsewhere.

@@ -1,6 +1,6 @@
 # Bug 1042: StatsD took different metrics for one
 
-**How it showed.** Found by a tester of the agent's inputs, with real processes. With `api.request:1|c` and `api.request:35|ms`, a rate of 10 was bounded at 20. Two containers sent one gauge, as 5,000 and 3, and its max was bounded at 3.
+**How it showed.** Found by a test of the agent's inputs, with real processes. With `api.request:1|c` and `api.request:35|ms`, a rate of 10 was bounded at 20. Two containers sent one gauge, as 5,000 and 3, and its max was bounded at 3.
 
 **Cause.** StatsD keeps each type's names apart, but a timer's buckets went under the bare name beside the counter. And DogStatsD's `c:` and `e:` fields, which alone told the containers apart, were dropped.
 
@@ -11,4 +11,4 @@ The fields of origin are now part of what tells gauges apart, both for series an
 
 **Cost.** A name whose type changes, or a gauge whose container is replaced, is unknown until the old one is forgotten, after `forget_after`.
 
-**A tester's attack** on real processes tried eight combinations, and found nothing.
+**An attack** on real processes tried eight combinations, and found nothing.

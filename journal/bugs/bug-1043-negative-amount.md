@@ -1,6 +1,6 @@
 # Bug 1043: a negative amount made a Micrometer counter's whole total a rise
 
-**How it showed.** Found by a tester of the agent's inputs, with real processes. A counter at a million that rose by 10 a second got one `increment(-50)`, and its rate was bounded at 101,062 for a window.
+**How it showed.** Found by a test of the agent's inputs, with real processes. A counter at a million that rose by 10 a second got one `increment(-50)`, and its rate was bounded at 101,062 for a window.
 
 **Cause.** Micrometer's own counter takes any amount, and a total that falls is read as a reset.
 
@@ -10,4 +10,4 @@
 
 **Cost.** Such an amount makes the metric's rates unknown for a window.
 
-**A tester's attack** on real processes repeated the negative amount, and found nothing.
+**An attack** on real processes repeated the negative amount, and found nothing.

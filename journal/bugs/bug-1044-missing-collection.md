@@ -2,7 +2,7 @@
 
 Superseded by [otlp-without-guesses](../otlp-without-guesses.md).
 
-**How it showed.** Found by a tester of the agent's inputs, with real processes. A sender counted 100 a second and pushed every 2 s. One whole request was 8 s late, or lost, and the rate over 10 s was bounded at 80.
+**How it showed.** Found by a test of the agent's inputs, with real processes. A sender counted 100 a second and pushed every 2 s. One whole request was 8 s late, or lost, and the rate over 10 s was bounded at 80.
 
 **Cause.** Only a series that a collection left out was awaited. When the whole collection was missing, the next one had every series.
 
@@ -18,7 +18,7 @@ Nor is the loss of the second collection of a sender that gives no start times, 
 
 ## Extra collections, and the second
 
-**How it showed.** Those two cases gave a bounded 96.7 and 93.3 for 100. Found by the author of the first fix, by reading.
+**How it showed.** Those two cases gave a bounded 96.7 and 93.3 for 100. Found by reading, during the first fix.
 
 **Fix.**
 
@@ -42,5 +42,5 @@ To be cautious in the first two would leave healthy senders unknown for good. In
 
 ## A review of the argument
 
-Someone who wrote none of it read it again. **It is sound for the first two cases, and does not cover the third.** That rate is wide, but its upper end still lacks what was lost, so the truth can be outside it.
+It had a second independent review. **It is sound for the first two cases, and does not cover the third.** That rate is wide, but its upper end still lacks what was lost, so the truth can be outside it.
 In a series that has mostly had no gaps, such a delta could be taken for a loss too. That would cost `max_silence` and a window at each restart of a sender, and leave no healthy sender unknown for good. It is left to try.

@@ -2,12 +2,12 @@
 
 Superseded by [failures-from-before-the-start](../failures-from-before-the-start.md).
 
-**How it shows.** Found by a tester of the agent's inputs, with real processes. With 500 sockets in `CLOSE_WAIT` and 4 established, `connections` was bounded at 504. `HostInputTest.aConnectionThatItsPeerHasClosedIsNotEstablished` shows it.
+**How it shows.** Found by a test of the agent's inputs, with real processes. With 500 sockets in `CLOSE_WAIT` and 4 established, `connections` was bounded at 504. `HostInputTest.aConnectionThatItsPeerHasClosedIsNotEstablished` shows it.
 
 **Cause.** It is the kernel's `CurrEstab`, which SNMP defines to include that state, as recent kernels do. No other counter has it apart.
 
 **An attempt, which was undone.** Only a listing of every socket tells them apart, so the agent was made to read `net/tcp` and `net/tcp6` at each sample. That took 39 ms with one socket and 103 ms with 18,000.
-A tester then showed that it was wrong in plain use. The kernel repeats sockets in a listing while they change, so a pool that never had over 4,004 connections was bounded above that in 26 of 27 answers, and at up to 4,269.
+An independent test then showed that it was wrong in plain use. The kernel repeats sockets in a listing while they change, so a pool that never had over 4,004 connections was bounded above that in 26 of 27 answers, and at up to 4,269.
 With 1,000 replacements a second, 38 of 40 answers were unknown. That is worse than the kernel's own count, which is exact at one instant and is what other exporters give.
 
 **A second attempt,** as a script on real sockets, kept the kernel's count and took away the sockets that a listing before it and one after it both showed in `CLOSE_WAIT`. Those were surely in that state at its instant, and repeats in a listing do no harm.
@@ -26,5 +26,5 @@ That argument covers only sockets that pass through the state. The error from le
 
 ## A review of the argument
 
-Someone who wrote none of it read it again. **It is sound for sockets that pass through the state. For leaked ones a fix is left to try.** The cost was measured only for listings of every socket.
+It had a second independent review. **It is sound for sockets that pass through the state. For leaked ones a fix is left to try.** The cost was measured only for listings of every socket.
 Netlink can list just those in `CLOSE_WAIT`, as `ss state close-wait` does. Its cost was not measured, and Java 17 would need native code or another process for it.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a gauge may be unknown for one more sample after a start.
 
-**A tester's attack** on real processes made 12 reloads under bursts, and found nothing.
+**An attack** on real processes made 12 reloads under bursts, and found nothing.

@@ -1,6 +1,6 @@
 # Bug 1051: a timer's tag named `bucket` gave wrong bounded quantiles
 
-Found by a tester of clients and inputs, with real processes.
+Found by a test of clients and inputs, with real processes.
 
 **How it showed.** Timers had the tags `bucket:photos` (20 ms) and `bucket:backups` (5 s). The 90th percentile of `t{bucket!="backups"}` was bounded near 5 s, and `by (bucket)` gave one value with no groups.
 
@@ -11,8 +11,8 @@ StatsD, the library, Micrometer and OTLP all name them so.
 where a series has edges in that label and also has `exported_bucket`. To rename the edges would have split every histogram between old and new agents during an upgrade.
 
 **Test.** `SplitterTest.whatCannotBeAnsweredIsRefusedWithWhatToWriteInstead` and `SeriesStoreTest.aTestOfBucketIsUnknownWhereEdgesHaveTakenThatName`.
-In the tester's script the three queries are refused, and with `exported_bucket` they give 0.02 and two groups. Classic histograms are answered as before.
+In the original script the three queries are refused, and with `exported_bucket` they give 0.02 and two groups. Classic histograms are answered as before.
 
 **Cost.** A stored quantile that spells out `by (bucket)` for the edges is unavailable, with a warning, until it is edited. Outside a quantile, `by (bucket)` still lists the edges, as its groups' labels show.
 
-**A tester's attack** on real processes tried seven forms of query, and found nothing.
+**An attack** on real processes tried seven forms of query, and found nothing.

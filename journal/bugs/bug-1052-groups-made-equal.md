@@ -1,6 +1,6 @@
 # Bug 1052: groups that `label_replace` made equal had the reason `division_by_zero`
 
-Found by a tester of clients and inputs, with real processes.
+Found by a test of clients and inputs, with real processes.
 
 **How it showed.** `label_replace(sum by (a) (x), "a", "", "a", "1")` was unavailable, rightly, but with the reason `division_by_zero`, although nothing was divided.
 
@@ -13,4 +13,4 @@ Prometheus fails such a query as a whole.
 
 **Cost.** While groups are merged, an aggregate over the result is unknown in all its groups, and a real division by zero in the same query also has the new reason.
 
-**A tester's attack** on real processes tried eight forms of query, and found nothing.
+**An attack** on real processes tried eight forms of query, and found nothing.

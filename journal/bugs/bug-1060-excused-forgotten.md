@@ -1,6 +1,6 @@
 # Bug 1060: a correction of its query made a long-dead server hold a page
 
-Found by a tester of queries and alerts, with real processes.
+Found by a test of queries and alerts, with real processes.
 
 **How it showed.** A server was dead before `max(temp{site="a"}) > 90 tolerate 2 missing` fired. One without labels joined, and the server at fault recovered. The page never ended, and waited for the dead one.
 

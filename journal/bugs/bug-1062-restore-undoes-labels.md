@@ -1,6 +1,6 @@
 # Bug 1062: a restore undid labels that were newer than its backup
 
-Found by a tester of the operator's tools, with real processes.
+Found by a test of the operator's tools, with real processes.
 
 **How it showed.** A server changed its team after the backup, and enrolled in the new catalog. The restore wrote the old team over that, and both teams' sums were bounded and wrong: for a beat, or for good if the server had fallen silent.
 

@@ -1,6 +1,6 @@
 # Bug 1064: a coordinator that was catching up ended a page for an old deletion
 
-Found by a tester of queries and alerts, with real processes.
+Found by a test of queries and alerts, with real processes.
 
 **How it showed.** While a coordinator was cut off, an alert was deleted, and later put again and fired. The coordinator read the deletion over its slow link, and resolved the page before it had read the put.
 
@@ -12,4 +12,4 @@ Found by a tester of queries and alerts, with real processes.
 
 **Cost.** The end of a deleted alert's page takes a round trip to the catalog more.
 
-**Attack.** A tester read the change and reran the first case, which no longer shows it.
+**Attack.** An independent review read the change and reran the first case, which no longer shows it.

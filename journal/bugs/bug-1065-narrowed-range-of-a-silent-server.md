@@ -1,6 +1,6 @@
 # Bug 1065: a new or narrower range was assumed of a server that had been silent since before it
 
-Found by two testers, of alerts and of the core, with real processes.
+Found by two tests, of alerts and of the core, with real processes.
 
 **How it showed.** A server's series was at 9,000 and paged, and the server was paused. The metric was declared with a maximum of 1,000. The answer's interval then ended at 1,000, and the page was resolved. A gauge went the same way if its relay had been replaced since the server fell silent.
 
@@ -14,6 +14,6 @@ Found by two testers, of alerts and of the core, with real processes.
 
 **Changed checks.** `OwnRanges` allows those open ends (`NarrowedRanges`), and `SeriesPathTest`, which wanted a new range to be assumed of a dead server's series, now wants that only after it has been heard again.
 
-**Attack.** A tester showed that a gauge's remembered last value also vouched for its windows, so that a page of `max_over_time` was resolved. Queries of series now have two marks of their own, which only a report clears. The tester also showed that an unknown value of another metric kept a server unchecked, which it no longer does (`narrowed-range-of-a-window.test`). The first cases no longer show the bug.
+**Attack.** An independent test showed that a gauge's remembered last value also vouched for its windows, so that a page of `max_over_time` was resolved. Queries of series now have two marks of their own, which only a report clears. The test also showed that an unknown value of another metric kept a server unchecked, which it no longer does (`narrowed-range-of-a-window.test`). The first cases no longer show the bug.
 
 **A second attack** showed the same of the gauge's present value, when the server returned and its window was still unknown. Those marks now stay until every value of that metric is known.

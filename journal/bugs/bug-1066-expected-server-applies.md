@@ -1,6 +1,6 @@
 # Bug 1066: a server of the inventory was held to the usual range after it had told of more
 
-Found by a tester of the core, with real processes.
+Found by a test of the core, with real processes.
 
 **How it showed.** An expected server joined with its own limit of 5,000 and a value of 4,000. For a beat the sum was widened to 1,200 for a true 4,200, and an alert on the max was clear.
 
@@ -12,4 +12,4 @@ Found by a tester of the core, with real processes.
 
 **Cost.** Such a server leaves its queries open for a beat. `OwnRanges` allows that.
 
-**Attack.** A tester reran the first case. The sum was open for the joining beat, and then right.
+**Attack.** An independent test reran the first case. The sum was open for the joining beat, and then right.

@@ -1,6 +1,6 @@
 # Bug 1067: the first fix of 1060 excused the server at fault
 
-Found by a tester who attacked the fixes of alerts, with real processes.
+Found by a test of the fixes of alerts, with real processes.
 
 **How it showed.** A server made one side of an `or` fire, and was `over_limit` on the other, which had the same selector. It died, and its page was resolved. Also, a put of the same text still made a long-dead server hold a page.
 
@@ -12,4 +12,4 @@ Found by a tester who attacked the fixes of alerts, with real processes.
 
 **Cost.** That of 1060.
 
-**Attack.** A tester reran the first cases, in which 14 pages ended and the culprit's stayed, and found nothing more.
+**Attack.** An independent test reran the first cases, in which 14 pages ended and the culprit's stayed, and found nothing more.

@@ -1,6 +1,6 @@
 # Bug 1068: the page of a condition beside `absent` outlasted all its members
 
-Found by a tester who attacked the fixes of alerts, with real processes.
+Found by a test of the fixes of alerts, with real processes.
 
 **How it showed.** `sum(temp{site="b"}) > 100 or absent(temp{site="b"})` paged for a high sum. The site's servers were retired, and that page stayed beside the new one for the absence.
 
@@ -12,4 +12,4 @@ Found by a tester who attacked the fixes of alerts, with real processes.
 
 **Cost.** None.
 
-**Attack.** The first case is mended. A tester showed that `sum(temp{site="b"}) > 100 or absent(up{site="a"})` keeps its page when only site b is retired. It still has members, and is unknown as any alert is that has an aggregate over none, as [bug 1003](bug-1003-healthy-servers-blamed.md) tells.
+**Attack.** The first case is mended. An independent test showed that `sum(temp{site="b"}) > 100 or absent(up{site="a"})` keeps its page when only site b is retired. It still has members, and is unknown as any alert is that has an aggregate over none, as [bug 1003](bug-1003-healthy-servers-blamed.md) tells.

@@ -1,6 +1,6 @@
 # Bug 1070: an evicted coordinator retired or relabelled a server on an old request
 
-**How it showed.** Found by a tester of relays and membership, with real processes. A zone's owner was paused just as a server asked to leave. The zone failed over, and the server was retired and came back.
+**How it showed.** Found by a test of relays and membership, with real processes. A zone's owner was paused just as a server asked to leave. The zone failed over, and the server was retired and came back.
 The old owner resumed, read the request from its socket, and retired the server again. Sums were bounded without it: for a beat if it was healthy, and for as long as it was silent otherwise. An old relabelling did the same.
 
 **Cause.** A coordinator that has just resumed still takes itself for healthy, and for the owner. Its commands named no owner, so the catalog could not refuse them.
@@ -17,13 +17,13 @@ The guard begins when the catalog reaches version 6, because coordinators of ver
 
 ## An owner that keeps its zone
 
-Found by a tester of this fix, with real processes. A sole coordinator was paused for 7 s, kept its zone, and retired a restarted server on its old request, which had no time.
+Found by a test of this fix, with real processes. A sole coordinator was paused for 7 s, kept its zone, and retired a restarted server on its old request, which had no time.
 In version 6 a relay now dates its requests for retirements, and the owner ignores one that is certainly older than the longest round trip, 0.4 s. An agent that is still leaving asks again, and one that has stopped stays missing until it is retired.
 `RosterRequestFloodTest.aRequestToLeaveThatHasWaitedIsIgnoredUntilItIsRepeated` shows it.
 
 ## A retirement that is already on its way
 
-Found by the author of the fix above, by reading. No check by the owner can help once it has decided: it may be paused before it writes, the write may be held up, and the log may repeat it.
+Found by reading, during the fix above. No check by the owner can help once it has decided: it may be paused before it writes, the write may be held up, and the log may repeat it.
 A server that came back meanwhile was still on the roster, so its relay saw no reason to apply for it. If it then fell silent, it was left out for good. The same held for a server that was being retired for its silence.
 
 **Fix.** Only the relay knows of the return, so the relay mends it. It notes when it hears an enrolled source as a new run, or after a silence (`Comeback`). If the roster then drops that source, the relay applies for it at once, before its next digest, with that date.
@@ -37,4 +37,4 @@ An hour for all would have each operator's retirement in the hour after a failov
 
 **Cost.** `Retire` and `RetireSilent` carry a date (version 6). The returned server is missing for a beat or two, like any that joins, and bug 212 applies to it as to those. The fix needs a relay and a catalog of version 6.
 
-A tester showed the same with real processes, by a stall of the catalog for 3 s. That script now finds the server missing.
+An independent test showed the same with real processes, by a stall of the catalog for 3 s. That script now finds the server missing.

@@ -1,7 +1,7 @@
 # Bug 1072: a server that reached only the standby relay was left out
 
-**How it showed.** Found by a tester of relays and membership, with real processes. One path was blocked, from a new server to its zone's active relay. The standby heard its hellos, but sums were bounded without it for good,
-and `leeway status` was healthy. The same tester saw `retire_after` retire a healthy server that had stayed with a replaced relay, which is [bug 1013](bug-1013-restart-during-a-failover.md).
+**How it showed.** Found by a test of relays and membership, with real processes. One path was blocked, from a new server to its zone's active relay. The standby heard its hellos, but sums were bounded without it for good,
+and `leeway status` was healthy. The same test saw `retire_after` retire a healthy server that had stayed with a replaced relay, which is [bug 1013](bug-1013-restart-during-a-failover.md).
 
 **Cause.** A standby passed on nothing that it heard. So it also kept to itself the new labels of a server that had restarted, and the fact that a silent one was alive.
 

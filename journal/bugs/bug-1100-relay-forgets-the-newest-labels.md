@@ -1,6 +1,6 @@
 # Bug 1100: a relay forgot a server's newest labels
 
-Found by a tester of the fixes, with real processes. The fix of [1011](bug-1011-returning-relay-undoes-a-relabelling.md) caused it.
+Found by a test of the fixes, with real processes. The fix of [1011](bug-1011-returning-relay-undoes-a-relabelling.md) caused it.
 
 **How it showed.** A server was relabelled, and its coordinator died before it told the relay of that write. The server was relabelled again, and fell silent. The sum of its newest labels was then bounded without it, for good.
 

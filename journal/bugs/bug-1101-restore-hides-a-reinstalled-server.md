@@ -1,6 +1,6 @@
 # Bug 1101: a restore hid a server that had been reinstalled with other labels
 
-Found by a tester of the fix of [1062](bug-1062-restore-undoes-labels.md), with real processes.
+Found by a test of the fix of [1062](bug-1062-restore-undoes-labels.md), with real processes.
 
 **How it showed.** After a backup, a server joined anew with another key and another team. The restore gave it its old key and team, and the sum of its new team was bounded at 200 for a true 300.
 

@@ -1,6 +1,6 @@
 # Bug 1131: the fixes of 1004 and 1050 ran costly patterns at every evaluation
 
-Found by a tester who attacked the fixes of the agent, with real processes.
+Found by a test of the fixes of the agent, with real processes.
 
 **How it showed.** 40 queries with long patterns of a server's label kept an agent at 95% of a core, and it was silent in over half of a bystander's answers. No release had it.
 

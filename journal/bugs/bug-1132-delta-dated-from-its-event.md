@@ -2,7 +2,7 @@
 
 Superseded by [otlp-without-guesses](../otlp-without-guesses.md).
 
-Found by a tester who attacked the fixes of the agent, with real processes.
+Found by a test of the fixes of the agent, with real processes.
 
 **How it showed.** A counter rose once, in a delta that was dated from its event, half a second before a collection. Its rate was never bounded afterwards. No release had it.
 

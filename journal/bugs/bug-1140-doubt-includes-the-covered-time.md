@@ -8,5 +8,5 @@ Found by the audit: the storm of seed 9205, and again the drills of seed 9301.
 
 **Fix and test.** The check has been replaced by one that takes off the 15 ms (e005fab7), and its forgery is an agent that is 10 ms in doubt on either side of them.
 
-**Review,** by someone who did not write it. It holds the doubt itself to the same 12 ms. But it allows a reading to span 27 ms, and in the last ten beats values now rest for 40 ms before a beat, where they rested for 25.
+**An independent review.** It holds the doubt itself to the same 12 ms. But it allows a reading to span 27 ms, and in the last ten beats values now rest for 40 ms before a beat, where they rested for 25.
 So `everything_recovers` asks less than it did, by exactly what the fix of bug 210 costs.

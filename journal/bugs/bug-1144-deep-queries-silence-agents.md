@@ -15,4 +15,4 @@ So every evaluation took work that grew with the square of the expression's dept
 
 **Cost.** When a report computes a result again, a part that its expression has twice is computed and charged twice.
 
-**Attack.** A tester ran 31 expressions of gauges and series with real processes, and all 713 answers were bounded and right.
+**Attack.** An independent test ran 31 expressions of gauges and series with real processes, and all 713 answers were bounded and right.

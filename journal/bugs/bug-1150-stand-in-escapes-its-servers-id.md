@@ -1,6 +1,6 @@
 # Bug 1150: selectors by `instance` missed a server's stand-in
 
-**How it showed.** Found by a tester of the fix of bug 1071, with real processes. An enrolled server got a mistake in a pinned label. `sum(m{instance=~"s0|s2"})` was bounded at 100 for a true 1000, and a firing alert cleared.
+**How it showed.** Found by a test of the fix of bug 1071, with real processes. An enrolled server got a mistake in a pinned label. `sum(m{instance=~"s0|s2"})` was bounded at 100 for a true 1000, and a firing alert cleared.
 If the same configuration lacked a gauge, that gauge's sums were bounded without the server, even after the label was corrected.
 
 **Cause.** A stand-in's labels `id` and `instance` were its own id. That was so for every kind of stand-in, but the fix of 1071 also took out the server's entry, and with it the record of the server's metrics.
@@ -13,7 +13,7 @@ If the same configuration lacked a gauge, that gauge's sums were bounded without
 
 ## Long ids, and zones with an `@`
 
-Found by the author of the fix above, by reading. A stand-in's id was a hash if the server's id and the zone's name were together over about 88 bytes, and could not be split if the zone's name had an `@`. Neither fix then applied.
+Found by reading, during the fix above. A stand-in's id was a hash if the server's id and the zone's name were together over about 88 bytes, and could not be split if the zone's name had an `@`. Neither fix then applied.
 
 **Fix.** A stand-in's id may now have up to 420 bytes, so it is never a hash, and `%`, `@` and `~` in the zone's name are escaped as in a URL. That also keeps the zone `a~2` from sharing an id with the second twin of zone `a`.
 

@@ -2,7 +2,7 @@
 
 What this entry leaves open was ended by [one-version](../one-version.md).
 
-Found by a tester of the operator's tools, with real processes.
+Found by a test of the operator's tools, with real processes.
 
 **How it showed.** A server made `max(m) > 900 tolerate 1 missing` fire, and died. Each coordinator that was then upgraded answered `clear`: for good without an Alertmanager, and for up to 14 s with one. The page stayed.
 That held even if the alert had fired at an upgraded coordinator, which never recorded its episode.
@@ -11,7 +11,7 @@ That held even if the alert had fired at an upgraded coordinator, which never re
 
 **The fix.** The recorder remembers what has fired, and proposes its episodes with the first answer after the upgrade. The notifier reads Alertmanager again as soon as an answer overlooks a page that it has read.
 
-**The test.** `UpgradeEpisodesTest`. In the tester's script the alert that fires during the upgrade now has an episode, and without an Alertmanager it was never clear. With one, the last coordinator gave one clear answer for each alert, and the first gave four while it was draining.
+**The test.** `UpgradeEpisodesTest`. In the original script the alert that fires during the upgrade now has an episode, and without an Alertmanager it was never clear. With one, the last coordinator gave one clear answer for each alert, and the first gave four while it was draining.
 
 **The cost.** The notifier goes through the pages that it last read at each look.
 
@@ -26,4 +26,4 @@ To take it sooner was considered and not tried. Such an episode excuses nobody, 
 
 ## A review of the argument
 
-Someone who wrote none of it read it. **It is sound without an Alertmanager.** With one, a fix is left to try that needs no episode: to answer unknown, and not clear, for a group with a missing member until the coordinator has read the pages once.
+It had an independent review. **It is sound without an Alertmanager.** With one, a fix is left to try that needs no episode: to answer unknown, and not clear, for a group with a missing member until the coordinator has read the pages once.

@@ -2,7 +2,7 @@
 
 *Replaced by [pages](../pages.md).*
 
-Found by a tester of the fix of [bug 402](bug-402-silence-resolves-a-page.md), with real processes.
+Found by a test of the fix of [bug 402](bug-402-silence-resolves-a-page.md), with real processes.
 
 **How it showed.** 300 tolerant alerts fired at once, with 100 servers long dead. One of three coordinators was restarted a second later. After the incident 273 alerts stayed unknown, and their pages active.
 
@@ -18,6 +18,6 @@ The next test of that class shows it, as an expected failure of bug 402. A diges
 A mark still stays if its writer stops and no other process sees the firing, as when a sole coordinator restarts and the fault ends meanwhile. The alert is then unknown until it is clear with no member missing, or is changed.
 That is open, since a server that was dead before the firing is promised to hold nothing up. `FiringRacesTest.aServerThatWasDeadBeforeAMarkedFiringHoldsNothingUp` is expected to fail.
 
-**A second tester's attack.** One restart of three left no alert unknown, in three runs of 300 to 1,500 alerts. But a rolling restart of all three that began 4 s into an incident, whose server recovered meanwhile, left 683 and 298 of 1,000 unknown.
+**A second attack.** One restart of three left no alert unknown, in three runs of 300 to 1,500 alerts. But a rolling restart of all three that began 4 s into an incident, whose server recovered meanwhile, left 683 and 298 of 1,000 unknown.
 The restart of a sole coordinator left 21 of 30, and 282 of 300 with the catalog on loopback. Without the fix of 402 all four runs cleared every alert. So did a rolling restart with it, if that began 24 s into the incident or the catalog was on loopback.
 Killing all three at once left 273 of 300 unknown, with that fix or without.

@@ -1,6 +1,6 @@
 # Bug 1240: a relabelling that reached the catalog late undid a later restart
 
-**How it showed.** Found by a tester of the coordinators, with real processes. The catalog stalled for 3 s. A server restarted with another `pool`, restarted again with its first, and then died.
+**How it showed.** Found by a test of the coordinators, with real processes. The catalog stalled for 3 s. A server restarted with another `pool`, restarted again with its first, and then died.
 The roster ended with the other pool, and the sum of its real one was bounded without it for as long as it was silent.
 
 **Cause.** The second restart agreed with the roster, so the relay applied for nothing, and stopped repeating. When the late write then changed the entry, the relay knew better but did not look again.
@@ -20,7 +20,7 @@ A first version repeated the standby's word for the whole minute, and the simula
 
 ## A relabelling that only the replaced relay heard
 
-Found by the same tester, with real processes. The active relay lost its coordinators, heard a server restart with other labels and die, and came back as the standby. Only an active relay repeated relabellings, so the roster never learnt of it.
+Found by the same test, with real processes. The active relay lost its coordinators, heard a server restart with other labels and die, and came back as the standby. Only an active relay repeated relabellings, so the roster never learnt of it.
 The same rule now covers that: a relay tells of any relabelling from an earlier turn, within the hour, that the roster has never shown. `aRelayThatReturnsAsTheStandbyTellsOfARelabellingThatOnlyItHeard` shows it.
 
-The tester's scripts of both cases now find the server missing under its last labels (one run each).
+The original scripts of both cases now find the server missing under its last labels (one run each).

@@ -1,6 +1,6 @@
 # Bug 1242: a twin's stand-in lacked its server's series
 
-**How it showed.** Found by a tester of the coordinators, with real processes. A server had a declared metric as an input's series. It was relabelled while it reached only the standby, or called with a new key after a restore.
+**How it showed.** Found by a test of the coordinators, with real processes. A server had a declared metric as an input's series. It was relabelled while it reached only the standby, or called with a new key after a restore.
 Its stand-in was in `excluded`, so the sum of its new pool was bounded without it, and an alert was clear.
 
 **Cause.** Such a stand-in is made from a hello, which names no series.
@@ -11,4 +11,4 @@ Its stand-in was in `excluded`, so the sum of its new pool was bounded without i
 
 **Cost.** A twin that really is another server is also missing from the queries of its namesake's metrics. Series that the entry lacks are bug 900's.
 
-The tester's script of the standby now finds the stand-in missing, and the alert unknown. That of the restore was not run again.
+The original script of the standby now finds the stand-in missing, and the alert unknown. That of the restore was not run again.

@@ -2,7 +2,7 @@
 
 *Mended since, by [runs and the list in the digest](../who-counts.md). This entry describes the code before that.*
 
-**How it showed.** Found by a tester of the coordinators, with real processes. A server was paging when a second agent with its id started in another pool, just after a beat.
+**How it showed.** Found by a test of the coordinators, with real processes. A server was paging when a second agent with its id started in another pool, just after a beat.
 The next beat of the first pool was bounded without the server. That ended the page, and the alert was unknown from then on.
 
 **Cause.** The twin's first hello looks like a restart, and its relabelling counted from the very beat at which the two were first heard to alternate. The stand-in was dated when the owner heard of that, just after the beat, so that beat did not miss it.
@@ -18,5 +18,5 @@ By reading, the same happens if the zone's digest leaves between the reports of 
 
 ## A review of the argument
 
-Someone who wrote none of it read it. **Nothing here is impossible, and the answer is wrong, so this should be mended.** Bug 212's argument does not carry over, since this query had a member in the zone one beat earlier.
+It had an independent review. **Nothing here is impossible, and the answer is wrong, so this should be mended.** Bug 212's argument does not carry over, since this query had a member in the zone one beat earlier.
 It could go on waiting for that zone for a beat or two after a relabelling has taken its last member there, which delays no query that never included the zone. That and the holding back are left to try.

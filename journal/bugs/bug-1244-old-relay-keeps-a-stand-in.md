@@ -2,7 +2,7 @@
 
 What this entry leaves open was ended by [one-version](../one-version.md).
 
-Found by a tester of the operator's tools, with real processes.
+Found by a test of the operator's tools, with real processes.
 
 This bug is open.
 

@@ -2,7 +2,7 @@
 
 Superseded by [otlp-without-guesses](../otlp-without-guesses.md).
 
-Found by a tester of the clients and inputs, with real processes and the SDK for Java. A part is open.
+Found by a test of the clients and inputs, with real processes and the SDK for Java. A part is open.
 
 **How it showed.** An application counted 100 a second, and the clock of its host, which was the agent's too, was stepped. Its rate over 20 s was bounded at 71.4 after a step of 6 s, and at 113.6 after one of -3 s.
 
@@ -10,7 +10,7 @@ Found by a tester of the clients and inputs, with real processes and the SDK for
 
 **Fix.** At each sample the input compares the host's wall clock with its monotonic one (`StepDetector`). After a step of over 10 ms no window starts for `max_silence`, since a collection that was dated before the step may still come.
 
-**Test.** `OtlpClockStepsTest`, whose four steps gave wrong rates before. It also delays the agent between its readings of the two clocks. The tester's script now gives only true or unknown rates, which are bounded again after about 32 s.
+**Test.** `OtlpClockStepsTest`, whose four steps gave wrong rates before. It also delays the agent between its readings of the two clocks. The original script now gives only true or unknown rates, which are bounded again after about 32 s.
 
 **Cost.** A step makes OTLP's metrics unknown for `max_silence` and until their next collection, and their windows must then fill again.
 
@@ -21,5 +21,5 @@ A step forward looks like a delay that has ended. Rates are promised to be right
 
 ## A review of the argument
 
-Someone who wrote none of it read it. **The two histories are indeed alike, but a cautious answer is left to try.** The argument rules out distrusting every change of delay. A step changes the delay, and by the same amount one interval between the sender's collections, whose timer is monotonic.
+It had an independent review. **The two histories are indeed alike, but a cautious answer is left to try.** The argument rules out distrusting every change of delay. A step changes the delay, and by the same amount one interval between the sender's collections, whose timer is monotonic.
 A Collector that batches changes only the first. To start the windows again when both change together would cost a healthy sender a window at some forced flushes, and would still miss steps that are smaller than its usual unevenness.

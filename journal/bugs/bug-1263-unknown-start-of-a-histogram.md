@@ -1,6 +1,6 @@
 # Bug 1263: an exponential histogram with an unknown start had its history counted as a rise
 
-Found by a tester of the clients and inputs, with real processes.
+Found by a test of the clients and inputs, with real processes.
 
 **How it showed.** A sender followed OTLP's convention for an unknown start: its first data point starts at its own time, and later ones keep that start. For a window the median was bounded at 0.00094 for a true 0.96.
 

@@ -1,6 +1,6 @@
 # Bug 1264: a negative value made a histogram's whole sum a rise
 
-Found by a tester of the clients and inputs, with real processes.
+Found by a test of the clients and inputs, with real processes.
 
 **How it showed.** A StatsD timer of 20 ms with a long history got one value of -2,000 ms. Its mean over 10 s was bounded at 8.2 s for a window, and its alert fired.
 

@@ -1,6 +1,6 @@
 # Bug 1265: a rate of Micrometer's meters missed a burst on a new one
 
-Found by a tester of the clients and inputs, with real processes.
+Found by a test of the clients and inputs, with real processes.
 
 **How it showed.** 300 errors came at once on a new `uri`, for which Micrometer made a meter. The bridge's `rate` gauge stayed bounded at 0 for a true 30, and its alert was clear.
 
@@ -12,4 +12,4 @@ Found by a tester of the clients and inputs, with real processes.
 
 **Cost.** That window, after a `FunctionCounter` or a `FunctionTimer` is added.
 
-**A tester's attack** found that the window of a rate's very first meter begins with that meter. So 30 events gave 16.7 a second at first, where a full window gives 1. That is [bug 1312](bug-1312-first-meter-reads-high.md).
+**An attack** found that the window of a rate's very first meter begins with that meter. So 30 events gave 16.7 a second at first, where a full window gives 1. That is [bug 1312](bug-1312-first-meter-reads-high.md).

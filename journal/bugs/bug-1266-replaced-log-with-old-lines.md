@@ -2,7 +2,7 @@
 
 Superseded by [host-and-log-without-guesses](../host-and-log-without-guesses.md).
 
-Found by a tester of the clients and inputs, with real processes and real nginx. A part is open.
+Found by a test of the clients and inputs, with real processes and real nginx. A part is open.
 
 **How it showed.** The access log was trimmed by copying its last 2,000 lines to a new file, which then took its name. With no error for 10 s, `error_rate` was bounded at 12, and its alert fired.
 

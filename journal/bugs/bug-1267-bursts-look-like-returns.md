@@ -2,7 +2,7 @@
 
 Superseded by [otlp-without-guesses](../otlp-without-guesses.md).
 
-Found by a tester who attacked that fix, with real processes. No release had it.
+Found by a test of that fix, with real processes. No release had it.
 
 **How it showed.** Two workers of one job were flushed several times in each period. Their gauge's sum was unknown for good.
 
@@ -14,4 +14,4 @@ Found by a tester who attacked that fix, with real processes. No release had it.
 
 **Cost.** A sender without start times that returns within `max_silence`, after a pause like one of its last 32, looks like one that never left.
 
-**Attack.** A tester showed the same with gauges that are dated from their first event, whose every push looks like a restart. Such a start now needs that long a pause too (`norDoTwoWhoseGaugesStartAtEachPushOfABurst`).
+**Attack.** An independent test showed the same with gauges that are dated from their first event, whose every push looks like a restart. Such a start now needs that long a pause too (`norDoTwoWhoseGaugesStartAtEachPushOfABurst`).

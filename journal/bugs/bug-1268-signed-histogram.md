@@ -1,6 +1,6 @@
 # Bug 1268: the fix of 1264 let one signed histogram make every query of its sum unknown
 
-Found by a tester who attacked that fix, with real processes. No release had it.
+Found by a test of that fix, with real processes. No release had it.
 
 **How it showed.** One series of a StatsD histogram had values of both signs. The rate of another series' sum, and the `delta` of its own, were unknown in every answer.
 

@@ -14,4 +14,4 @@ Found by a review that held the fix of [bug 1071](bug-1071-refused-relabelling.m
 **Cost.** A server that enrolled before its labels were ruled out can still change its gauges and limits under them, until it is retired.
 If it applies just as it is retired, before its zone's owner has seen that, it can be enrolled again with those labels, which is [bug 1340](bug-1340-retired-server-escapes-new-pins.md). To shut it out, revoke its key first.
 
-**Attack.** Only its author has attacked it, by reading, and found that race.
+**Attack.** It has had no independent attack. A reading found that race.

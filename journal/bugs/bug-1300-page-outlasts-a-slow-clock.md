@@ -1,6 +1,6 @@
 # Bug 1300: a page never ended if Alertmanager's clock was behind
 
-Found by a tester of the clients and connectors, with a real Alertmanager.
+Found by a test of the clients and connectors, with a real Alertmanager.
 
 **How it showed.** With Alertmanager's clock 2, 3 or 30 s behind the cluster's, a page was still active 100 s after its alert was bounded and clear, and nothing warned of that.
 
@@ -14,4 +14,4 @@ Found by a tester of the clients and connectors, with a real Alertmanager.
 
 **The first case again.** With skews of 3 and 30 s the page ended after 15 and 31 s.
 
-**Attack.** With a skew of 5 s and three coordinators, a tester found firings again, deletions and ends all right.
+**Attack.** With a skew of 5 s and three coordinators, an independent test found firings again, deletions and ends all right.

@@ -1,6 +1,6 @@
 # Bug 1301: a cluster ended an alert that Prometheus had sent
 
-Found by a tester of the clients and connectors, with a real Prometheus and Alertmanager.
+Found by a test of the clients and connectors, with a real Prometheus and Alertmanager.
 
 **How it showed.** Prometheus had the same external label as the cluster's `--alert-labels`, and a rule on `leeway_query_lo`, so its alert had the label `query` too. The receiver was told that it was resolved while it was firing, once a minute.
 

@@ -1,6 +1,6 @@
 # Bug 1302: what was known of a retired server of the inventory was forgotten
 
-Found by a tester of the operator's tools, with real processes.
+Found by a test of the operator's tools, with real processes.
 
 **How it showed.** A listed server that is retired stays a missing member. One was last heard at 5,000, in a metric declared up to 1,000, and after its `retire_on_stop` the alert `max(m) > 2000` was clear over all.
 
@@ -16,5 +16,5 @@ Another had its own limit of 5,000, and lost it when the same inventory was load
 
 **The first case again.** All three queries stayed widened, and both alerts unknown, through the stop and the second load.
 
-**Attack.** A tester found [bug 1310](bug-1310-moved-server-kept-out.md). It also showed that a listed server which enrols anew starts afresh in its series: one whose exporter then failed was assumed to be in range, or was no member for a declared metric until its first series.
+**Attack.** An independent test found [bug 1310](bug-1310-moved-server-kept-out.md). It also showed that a listed server which enrols anew starts afresh in its series: one whose exporter then failed was assumed to be in range, or was no member for a declared metric until its first series.
 That is as for any server that was retired, and is what makes a retirement the way to drop a metric or a mark. Restart a listed server in maintenance, and not with `retire_on_stop`.

@@ -2,7 +2,7 @@
 
 What this entry leaves open was ended by [one-version](../one-version.md).
 
-Found by a tester of the operator's tools, with real processes.
+Found by a test of the operator's tools, with real processes.
 
 This bug is open. No answer is wrong.
 
@@ -18,5 +18,5 @@ This bug is open. No answer is wrong.
 
 ## A review of the argument
 
-Someone who wrote none of it read it. **It is sound while an old coordinator owns a zone.** What is left to try is to make the remedy automatic, so that upgraded coordinators take every zone while such a query stands.
+It had an independent review. **It is sound while an old coordinator owns a zone.** What is left to try is to make the remedy automatic, so that upgraded coordinators take every zone while such a query stands.
 That could put a whole fleet on the first of them, which is why it is left to the operator.

@@ -1,6 +1,6 @@
 # Bug 1304: a restore undid the labels of a server whose new key was made for its id
 
-Found by a tester of the operator's tools, with real processes.
+Found by a test of the operator's tools, with real processes.
 
 **How it showed.** After a backup, a server was reinstalled with another team and a token for its id. The restore put the old team over its live entry, and that team's sum was bounded at 200 for a true 100, for a beat.
 

@@ -1,6 +1,6 @@
 # Bug 1305: a server in maintenance widened its queries if its new labels were refused
 
-Found by a tester of the operator's tools, with real processes.
+Found by a test of the operator's tools, with real processes.
 
 **How it showed.** A server was restarted in maintenance with a label that its zone's pins rule out. Its queries were open at both ends, for its stand-in. The answers were true.
 

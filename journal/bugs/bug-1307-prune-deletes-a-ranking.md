@@ -1,6 +1,6 @@
 # Bug 1307: `apply --prune` deleted the ranking of a firing alert
 
-Found by a tester of the operator's tools, with real processes.
+Found by a test of the operator's tools, with real processes.
 
 **How it showed.** An unchanged file was applied with `--prune` during an incident. That deleted `servers-of:ID`, and the page named no server for 40 to 50 s. bbc28c73 does the same.
 

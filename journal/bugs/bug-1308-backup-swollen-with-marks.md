@@ -1,6 +1,6 @@
 # Bug 1308: a backup just after a declaration could be too large to restore
 
-Found by a tester of the operator's tools, with real processes.
+Found by a test of the operator's tools, with real processes.
 
 **How it showed.** With 60,000 silent sources and heaps of 512 MB, four declarations took a backup from 4.5 MB to 66 MB, which that cluster refused to restore. After ten, taking one ran out of memory. No release had it.
 

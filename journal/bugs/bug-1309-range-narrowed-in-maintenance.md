@@ -1,6 +1,6 @@
 # Bug 1309: a range that was narrowed during a server's maintenance was assumed of its series
 
-Found by a tester of the core, with real processes.
+Found by a test of the core, with real processes.
 
 **How it showed.** A server's series was at 900, and its alert fired. During its maintenance the metric's maximum was lowered to 500, and it was then paused. When the window ended the interval stopped at 500, and the alert was clear over all.
 

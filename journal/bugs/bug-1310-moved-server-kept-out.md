@@ -1,6 +1,6 @@
 # Bug 1310: the fix of 1302 kept a listed server out of a zone with other pins
 
-Found by a tester who attacked the fix of 1302, with real processes.
+Found by a test of the fix of 1302, with real processes.
 
 **How it showed.** A listed server moved to another zone, and was retired as the documents say. Its new zone was refused it for `site=a`, which the inventory did not say, and both sites' sums stayed widened. The answers were true. No release had it for longer than until the next load.
 

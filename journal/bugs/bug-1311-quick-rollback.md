@@ -2,7 +2,7 @@
 
 Superseded by [otlp-without-guesses](../otlp-without-guesses.md).
 
-Found by a tester who attacked the fix of 1261, with the SDK for Java.
+Found by a test of the fix of 1261, with the SDK for Java.
 
 **How it showed.** A process that exports as it starts and stops was replaced for one period, and came back. Its gauge of 100 was bounded at 200, and the alert fired for up to 13 beats.
 
@@ -16,7 +16,7 @@ Found by a tester who attacked the fix of 1261, with the SDK for Java.
 
 **The first case again.** The alert was unknown after the rollback, and never fired.
 
-**Attack.** A tester showed the same for a gauge of an SDK that prefers deltas, whose start is always its last collection. So the rule is now that a gauge's or a total's start leaves a gap, where the last one left none (`norIsOneWhoseStartsHadFollowedItsCollections`).
+**Attack.** An independent test showed the same for a gauge of an SDK that prefers deltas, whose start is always its last collection. So the rule is now that a gauge's or a total's start leaves a gap, where the last one left none (`norIsOneWhoseStartsHadFollowedItsCollections`).
 A sender that gives no start times shows nothing of a quick rollback, and the dead process then counts for `max_silence`, as any that dies does.
 
 **A second attack** found a cost of that rule. Two hand-made workers whose gauges' starts only sometimes left a gap made each other unknown at 5 to 15 of 40 beats, against none before. That was kept, since the old bug gave a real SDK wrong values.

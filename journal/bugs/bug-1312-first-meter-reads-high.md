@@ -1,6 +1,6 @@
 # Bug 1312: the first meter of a Micrometer rate read many times too high
 
-Found by a tester who attacked the fix of 1265, with real processes.
+Found by a test of the fix of 1265, with real processes.
 
 **How it showed.** A rate with a window of 30 s had no meter until 30 errors came. It was bounded at 16.7 a second for a true 1, and its alert fired for three beats. No release had it.
 

@@ -1,6 +1,6 @@
 # Bug 1313: the fix of 811 kept a canary's alert from firing during a rolling deploy
 
-Found by a tester who attacked the fix of 811, with real processes.
+Found by a test of the fix of 811, with real processes.
 
 **How it showed.** Sixty healthy servers took a new `version` in turn. `sum by (version) (g) > 1000 for 6s` fired only after the deploy, where it had fired after 10 s. The answers were true. No release had it.
 
@@ -14,4 +14,4 @@ Found by a tester who attacked the fix of 811, with real processes.
 
 **Cost.** None. Queries of series, and servers that also change their limits or gauges, are still open there ([915](bug-915-joins-open-every-sum.md)).
 
-**Attack.** A tester checked 43,000 intervals of 14 shapes of query while servers were relabelled, with values in and out of range, and through a stall, a relay's death and a pause. They held, but for beats within 0.1 s of a new process's start, and [bug 1319](bug-1319-twins-are-not-compared.md).
+**Attack.** An independent test checked 43,000 intervals of 14 shapes of query while servers were relabelled, with values in and out of range, and through a stall, a relay's death and a pause. They held, but for beats within 0.1 s of a new process's start, and [bug 1319](bug-1319-twins-are-not-compared.md).

@@ -1,6 +1,6 @@
 # Bug 1314: a load stripped a retired server that the last release's backup had restored
 
-Found by a tester who attacked the fix of 1302, with real processes.
+Found by a test of the fix of 1302, with real processes.
 
 **How it showed.** A backup of bbc28c73 had a listed server that was retired. After its restore, loading the unchanged inventory took away the server's own label and limit, and a sum by that label was bounded without it.
 

@@ -2,7 +2,7 @@
 
 *Mended since, by [runs and the list in the digest](../who-counts.md). This entry describes the code before that.*
 
-Found by a tester who attacked the fix of 1281, with real processes.
+Found by a test of the fix of 1281, with real processes.
 
 This bug is open, and older than that fix.
 

@@ -1,6 +1,6 @@
 # Bug 1317: a fresh read of any query made a narrowed range be assumed
 
-Found by a tester who attacked the fix of 1309, with real processes.
+Found by a test of the fix of 1309, with real processes.
 
 **How it showed.** A series had been heard at 900 and was now unknown, and its metric's maximum was lowered to 500. One `?fresh=true` read of another query made the interval end at 500, and the alert clear over all.
 

@@ -2,7 +2,7 @@
 
 *Mended since, by [runs and the list in the digest](../who-counts.md). This entry describes the code before that.*
 
-Found by the author of the fix of [bug 1281](bug-1281-new-pins-remove-a-server.md), by reading, and shown by a review that held it against [SECURITY.md](../../SECURITY.md#the-threat-model). That fix caused it, and was kept, since bug 1281 gave wrong answers.
+Found during the fix of [bug 1281](bug-1281-new-pins-remove-a-server.md), by reading, and shown by a review that held it against [SECURITY.md](../../SECURITY.md#the-threat-model). That fix caused it, and was kept, since bug 1281 gave wrong answers.
 
 This bug is open. No answer is wrong.
 

@@ -2,7 +2,7 @@
 
 What this entry leaves open was ended by [one-version](../one-version.md).
 
-Found by the author of the fix of [bug 1314](bug-1314-old-backup-of-a-retired-server.md), by reading, and listed by a review that held it against [SECURITY.md](../../SECURITY.md#the-threat-model). That fix caused it, and was kept, since bug 1314 gave wrong answers with no attacker.
+Found during the fix of [bug 1314](bug-1314-old-backup-of-a-retired-server.md), by reading, and listed by a review that held it against [SECURITY.md](../../SECURITY.md#the-threat-model). That fix caused it, and was kept, since bug 1314 gave wrong answers with no attacker.
 
 This bug is open.
 

@@ -2,7 +2,7 @@
 
 *Mended since, by [runs and the list in the digest](../who-counts.md). This entry describes the code before that.*
 
-Found by a tester of the fix of [bug 1070](bug-1070-former-owner-writes.md), with real processes. That fix caused it. No answer was wrong. It is mended but for the case at the end.
+Found by a test of the fix of [bug 1070](bug-1070-former-owner-writes.md), with real processes. That fix caused it. No answer was wrong. It is mended but for the case at the end.
 
 **How it showed.** A server restarted, and died 6 s later. An operator retired it and took a backup. The catalog was then lost and restored, with the relays running.
 The server was on the roster again, and its queries stayed widened until it was retired a second time.
@@ -26,4 +26,4 @@ The catalog may be lost before the relay has had the reply: within two beats of 
 The relay sees only a roster without the server, as it would if a late retirement had been the last write before the backup. To stop applying would then leave a real server out of bounded answers, which is worse.
 A backup that kept the retirements, and a restore that took out again whoever had enrolled by an earlier date, could tell the two apart. That has not been built.
 
-**Attack.** A tester's runs with failovers of the relay, and the cases of 1070 again, found nothing.
+**Attack.** An independent test's runs with failovers of the relay, and the cases of 1070 again, found nothing.

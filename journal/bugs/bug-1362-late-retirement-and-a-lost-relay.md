@@ -2,7 +2,7 @@
 
 *Mended since, by [runs and the list in the digest](../who-counts.md). This entry describes the code before that.*
 
-Found by a tester of the fixes of [bug 1070](bug-1070-former-owner-writes.md) and [bug 1240](bug-1240-late-relabelling.md), with real processes. It is what those fixes leave, and is open. **Answers can be wrong.**
+Found by a test of the fixes of [bug 1070](bug-1070-former-owner-writes.md) and [bug 1240](bug-1240-late-relabelling.md), with real processes. It is what those fixes leave, and is open. **Answers can be wrong.**
 
 **How it shows.** The catalog stalls for some seconds, with a server's retirement or relabelling on its way. The server comes back as it was, and dies. The active relay is paused just as the stall ends.
 The late write takes the server out of its pool, whose sum is then bounded without it: 100 with one member, for a true 200. That was so in 7 of 8 rounds, for the one or two beats until the relay resumed.

@@ -130,7 +130,7 @@ So the wait is bearable. The fix needed three more parts.
 | `FiringMark` | Is written only if the answer's episodes do not fit in that write, or another coordinator's write overtook them. No tolerance clears a group of its slots. Its writer lifts it when the lists have followed, and anyone lifts a slot that is clear over all its members. |
 | `CatalogReplica.submitUrgently` | Puts the recorder's one write ahead of those of clients. |
 
-A first version (d7f9e1b6 and 8733e4a5) was undone, because a tester with real processes found that it lost pages with no crash. These rules come from that, and from attacks on the second.
+A first version (d7f9e1b6 and 8733e4a5) was undone, because an independent test with real processes found that it lost pages with no crash. These rules come from that, and from attacks on the second.
 
 | what went wrong | the rule now |
 | --- | --- |
@@ -139,8 +139,8 @@ A first version (d7f9e1b6 and 8733e4a5) was undone, because a tester with real p
 | The writes at every instant made a slow disk's confirmations later for all queries. | While a confirmation takes over 0.45 s, nothing is held and no `Firing` is added. |
 | A step of the clock dropped a firing that had been offered after it. | The step is noticed before an answer is queued. |
 
-The tester's scripts now give the twin alerts the same pages (19, 14 and 20 each), and the same firing answers at every speed of the disk. Killing every coordinator just after a firing cleared none of the four alerts that had fired.
-A second tester found [bug 1202](bug-1202-held-firings-of-groups.md).
+The original scripts now give the twin alerts the same pages (19, 14 and 20 each), and the same firing answers at every speed of the disk. Killing every coordinator just after a firing cleared none of the four alerts that had fired.
+A second test found [bug 1202](bug-1202-held-firings-of-groups.md).
 
 **The tests.** `HeldFiringsTest` has the times of those rules. `FiringBeforeCrashTest` fires 40 alerts with 100 servers dead in the simulation, and kills the server at fault and every coordinator as soon as all have been told. Alerts were then `clear`, and none is now.
 It also shows that no answer lapses behind 10,000 writes of clients at each coordinator, and that a later restart leaves no mark. `FiringRacesTest` has the single steps, and 1,000 random histories that end in such a crash.
@@ -159,7 +159,7 @@ It replaces the expected failure of `EpisodeRacesTest`, which gave its answer wi
 
 ### With and without the fix
 
-A third tester compared 1347a79c with 14a42718, with real processes on a heavily loaded machine. Unless a row says otherwise there were three coordinators, an Alertmanager, a catalog 80 ms away and 100 dead servers.
+A third test compared 1347a79c with 14a42718, with real processes on a heavily loaded machine. Unless a row says otherwise there were three coordinators, an Alertmanager, a catalog 80 ms away and 100 dead servers.
 The fix was kept, since it turns wrong `clear` answers into `unknown`, and added no wrong answer in those runs. These alerts were cleared after the server at fault had died, in one run each:
 
 | case | without | with |
@@ -197,5 +197,5 @@ That is no proof: each case has a finer record that was not built, since it woul
 
 ## A review of the argument
 
-Someone who wrote none of it read it. **The first case is sound if A is cut off from its peers too, or if every coordinator crashes,** as in its test. It does not cover a slow catalog with peers in reach.
+It had an independent review. **The first case is sound if A is cut off from its peers too, or if every coordinator crashes,** as in its test. It does not cover a slow catalog with peers in reach.
 A could send its peers the firing and whom it lacked before it tells a client, and the two histories would then differ for them. That is left to try. So are the two finer records, and the digest in a mark, as the file says.

@@ -1,6 +1,6 @@
 # Bug 701: a member with no transaction log deleted its snapshots
 
-Found by a developer who was reviewing and attacking the fixes of the catalog.
+Found in a review of the fixes of the catalog.
 
 ## How it showed
 

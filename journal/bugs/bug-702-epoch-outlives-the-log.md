@@ -1,6 +1,6 @@
 # Bug 702: a member that had lost its last log could lead
 
-Found by a developer who was reviewing and attacking the fixes of the catalog.
+Found in a review of the fixes of the catalog.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 703: a member served a write that the others had dropped
 
-Found by a developer who was reviewing and attacking the fixes of the catalog.
+Found in a review of the fixes of the catalog.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 704: a coordinator that had just started believed the odd member
 
-Found by a developer who was reviewing and attacking the fixes of the catalog.
+Found in a review of the fixes of the catalog.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 710: Java requests failed while the common pool was busy
 
-Found by a developer, when a test of the Java client failed.
+Found when a test of the Java client failed.
 
 **How it showed.** A test made its writes from `CompletableFuture.runAsync`, and all failed with `no reply in time` although the coordinator had replied. A parallel stream would do the same.
 

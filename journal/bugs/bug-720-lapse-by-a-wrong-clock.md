@@ -1,6 +1,6 @@
 # Bug 720: a lease that lapsed while the time was ahead kept its server out until that time came
 
-Found by the simulation, in the hands of a developer who was attacking the fixes of clocks.
+Found by the simulation, in a review of the fixes of clocks.
 
 **How it showed.** In trials with `WRONG_CLOCKS`, a healthy server stayed `source_silent` long after every clock had been put right.
 

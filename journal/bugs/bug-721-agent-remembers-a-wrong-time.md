@@ -1,6 +1,6 @@
 # Bug 721: an agent that had been told a time far ahead had unknown values until that time came
 
-Found by the simulation, in the hands of a developer who was attacking the fixes of clocks.
+Found by the simulation, in a review of the fixes of clocks.
 
 **How it showed.** In a trial with `WRONG_CLOCKS`, two healthy servers stayed `value_unknown` after every clock had been put right.
 

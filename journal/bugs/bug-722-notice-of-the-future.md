@@ -1,6 +1,6 @@
 # Bug 722: a notice could be dated in the future
 
-Found by the simulation, in the hands of a developer who was attacking the fixes of clocks.
+Found by the simulation, in a review of the fixes of clocks.
 
 **How it showed.** In two of 280 trials with `WRONG_CLOCKS`, a coordinator with a right clock gave a notice of a spike that was dated many minutes ahead.
 

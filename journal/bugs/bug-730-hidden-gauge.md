@@ -1,6 +1,6 @@
 # Bug 730: another server changed a plain aggregate from a gauge to series
 
-Found by a developer who was attacking the fixes of schemas and formulas.
+Found in a review of the fixes of schemas and formulas.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 731: other servers' labels chose between a gauge and series of its name
 
-Found by a developer who was attacking the fixes of schemas and formulas.
+Found in a review of the fixes of schemas and formulas.
 
 ## How it showed
 

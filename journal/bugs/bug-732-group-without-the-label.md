@@ -1,6 +1,6 @@
 # Bug 732: one server without a label stopped grouped quantiles and rankings
 
-Found by a developer who was attacking the fixes of schemas and formulas.
+Found in a review of the fixes of schemas and formulas.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 733: servers without a gauge diluted a tolerated share
 
-Found by a developer who was attacking the fixes of schemas and formulas.
+Found in a review of the fixes of schemas and formulas.
 
 ## How it showed
 

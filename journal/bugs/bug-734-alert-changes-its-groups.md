@@ -1,6 +1,6 @@
 # Bug 734: an alert's groups changed their labels when a server joined
 
-Found by a developer who was attacking the fixes of schemas and formulas.
+Found in a review of the fixes of schemas and formulas.
 
 ## How it showed
 

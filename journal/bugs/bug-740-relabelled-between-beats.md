@@ -1,6 +1,6 @@
 # Bug 740: a relabelled server counted under its old labels between beats
 
-Found by the simulation, as a developer ran it.
+Found by the simulation.
 
 **How it showed.** Seed 49 of `simulate --series` gave a `reported` that was not the value by the roster's labels. In a script, `sum(x{pool="old"}) every 1s` stayed bounded with a server that had left that pool.
 

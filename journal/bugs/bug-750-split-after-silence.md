@@ -2,7 +2,7 @@
 
 Superseded by [otlp-without-guesses](../otlp-without-guesses.md).
 
-Found by the exact reference, as a developer extended it.
+Found by the exact reference, as it was being extended.
 
 **How it showed.** The exact reference found it once its OTLP senders could stop for 15 s. Two gauges of 100 came in two requests after the silence, and their sum was
 bounded at 100 until the second arrived.

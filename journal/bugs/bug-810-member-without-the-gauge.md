@@ -43,7 +43,7 @@ Series that the roster had not heard of were left out, which is [900](bug-900-se
 
 ## The attack
 
-Its author found two ways to lose the news, and both are mended and tested. A report that goes in pieces is written in the oldest version, so the pieces now carry it. An input with more names than it has room for is now taken to have had any metric.
+The work on it found two ways to lose the news, and both are mended and tested. A report that goes in pieces is written in the oldest version, so the pieces now carry it. An input with more names than it has room for is now taken to have had any metric.
 The scripts of 201 to 205 and 220 still show no bug on real processes. The audit had found that a refused agent with no labels and no gauges widened the queries of other zones, and no longer does.
 
 A review then found that twins never passed on their series, and mended that and most of [900](bug-900-series-not-yet-on-the-roster.md). The script of 214 shows no bug.

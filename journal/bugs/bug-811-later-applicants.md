@@ -89,10 +89,10 @@ The shared test checks only that the server is not left out. It does not compare
 
 ## A review of the argument
 
-Someone who wrote none of it read it again. **Neither part is shown to be impossible, and the file does not claim so.** For the first, the coordinator that knows more can call the query unavailable.
+It had a second independent review. **Neither part is shown to be impossible, and the file does not claim so.** For the first, the coordinator that knows more can call the query unavailable.
 For the second, the objection that a tally may hold the server's value is now weaker, since a relay of version 6 takes no gauge from it once it has applied. So it could be taken out of its old queries at the beats whose evidence has it missing.
 The objection that this would bound those queries on an application that does not count yet still stands, and is reason enough to leave a count that is one too high in true answers.
 
 ## A server that is relabelled twice
 
-A tester relabelled a server twice while the catalog was stalled. In 6 of 11 clusters its last group was then bounded without it for a beat or two, which is true by the roster and not by the server's own labels. 14a42718 does it more readily. The cause has not been traced, and no test shows it.
+An independent test relabelled a server twice while the catalog was stalled. In 6 of 11 clusters its last group was then bounded without it for a beat or two, which is true by the roster and not by the server's own labels. 14a42718 does it more readily. The cause has not been traced, and no test shows it.

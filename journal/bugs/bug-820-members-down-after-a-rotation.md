@@ -1,6 +1,6 @@
 # Bug 820: after any step of a rotation, every catalog member was reported as down
 
-Found by a developer who was reviewing and attacking the fixes of the catalog.
+Found in a review of the fixes of the catalog.
 
 **How it showed.** A review of [the fix of bug 513](bug-513-open-links-keep-old-certificates.md) found it, and no release had it. Once its certificates had changed, a coordinator said that no member was serving, although it was writing through them.
 

@@ -1,6 +1,6 @@
 # Bug 825: a full filter refused most new plain writes, for good
 
-Found by a developer who was reviewing and attacking the fixes of the catalog.
+Found in a review of the fixes of the catalog.
 
 **How it showed.** A review of [the fix of bug 106](bug-106-late-write.md) found it, and no release had it. By the filter's own figures, a script that puts 5,000 queries every hour, with keys as the documents advise,
 would have had 3% of its writes refused after eight days, and 83% after six weeks. A new token was no way out for administrators, or without security, since those all share one filter.

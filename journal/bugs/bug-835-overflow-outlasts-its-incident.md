@@ -1,6 +1,6 @@
 # Bug 835: an overflow could outlast its incident for good
 
-Found by a developer who was attacking the fixes of pages.
+Found in a review of the fixes of pages.
 
 **How it showed.** 2,100 groups of a sum fired at one site. A server of another site, which had no part in that, went silent before the first site had wholly recovered. The alert stayed unknown until it returned.
 With 2,000 groups it was clear. By the same rule, while some group always lacked a server or was undecided, the overflow never ended, and each new episode of the query excused only whom the overflow did.
@@ -17,7 +17,7 @@ It demands an open slot while a server at fault is silent, and the overflow's en
 **The cost.** `RecordEpisodes` and the snapshot have the scope, of about 512 bytes at most for each alert that has overflowed. Two sites that share a slot wait for each other's servers.
 When the lists of all overflows have filled their megabyte, a slot also waits for the servers that were dead before it opened, as an episode without its list does.
 
-**The attack** was by its author alone. Before, a coordinator kept a firing without room that another had shown to be over, and could begin its episode once there was room. It now forgets it.
+**The attack** was not independent. Before, a coordinator kept a firing without room that another had shown to be over, and could begin its episode once there was room. It now forgets it.
 
 **A second attack** read the slots for races between a closing and an opening, and ran 3,000 histories of three sites with sends at any moment. It found no slot that stayed open or was lost,
 but it found bugs [955](bug-955-page-without-room-ended-in-ignorance.md) and [957](bug-957-innocent-server-at-fault-again.md).

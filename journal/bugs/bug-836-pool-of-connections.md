@@ -2,7 +2,7 @@
 
 Superseded by [otlp-without-guesses](../otlp-without-guesses.md).
 
-Found by a developer who was attacking the fixes of the agent's inputs.
+Found in a review of the fixes of the agent's inputs.
 
 **How it showed.** A sender that gives its process and its start time pushed every 5 s, and used a second connection for one request in twenty. Its gauge was known at 102 of 120 collections, and its rate over a minute at 6.
 One that used two connections in turn was never known. No answer was wrong.

@@ -1,6 +1,6 @@
 # Bug 850: strangers at many addresses kept a host's handshakes from finishing
 
-Found by a developer who was attacking the limits and the keys.
+Found in a review of the limits and the keys.
 
 **How it showed.** Strangers at 100 addresses held a port's 2,000 unfinished handshakes. A host that then dialled many connections at once, as a load balancer does, kept only 20.
 Against 2,000 addresses it kept one. The strangers needed only 200 new connections a second.

@@ -1,6 +1,6 @@
 # Bug 851: a healthy standby was called deaf, which stalled a rolling upgrade
 
-Found by a developer who was attacking the limits and the keys.
+Found in a review of the limits and the keys.
 
 **How it showed.** Relays are upgraded before agents, and agents of version 5 do not answer a standby. So the first upgraded relay stayed `unhealthy`, and its partner was never safe to restart.
 A standby was also `unhealthy` when nine servers in a row of the roster were down, or when few agents had been upgraded.

@@ -1,6 +1,6 @@
 # Bug 852: a zone that fitted its relay was over the limit for good after its agents restarted
 
-Found by a developer who was attacking the limits and the keys.
+Found in a review of the limits and the keys.
 
 **How it showed.** A zone's dictionaries took two thirds of [the room for them](bug-504-rankings-fill-a-relay.md). After each agent had restarted once, half of the servers were `over_limit`, and stayed so.
 Servers that were down kept their replacements out in the same way. And a server that was refused stayed so after the large query had been deleted.

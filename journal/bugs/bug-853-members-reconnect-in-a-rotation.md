@@ -1,6 +1,6 @@
 # Bug 853: a rotation breaks the connections between the catalog's members
 
-Found by a developer who was attacking the limits and the keys.
+Found in a review of the limits and the keys.
 
 This bug is open.
 

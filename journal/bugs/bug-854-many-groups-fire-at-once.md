@@ -1,6 +1,6 @@
 # Bug 854: alerts with many groups that fired at once held the coordinator's thread
 
-Found by a developer who was attacking the fixes of pages.
+Found in a review of the fixes of pages.
 
 **How it showed.** Fifty alerts of 500 groups began to fire together. The first four beats took 19 times the work of later ones, and over 30 s in the simulation. No token was charged for it.
 

@@ -1,6 +1,6 @@
 # Bug 860: one server without a label widened healthy queries of other servers
 
-Found by a developer who was attacking the fixes of schemas and formulas.
+Found in a review of the fixes of schemas and formulas.
 
 ## How it showed
 

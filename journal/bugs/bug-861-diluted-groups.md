@@ -2,7 +2,7 @@
 
 **Replaced** by [compiling each query once](../compiled-once.md).
 
-Found by a developer who was attacking the fixes of schemas and formulas.
+Found in a review of the fixes of schemas and formulas.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 **Replaced** by [compiling each query once](../compiled-once.md), which also mends what is called open below.
 
-Found by a developer who was attacking the fixes of schemas and formulas.
+Found in a review of the fixes of schemas and formulas.
 
 It withheld answers, and made none wrong. A part is open.
 

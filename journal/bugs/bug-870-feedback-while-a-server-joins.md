@@ -1,6 +1,6 @@
 # Bug 870: a coordinator logged a failure if a server joined while a peer's partial was late
 
-Found by the simulation, as a developer ran it.
+Found by the simulation.
 
 **How it showed.** About one new seed in a hundred of `simulate --large` ended with `the counted and the absent are not the members of ...`. No answer was wrong.
 A real coordinator would log that as a failure, and skip one term's tuning for that instant.

@@ -1,6 +1,6 @@
 # Bug 871: a retired server that returned without its gauge shrank a sum before the next beat
 
-Found by the simulation, as a developer ran it.
+Found by the simulation.
 
 **How it showed.** Seed 8702349 of `simulate --series` counted as known a server whose gauge was unknown. In a script, `sum(load) every 1s` was bounded without a server that the roster
 of that instant still listed with the gauge. The interval held the sum of the values that there were, but the retirement acted up to a beat early, and the server was not named.

@@ -1,6 +1,6 @@
 # Bug 872: with a long lease, a stand-in that was alone in its zone never went
 
-Found by the simulation, as a developer ran it.
+Found by the simulation.
 
 **How it showed.** Seed 8722016 of `simulate --series` did not recover. Its lease was 32 s, and three stand-ins still widened the answers six minutes after their servers had stopped. No answer was wrong.
 

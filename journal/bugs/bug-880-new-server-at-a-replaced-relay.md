@@ -1,6 +1,6 @@
 # Bug 880: a new server that reported to a replaced relay was left out of bounded answers
 
-Found by a developer who was attacking the fixes of joining.
+Found in a review of the fixes of joining.
 
 **How it showed.** In an attack on the fix of [212](bug-212-pending-and-refused-servers.md), a zone's active relay was cut off from the coordinators just as a server started.
 The standby took over. The server ran and could reach both, yet after 400 beats the sum was still bounded without it.

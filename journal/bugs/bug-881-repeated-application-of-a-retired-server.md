@@ -1,6 +1,6 @@
 # Bug 881: a relay that was cut off could bring a retired server back
 
-Found by a developer who was attacking the fixes of joining.
+Found in a review of the fixes of joining.
 
 **How it showed.** A server applied to a relay that had just been cut off from the coordinators, and joined through the other. It then died and was retired.
 When the first relay returned, the server was enrolled again, and its queries were widened with `source_silent`. No answer was wrong.

@@ -2,7 +2,7 @@
 
 **Replaced** by [compiling each query once](../compiled-once.md), which also mends what is called open below.
 
-Found by the developer who mended bug 810.
+Found while mending bug 810.
 
 It is what [the fix of 810](bug-810-member-without-the-gauge.md) left of [203](bug-203-gauge-hides-series.md). A part is open.
 
@@ -72,5 +72,5 @@ That review agrees with the argument above for series that first appear while th
 
 ## A review of the argument
 
-Someone who wrote none of it read it again. **It is sound for series that first appear behind a cut, and for version 5.** For a metric that is declared afterwards, the first fix above is left to try: it is costly, and breaks no promise. The second breaks one.
+It had a second independent review. **It is sound for series that first appear behind a cut, and for version 5.** For a metric that is declared afterwards, the first fix above is left to try: it is costly, and breaks no promise. The second breaks one.
 A standby could also ask before two leases have passed, if it limited how many agents it asks at once. That would shorten the wait of a lone stranded server, and send no list to a whole zone.

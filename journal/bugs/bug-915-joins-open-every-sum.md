@@ -2,7 +2,7 @@
 
 *Mended since, by [runs and the list in the digest](../who-counts.md). This entry describes the code before that.*
 
-Found by a developer who was attacking the fixes of joining.
+Found in a review of the fixes of joining.
 
 **Part of this is open.** Every answer was true.
 

@@ -1,6 +1,6 @@
 # Bug 916: a retired server's old application silenced a healthy zone
 
-Found by a developer who was attacking the fixes of joining.
+Found in a review of the fixes of joining.
 
 **How it showed.** In a script, a relay that had been cut off returned with the application of a server that had since been retired. The zone's queries were then widened, though its other relay was active and all its servers reported. No answer was wrong.
 

@@ -1,6 +1,6 @@
 # Bug 925: during an upgrade, a write that was made could be refused as if it had not been
 
-Found by a developer who was reviewing and attacking the fixes of the catalog.
+Found in a review of the fixes of the catalog.
 
 **How it showed.** It was found by reading the fix of [bug 107](bug-107-late-load.md). A client sends a load of the inventory to a coordinator of version 5, which makes it but whose reply is lost.
 The client tries an upgraded one, with the same key, and gets a 409 with `conflict`. That code promises that nothing was changed. The same held for a restore and for a change of the settings.

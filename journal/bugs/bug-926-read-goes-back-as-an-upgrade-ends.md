@@ -17,4 +17,4 @@ Now each coordinator also dates such a change by when it learned of it (`ReadOrd
 
 That costs one more confirmation for such a read during an upgrade. In a cluster that has ever been upgraded or changed its lease, a coordinator that has just started gives plain reads a fresh answer until the next beat.
 
-**A tester's attack** on real processes made 7,282 reads through an upgrade, changes of the lease and restarts, and found nothing.
+**An attack** on real processes made 7,282 reads through an upgrade, changes of the lease and restarts, and found nothing.

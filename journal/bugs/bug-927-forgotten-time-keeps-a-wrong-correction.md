@@ -1,6 +1,6 @@
 # Bug 927: an agent that was told a time far ahead, and then forgot the time, had unknown values until that time came
 
-Found by the simulation, in the hands of a developer who was attacking the fixes of clocks.
+Found by the simulation, in a review of the fixes of clocks.
 
 **How it showed.** A trial with seed 927007 and `WRONG_CLOCKS,FROZEN_CLOCKS` never recovered. A healthy server stayed `value_unknown` after every clock had been put right. No answer was wrong.
 

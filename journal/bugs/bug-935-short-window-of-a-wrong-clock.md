@@ -1,6 +1,6 @@
 # Bug 935: a short maintenance window that a wrong clock had started lasted as long as the clock's error
 
-Found by the simulation, in the hands of a developer who was attacking the fixes of clocks.
+Found by the simulation, in a review of the fixes of clocks.
 
 **How it showed.** `./leeway simulate --seed 930005 --hardship WRONG_CLOCKS,FROZEN_CLOCKS` did not recover. A window of half a second was started through a coordinator whose clock was nine minutes ahead.
 With every clock put right, its servers stayed out of all queries, and would have for those nine minutes.

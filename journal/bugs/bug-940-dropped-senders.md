@@ -1,6 +1,6 @@
 # Bug 940: a sender that fell silent while its metric was given up was taken to be gone
 
-Found by the exact reference, as a developer extended it.
+Found by the exact reference, as it was being extended.
 
 **How it showed.** In the exact reference, an OTLP sender paused for 15 s while its metric was unknown for another reason, and `absent(g)` was then bounded at 1. Beside a second sender, the sum was that sender's alone.
 A silent sender should leave its metric unknown until `forget_after`. StatsD's gauges had the same fault.

@@ -2,7 +2,7 @@
 
 Superseded by [otlp-without-guesses](../otlp-without-guesses.md).
 
-Found by a developer who was attacking the fixes of the agent's inputs.
+Found in a review of the fixes of the agent's inputs.
 
 **How it showed.** The OpenTelemetry SDK for Java pushed once a minute, as it does by default, to an agent whose `max_silence` was 70 s. Its gauge was unknown at every look for 270 s, and the log blamed senders that share a resource.
 No answer was wrong.

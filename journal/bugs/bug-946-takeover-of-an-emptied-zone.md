@@ -1,6 +1,6 @@
 # Bug 946: the relays of a zone without members took turns for no reason
 
-Found by a developer who was attacking the fix of bug 990.
+Found in a review of the fix of bug 990.
 
 **How it showed.** In the simulation, every server left a zone, and its standby took over. In 20 of 20 runs there was a takeover that nothing called for. In 2 of 20 there was one in a zone whose only server had been refused. No answer was wrong.
 

@@ -1,6 +1,6 @@
 # Bug 950: an episode without its list ended while a server at fault was silent
 
-Found by a developer who was attacking the fixes of pages.
+Found in a review of the fixes of pages.
 
 **How it showed.** The catalog was more than half full, and so kept an episode without its list of the excused. Both coordinators saw it begin, but only one heard a certain server. That server fell silent, and the page was resolved.
 
@@ -13,4 +13,4 @@ It may then end that one by its own witnesses, which the coordinator that made t
 
 **The cost.** If one coordinator lacks a bystander at the beat at which another ends such an episode, the page is resolved for a moment and starts again, until the first hears that server.
 
-**The attack** was by its author alone, with those histories, and found nothing more. A review then found [bug 957](bug-957-innocent-server-at-fault-again.md) beside it, in which the coordinator that knows better has restarted.
+**The attack** was not independent, with those histories, and found nothing more. A review then found [bug 957](bug-957-innocent-server-at-fault-again.md) beside it, in which the coordinator that knows better has restarted.

@@ -1,6 +1,6 @@
 # Bug 955: a page without room stayed resolved while a server at fault was silent
 
-Found by a developer who was attacking the fixes of pages.
+Found in a review of the fixes of pages.
 
 **How it showed.** The catalog had no room for an episode. Two servers were at fault, and only one coordinator heard the first, which then fell silent. The second recovered, and the other coordinator ended the page
 before the first one's write was committed. The alert was unknown from then on, but its page never came back.
@@ -15,4 +15,4 @@ A coordinator's own witnesses end no page by an answer that did not know of the 
 
 **The cost.** The page may be resolved for about half a minute first. If other groups keep its slot open, a coordinator that missed the only report of a server's recovery starts a page that had rightly ended, until it hears that server.
 
-**The attack** was by its author alone, with 3,000 of those histories, and found nothing more.
+**The attack** was not independent, with 3,000 of those histories, and found nothing more.

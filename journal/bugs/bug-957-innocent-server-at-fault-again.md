@@ -1,6 +1,6 @@
 # Bug 957: a server stayed innocent although a coordinator had heard it at fault again
 
-Found by a developer who was attacking the fixes of pages.
+Found in a review of the fixes of pages.
 
 **How it showed.** One silent server held the page of a max. Both coordinators heard another to be well. Only one of them heard it at fault next, and then it fell silent.
 That coordinator was restarted. When the first server returned, the other answered `clear` and resolved the page.
@@ -15,4 +15,4 @@ Nor do a coordinator's own witnesses stand in for an episode's list if it did no
 **The cost.** One more write each time that a tolerant max, min or `count > 0` goes from firing to unknown. An episode has eight more bytes in `RecordEpisodes` and in the snapshot.
 An overflow has one such instant for all of its slots, so a firing at one site can make another wait for a bystander. A crash within a beat of the firing still loses it, which is the rest of bug 402.
 
-**The attack** was by its author alone, with the existing random histories and the model, and found nothing more.
+**The attack** was not independent, with the existing random histories and the model, and found nothing more.

@@ -1,6 +1,6 @@
 # Bug 965: a piece that a thief sent could become part of a server's report
 
-Found by a developer who was attacking the limits and the keys.
+Found in a review of the limits and the keys.
 
 **How it showed.** In a review of [salted keys](bug-512-keys-outlast-a-rotation.md), by reading. Until an id is enrolled, a relay hears every key for it. A thief who has one, and can read the zone's network, learns the real agent's incarnation,
 and sends a piece of a report under that. The piece waited while the real server enrolled, and then completed one of its reports.
@@ -13,4 +13,4 @@ and sends a piece of a report under that. The piece waited while the real server
 
 **Cost.** None.
 
-**Attack.** Nobody but its author has attacked this fix.
+**Attack.** This fix has had no independent attack.

@@ -24,6 +24,6 @@ A process that does not run can hand over nothing, and cannot know beforehand th
 To withdraw early by some margin only moves the limit by that margin. And there is little to spend: the next answer may come 0.65 s before the expiry, of which doubt about the coordinator's clock may take 0.4 s, and a failover needs the rest.
 `test_a_process_that_does_not_run_for_a_while_withdraws_in_time` shows it.
 
-**A reviewer who did not write this agrees.** A withdrawal is an event, so it needs the process to run, and a stall has no limit that a margin could cover. The margin that is left, 0.25 s, is also less than the longest stalls that were seen.
+**An independent review agrees.** A withdrawal is an event, so it needs the process to run, and a stall has no limit that a margin could cover. The margin that is left, 0.25 s, is also less than the longest stalls that were seen.
 While the process is stalled its consumer cannot act either. What remains is the moment after it resumes, before the consumer takes its next event, and only the consumer's own look at `expires_us` closes that.
 The argument does not show that the client is prompt whenever it does run. The three tests above and the audit show that, and the audit now does so with more processor time than it gave before ([changed-checks](../changed-checks.md)).

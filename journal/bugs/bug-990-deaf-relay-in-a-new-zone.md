@@ -1,6 +1,6 @@
 # Bug 990: a deaf relay kept a new zone empty
 
-Found by the developer who mended bug 602.
+Found while mending bug 602.
 
 **How it showed.** A test of [bug 602](bug-602-deaf-standby.md) started both relays of a new zone together, and one had a blocked port. That one was made active, and no server was ever enrolled. So answers left the zone out, and stayed bounded.
 

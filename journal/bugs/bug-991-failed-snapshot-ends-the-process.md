@@ -1,6 +1,6 @@
 # Bug 991: closing a member during a snapshot ended the process
 
-Found by a developer, when the server's tests died.
+Found when the server's tests died.
 
 **How it showed.** The JVM of the server's tests died once, with exit code 10.
 
