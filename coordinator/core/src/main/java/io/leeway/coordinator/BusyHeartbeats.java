@@ -7,6 +7,7 @@ import io.leeway.model.roster.Progress;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.WallClock;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Sends heartbeats from the middle of long work, so that a coordinator that is only busy keeps its
@@ -22,6 +23,7 @@ final class BusyHeartbeats implements Progress {
   private final Peers peers;
   private final Health health;
   private final RelayManager relayManager;
+  private final AtomicLong steps = new AtomicLong();
   private long silentAtUs = Long.MIN_VALUE;
 
   BusyHeartbeats(
@@ -33,6 +35,11 @@ final class BusyHeartbeats implements Progress {
     this.relayManager = relayManager;
   }
 
+  /** Returns a count that rises while heartbeats may be sent. Any thread may call. */
+  long steps() {
+    return steps.getOpaque();
+  }
+
   void onPoll(long nowUs) {
     silentAtUs = nowUs + LivenessTimes.LONGEST_TURN_US;
   }
@@ -40,10 +47,14 @@ final class BusyHeartbeats implements Progress {
   @Override
   public void onStep() {
     long nowUs = clock.monotonicUs();
-    if (nowUs < silentAtUs && peers.areHeartbeatsLate(nowUs)) {
+    if (nowUs >= silentAtUs) {
+      return;
+    }
+    steps.setOpaque(steps.getPlain() + 1);
+    if (peers.areHeartbeatsLate(nowUs)) {
       peers.sendHeartbeats(wallClock.read(), health.mayKeepZones(nowUs));
     }
-    if (nowUs < silentAtUs && relayManager.areHeartbeatsLate(nowUs)) {
+    if (relayManager.areHeartbeatsLate(nowUs)) {
       relayManager.sendHeartbeats(wallClock.read());
     }
   }

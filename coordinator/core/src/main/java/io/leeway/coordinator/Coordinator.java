@@ -228,7 +228,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             rounds,
             statisticsRequests,
             surveyor,
-            silenceRetirer);
+            silenceRetirer,
+            busyHeartbeats);
   }
 
   public CoordinatorApi coordinatorApi() {

@@ -77,6 +77,7 @@ public final class CoordinatorApi {
   private final ReadOrder readOrder;
   private final Questions questions;
   private final SilenceRetirer silenceRetirer;
+  private final BusyHeartbeats busyHeartbeats;
   private long troubleAtUs = Long.MAX_VALUE;
 
   CoordinatorApi(
@@ -92,7 +93,8 @@ public final class CoordinatorApi {
       Rounds rounds,
       StatisticsRequests statisticsRequests,
       Surveyor surveyor,
-      SilenceRetirer silenceRetirer) {
+      SilenceRetirer silenceRetirer,
+      BusyHeartbeats busyHeartbeats) {
     this.id = id;
     this.wallClock = wallClock;
     this.replica = replica;
@@ -106,6 +108,7 @@ public final class CoordinatorApi {
     this.statisticsRequests = statisticsRequests;
     this.surveyor = surveyor;
     this.silenceRetirer = silenceRetirer;
+    this.busyHeartbeats = busyHeartbeats;
     this.readOrder = new ReadOrder(replica, wallClock);
     this.questions = new Questions(id, replica, admission, latestAnswers, sharing);
     this.refreshBudget = new RefreshBudget(wallClock.read().monotonicUs());
@@ -113,6 +116,13 @@ public final class CoordinatorApi {
 
   void onCatalogChanged() {
     readOrder.onCatalogChanged();
+  }
+
+  /**
+   * Returns a count that rises while the coordinator is busy, and not stuck. Any thread may call.
+   */
+  public long stepsOfWork() {
+    return busyHeartbeats.steps();
   }
 
   public String id() {

@@ -81,6 +81,32 @@ class BusyCoordinatorTest {
   }
 
   @Test
+  void doesNotStandDownForAConfirmationThatItWasTooBusyToRead() {
+    rig.logConfirms = false;
+    rig.freeze(1_800 * MS);
+    rig.coordinator.poll();
+
+    rig.freeze(1_000 * MS);
+    rig.coordinator.poll();
+    assertThat(rig.coordinator.coordinatorApi().problem()).isNull();
+
+    rig.freeze(1_100 * MS);
+    rig.run(20 * MS);
+    assertThat(rig.coordinator.coordinatorApi().problem()).contains("catalog");
+  }
+
+  @Test
+  void showsOtherThreadsThatItIsAtWorkButNotForEver() {
+    CoordinatorApi api = rig.coordinator.coordinatorApi();
+    submitQueries(500);
+    long before = api.stepsOfWork();
+
+    assertThat(rig.commitSlowly(20 * MS)).isGreaterThan(10_000 * MS);
+
+    assertThat(api.stepsOfWork() - before).isBetween(10L, 3_000L / 20);
+  }
+
+  @Test
   void isNotExcusedByWritesThatCostItNothing() {
     rig.logConfirms = false;
 

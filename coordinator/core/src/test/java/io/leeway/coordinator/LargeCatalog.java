@@ -92,6 +92,11 @@ final class LargeCatalog implements CatalogLog, CatalogReplica.Observer {
   }
 
   void fill() {
+    enrol();
+    putQueries(sources / SOURCES_PER_QUERY);
+  }
+
+  void enrol() {
     GAUGES.forEach(
         name -> write(new Command.DeclareMetric(new Metric(name, "", 0, 1e6, 1)), startUs));
     for (int number = 0; servers < sources; number++) {
@@ -101,7 +106,10 @@ final class LargeCatalog implements CatalogLog, CatalogReplica.Observer {
           IntStream.range(0, SOURCES_PER_ZONE).mapToObj(unused -> newRun(zone)).toList();
       write(new FleetChange.RecordRuns("site" + zone, runs), startUs);
     }
-    for (int number = 0; number < sources / SOURCES_PER_QUERY; number++) {
+  }
+
+  void putQueries(int count) {
+    for (int number = 0; number < count; number++) {
       String text = "sum(%s{%s}) within 1%%".formatted(GAUGES.get(number % 3), anySelector());
       write(new Command.PutQuery("q" + number, Query.parse(text)), startUs);
     }

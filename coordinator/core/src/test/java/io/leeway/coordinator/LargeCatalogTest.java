@@ -7,6 +7,7 @@ import io.leeway.catalog.state.CatalogLog;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import java.io.IOException;
@@ -14,8 +15,10 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +80,23 @@ class LargeCatalogTest {
   }
 
   @Test
+  void theFirstQueriesOfAFleetFindTheirMembers() {
+    LargeCatalog writer = new LargeCatalog(SOURCES, START_US);
+    writer.enrol();
+
+    long beganAtNs = System.nanoTime();
+    writer.putQueries(30);
+    Roster roster = writer.catalog().rosters().latest();
+    Map<Term, Integer> found = new HashMap<>();
+    writer.catalog().queries().values().stream()
+        .flatMap(standing -> standing.query().expression().terms().stream())
+        .forEach(term -> found.put(term, writer.scanner().findMembers(term, roster).members()));
+    System.out.printf("first queries: %d ms%n", (System.nanoTime() - beganAtNs) / 1_000_000);
+
+    found.forEach((term, members) -> assertThat(members).isEqualTo(countMembers(term, roster)));
+  }
+
+  @Test
   void everyTermFollowsAFleetOfWhichAHundredthIsReplacedEachMinute() {
     LargeCatalog writer = new LargeCatalog(SOURCES, START_US);
     writer.restore(snapshot);
@@ -106,12 +126,15 @@ class LargeCatalogTest {
         .allSatisfy(
             live ->
                 assertThat(live.membership().resolve(roster).members())
-                    .isEqualTo(
-                        roster.zones().stream()
-                            .flatMap(zone -> zone.members().stream())
-                            .filter(member -> member.isMemberOf(live.term()))
-                            .count())
+                    .isEqualTo(countMembers(live.term(), roster))
                     .isEqualTo(writer.scanner().findMembers(live.term(), roster).members()));
+  }
+
+  private static long countMembers(Term term, Roster roster) {
+    return roster.zones().stream()
+        .flatMap(zone -> zone.members().stream())
+        .filter(member -> member.isMemberOf(term))
+        .count();
   }
 
   private static long timeUs(Runnable work) {

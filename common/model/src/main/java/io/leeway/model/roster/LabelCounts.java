@@ -5,22 +5,23 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The labels and values that a roster's sources have. It moves to another roster by reading only
- * the zones that differ. It uses none of the roster's own indexes, so it need not be on the
+ * the members that differ. It uses none of the roster's own indexes, so it need not be on the
  * coordinator's thread. Not thread-safe.
  */
 final class LabelCounts {
   private final Map<String, Object2IntOpenHashMap<String>> sourcesByLabelAndValue = new HashMap<>();
+  private final Object2IntOpenHashMap<String> sourcesByLabel = new Object2IntOpenHashMap<>();
   private Roster counted = Roster.EMPTY;
 
   void moveTo(Roster roster) {
     if (roster != counted) {
       for (int number : roster.zonesUnlike(counted)) {
-        add(roster.zone(number), 1);
-        add(counted.zone(number), -1);
+        Zone either = Zone.empty(number, "");
+        SlotChange.between(counted.versionOf(either), roster.versionOf(either))
+            .forEach(change -> add(change.member(), change.gain()));
       }
       counted = roster;
     }
@@ -32,10 +33,7 @@ final class LabelCounts {
 
   /** How many sources have the label, with a value that is not empty. */
   int sourcesWith(String label) {
-    Object2IntOpenHashMap<String> sourcesByValue = sourcesByLabelAndValue.get(label);
-    return sourcesByValue == null
-        ? 0
-        : sourcesByValue.values().intStream().sum() - sourcesByValue.getInt("");
+    return sourcesByLabel.getInt(label);
   }
 
   Set<String> valuesOf(String label) {
@@ -43,19 +41,16 @@ final class LabelCounts {
     return sourcesByValue == null ? Set.of() : sourcesByValue.keySet();
   }
 
-  private void add(@Nullable Zone zone, int change) {
-    if (zone != null) {
-      for (Member member : zone.members()) {
-        add(Schema.ID, member.id(), change);
-        if (!member.labels().containsKey(Schema.INSTANCE)) {
-          add(Schema.INSTANCE, member.id(), change);
-        }
-        member.labels().forEach((label, value) -> add(label, value, change));
-      }
+  private void add(Member member, int change) {
+    add(Schema.ID, member.id(), change);
+    if (!member.labels().containsKey(Schema.INSTANCE)) {
+      add(Schema.INSTANCE, member.id(), change);
     }
+    member.labels().forEach((label, value) -> add(label, value, change));
   }
 
   private void add(String label, String value, int change) {
+    sourcesByLabel.addTo(label, value.isEmpty() ? 0 : change);
     Object2IntOpenHashMap<String> sourcesByValue =
         sourcesByLabelAndValue.computeIfAbsent(label, absent -> new Object2IntOpenHashMap<>());
     if (sourcesByValue.addTo(value, change) + change == 0) {
@@ -63,6 +58,7 @@ final class LabelCounts {
     }
     if (sourcesByValue.isEmpty()) {
       sourcesByLabelAndValue.remove(label);
+      sourcesByLabel.removeInt(label);
     }
   }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,8 @@ public final class Roster {
 
   /** What is known of so many metrics is handed on, though some may have been deleted since. */
   static final int METRICS_KEPT = 2 * MAX_METRICS;
+
+  private static final int SOURCES_FOR_ONE_CORE = 20_000;
 
   private final long version;
   private final List<Metric> metrics;
@@ -107,7 +110,7 @@ public final class Roster {
     Set<String> names = labelNames;
     if (names == null) {
       names =
-          zones.stream()
+          onEveryCore()
               .filter(zone -> zone.size() > 0)
               .flatMap(zone -> zone.labelNames().stream())
               .collect(Collectors.toSet());
@@ -119,7 +122,7 @@ public final class Roster {
   public CommonNames commonNames() {
     CommonNames names = commonNames;
     if (names == null) {
-      names = CommonNames.ofAll(zones.stream().map(Zone::commonNames));
+      names = CommonNames.ofAll(onEveryCore().map(Zone::commonNames).toList().stream());
       commonNames = names;
     }
     return names;
@@ -256,14 +259,23 @@ public final class Roster {
     return zonesExcludingByMetric.computeIfAbsent(metric, this::findZonesExcluding);
   }
 
+  /**
+   * Returns the zones for work that reads every member. A large fleet's first queries need several
+   * such passes, which would hold one thread for seconds.
+   */
+  Stream<Zone> onEveryCore() {
+    return sources() < SOURCES_FOR_ONE_CORE ? zones.stream() : zones.parallelStream();
+  }
+
   private static boolean excludesAny(Zone zone, String metric) {
     return zone.countingFor(metric).cardinality() < zone.size();
   }
 
   private BitSet findZonesExcluding(String metric) {
     BitSet numbers = new BitSet();
-    zones.stream()
+    onEveryCore()
         .filter(zone -> excludesAny(zone, metric))
+        .toList()
         .forEach(zone -> numbers.set(zone.number()));
     return numbers;
   }

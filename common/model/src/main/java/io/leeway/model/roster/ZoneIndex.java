@@ -81,13 +81,19 @@ final class ZoneIndex {
   }
 
   void moveTo(Roster roster, RosterScanner scanner) {
-    if (roster != indexed) {
+    if (indexed == Roster.EMPTY) {
+      List<Map<String, Positions>> byZone =
+          roster.onEveryCore().map(zone -> zone.index(label)).toList();
+      for (Zone zone : scanner.scan(roster.zones())) {
+        putAll(zone.number(), byZone.get(zone.number()));
+      }
+    } else if (roster != indexed) {
       for (int number : scanner.scan(IntList.of(roster.zonesUnlike(indexed)))) {
         Zone either = Zone.empty(number, "");
         follow(indexed.versionOf(either), roster.versionOf(either));
       }
-      indexed = roster;
     }
+    indexed = roster;
   }
 
   /** The result is valid until the index is next moved. */
@@ -102,13 +108,17 @@ final class ZoneIndex {
   private void follow(Zone before, Zone after) {
     int zone = after.number();
     if (before.size() == 0) {
-      after.index(label).forEach((value, members) -> put(value, zone, members));
+      putAll(zone, after.index(label));
       return;
     }
     SlotChange.between(before, after).stream()
         .collect(Collectors.groupingBy(change -> change.member().label(label)))
         .forEach(
             (value, changes) -> put(value, zone, holdersOf(value).membersIn(zone).after(changes)));
+  }
+
+  private void putAll(int zone, Map<String, Positions> membersByValue) {
+    membersByValue.forEach((value, members) -> put(value, zone, members));
   }
 
   private void put(String value, int zone, Positions members) {

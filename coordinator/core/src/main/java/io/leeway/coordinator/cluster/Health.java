@@ -129,7 +129,11 @@ public final class Health {
       checkedBeatUs = beatUs;
       replica.whenCurrent(this::onChecked);
     }
-    long overdueAtUs = checkedAtUs + AnswerTimes.confirmationOverdueUs(lastCheckTookUs);
+    // An overloaded coordinator may not have read the reply yet. Standing down would send its
+    // clients and its zones to others that are as busy, so it waits until the check itself fails.
+    long overdueAtUs =
+        Math.max(
+            checkedAtUs + AnswerTimes.confirmationOverdueUs(lastCheckTookUs), peers.lateUntilUs());
     catalogCurrent &= !(checking && nowUs >= overdueAtUs);
     return checking && catalogCurrent ? overdueAtUs : Long.MAX_VALUE;
   }

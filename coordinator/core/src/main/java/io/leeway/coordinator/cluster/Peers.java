@@ -41,6 +41,7 @@ public final class Peers {
   private long heartbeats;
   private boolean anyNewlyInTouch;
   private long strainedUntilUs = Long.MIN_VALUE;
+  private long lateUntilUs = Long.MIN_VALUE;
   private long sentAtUs = Long.MIN_VALUE / 2;
   private long polledAtUs = Long.MIN_VALUE / 2;
 
@@ -168,6 +169,11 @@ public final class Peers {
     return nowUs < strainedUntilUs && peers.containsKey(id) && peer(id).isConnected();
   }
 
+  /** Returns until when this coordinator counts as overloaded, since a poll of its came late. */
+  long lateUntilUs() {
+    return lateUntilUs;
+  }
+
   /** Every coordinator may be in a rush until then, whether or not this one is made late by it. */
   void expectStrainUntil(long untilUs) {
     strainedUntilUs = Math.max(strainedUntilUs, untilUs);
@@ -238,7 +244,8 @@ public final class Peers {
     anyNewlyInTouch = false;
     silent = nowSilent;
     if (heartbeatAtUs != Long.MIN_VALUE && nowUs - heartbeatAtUs >= PEER_HEARTBEAT_US) {
-      expectStrainUntil(nowUs + LivenessTimes.OVERLOAD_US);
+      lateUntilUs = nowUs + LivenessTimes.OVERLOAD_US;
+      expectStrainUntil(lateUntilUs);
     }
     if (heartbeatDue) {
       heartbeatAtUs = nowUs + PEER_HEARTBEAT_US;

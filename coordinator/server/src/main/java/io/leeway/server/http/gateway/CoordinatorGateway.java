@@ -120,6 +120,11 @@ public final class CoordinatorGateway {
                 askCostly(request, coordinatorApi -> question.apply(coordinatorApi.catalog())));
   }
 
+  /** Returns {@link CoordinatorApi#stepsOfWork}, without waiting for the coordinator's thread. */
+  public long stepsOfWork() {
+    return frontCoordinatorApi.stepsOfWork();
+  }
+
   public Future<ClusterOverview> overview() {
     return overview.ask();
   }

@@ -1,5 +1,6 @@
 package io.leeway.server.http.watch;
 
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiClock;
 import java.util.Objects;
@@ -9,11 +10,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Checks the coordinator's health periodically, sends it to the streams as a heartbeat, and logs
- * changes. Each heartbeat goes by way of the coordinator's thread, so none is sent while that is
- * stuck.
+ * changes. None is sent while the coordinator's thread is stuck. While that is only busy, the last
+ * status is repeated, since clients that left would make the other coordinators busier too.
  */
 public final class Heartbeats {
   public static final long INTERVAL_MS = 250;
+  private static final long MOST_REPEATS = LivenessTimes.LONGEST_TURN_US / 1_000 / INTERVAL_MS;
+
   private static final Logger LOG = LoggerFactory.getLogger(Heartbeats.class);
 
   private record Status(@Nullable String problem, int queries) {}
@@ -23,6 +26,8 @@ public final class Heartbeats {
   private final ApiClock clock;
   private @Nullable String loggedProblem = "it is starting";
   private boolean awaitingStatus;
+  private long stepsSeen;
+  private int repeats;
 
   public Heartbeats(CoordinatorGateway gateway, WatchStreams streams, ApiClock clock) {
     this.gateway = gateway;
@@ -31,15 +36,20 @@ public final class Heartbeats {
   }
 
   public void beat() {
+    long steps = gateway.stepsOfWork();
     if (!awaitingStatus) {
       awaitingStatus = true;
+      repeats = 0;
       gateway
           .ask(
               coordinatorApi ->
                   new Status(coordinatorApi.problem(), coordinatorApi.catalog().queries().size()))
           .andThen(done -> awaitingStatus = false)
           .onSuccess(this::handleStatus);
+    } else if (steps != stepsSeen && repeats++ < MOST_REPEATS) {
+      streams.onHeartbeat(Event.heartbeat(clock.nowUs(), loggedProblem == null));
     }
+    stepsSeen = steps;
   }
 
   private void handleStatus(Status status) {
