@@ -60,17 +60,26 @@ public final class Grouping {
     Map<SortedMap<String, String>, Integer> found = new HashMap<>();
     for (Term term : termsToCount()) {
       for (Slice slice : scanner.scan(scanner.findMembers(term, roster).slices())) {
-        slice.positions().stream()
-            .forEach(
-                position ->
-                    found.merge(
-                        groupOf(slice.zone().member(position), expression), 1, Integer::sum));
+        int together = areAllInOneGroup(slice.zone()) ? slice.positions().size() : 1;
+        for (int member = 0; member < slice.positions().size(); member += together) {
+          Member first = slice.zone().member(slice.positions().get(member));
+          found.merge(groupOf(first, expression), together, Integer::sum);
+        }
         if (found.size() > MAX_GROUPS) {
           return found;
         }
       }
     }
     return found;
+  }
+
+  private boolean areAllInOneGroup(Zone zone) {
+    return expression.by().stream()
+        .allMatch(
+            label ->
+                zone.labelNames().contains(label)
+                    ? zone.commonNames().allHave(label) && zone.byValueOf(label).size() == 1
+                    : !expression.isOfGauges());
   }
 
   private Map<SortedMap<String, String>, Integer> update(

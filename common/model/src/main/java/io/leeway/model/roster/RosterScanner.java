@@ -281,7 +281,11 @@ public final class RosterScanner {
     IntList fewest = null;
     for (Matcher matcher : selector.matchers()) {
       String value = matcher.onlyValue();
-      if (value != null && !searched.zones().isEmpty() && !isLeftToSeries(matcher, searched)) {
+      if (searched.lacksLabel(matcher.label())) {
+        if (!matcher.acceptsAbsent(true) && !matcher.acceptsAbsent(false)) {
+          return new int[0];
+        }
+      } else if (value != null && !searched.zones().isEmpty()) {
         ZoneIndex index = indexOf(matcher.label());
         IntList having = index.holdersOf(value).zones();
         IntList lacking = index.holdersOf("").zones();

@@ -65,6 +65,15 @@ class StandingSelectorsTest {
   }
 
   @Test
+  void noZoneIsSearchedForALabelThatNoServerHas() {
+    Roster roster = Roster.EMPTY.withZone(1, 0, "z", List.of(member("s", "0", "7")));
+
+    assertThat(scanner.findMembers(Selector.parse("{customer='c'}"), roster).members()).isZero();
+    assertThat(steps).isZero();
+    assertThat(scanner.findMembers(Selector.parse("{customer=''}"), roster).members()).isOne();
+  }
+
+  @Test
   void aChangeIsShownOnlyToTheSelectorsThatPickItsServer() {
     List<Member> members =
         IntStream.range(0, 1_000).mapToObj(pool -> member("s" + pool, "0", "" + pool)).toList();

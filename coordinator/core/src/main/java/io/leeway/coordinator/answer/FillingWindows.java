@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.roster.Member;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.roster.Positions;
 import java.util.BitSet;
@@ -58,13 +59,16 @@ public final class FillingWindows {
     return hasNewcomer;
   }
 
+  /** A server keeps its position in every version of its zone, but may have left it to another. */
   private static boolean includes(Part earlier, Part part) {
-    for (int member = 0; member < part.sources().size(); member++) {
-      int position =
-          earlier.zone() == part.zone()
-              ? part.sources().get(member)
-              : earlier.zone().positionOf(part.id(member));
-      if (!earlier.sources().contains(position)) {
+    Positions sources = part.sources();
+    if (!sources.equals(earlier.sources()) && sources.without(earlier.sources()).size() > 0) {
+      return false;
+    }
+    for (int member = 0; earlier.zone() != part.zone() && member < sources.size(); member++) {
+      Member before = earlier.zone().member(sources.get(member));
+      Member now = part.zone().member(sources.get(member));
+      if (before != now && !before.id().equals(now.id())) {
         return false;
       }
     }
