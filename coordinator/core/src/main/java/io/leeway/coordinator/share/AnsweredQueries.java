@@ -22,8 +22,8 @@ import java.util.function.Supplier;
 /**
  * The queries that this coordinator answers. In a small cluster with few queries that is all of
  * them. Otherwise it is its {@linkplain Homes share}, those that its clients want, and the alerts
- * that their pages need it to follow. Over long links there is no time to be told what to probe, so
- * it also answers the queries that have members in its zones.
+ * that their pages need it to follow. Over long links there is little time to be told what to probe, so
+ * while the queries are few it also answers those that have members in its zones.
  */
 public final class AnsweredQueries {
 
@@ -164,7 +164,7 @@ public final class AnsweredQueries {
       reviewDue |=
           placementChanged
               || homesRegistryVersion != registry.version()
-              || !times.get().hasTimeForFeedback();
+              || probesForItself();
       placementChanged = false;
       homesRegistryVersion = registry.version();
       homesRosterVersion = roster.version();
@@ -184,7 +184,7 @@ public final class AnsweredQueries {
       subscription.changeToAll();
     } else if (reviewDue || areAll()) {
       share = findShare(before);
-      if (!times.get().hasTimeForFeedback()) {
+      if (probesForItself()) {
         share.or(findWithMembersHere(roster, placement));
       }
       if (areAll() || !share.equals(before) || subscribedVersion != registry.groupChanges()) {
@@ -209,6 +209,11 @@ public final class AnsweredQueries {
 
   public List<LiveQuery> atHome() {
     return homes.queries();
+  }
+
+  /** With many queries, nearly all have members here, and answering them costs more than a hop. */
+  private boolean probesForItself() {
+    return registry.queries().size() <= FEW_QUERIES && !times.get().hasTimeForFeedback();
   }
 
   private void forget(LiveQuery dropped) {
