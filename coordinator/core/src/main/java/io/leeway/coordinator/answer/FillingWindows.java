@@ -1,7 +1,7 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.roster.Member;
 import io.leeway.coordinator.answer.MissingMembers.Part;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -22,8 +22,8 @@ import java.util.function.Supplier;
 /**
  * The queries that this coordinator answers. In a small cluster with few queries that is all of
  * them. Otherwise it is its {@linkplain Homes share}, those that its clients want, and the alerts
- * that their pages need it to follow. Over long links there is little time to be told what to probe, so
- * while the queries are few it also answers those that have members in its zones.
+ * that their pages need it to follow. Over long links there is little time to be told what to
+ * probe, so while the queries are few it also answers those that have members in its zones.
  */
 public final class AnsweredQueries {
 
@@ -162,9 +162,7 @@ public final class AnsweredQueries {
       }
       BitSet homesBefore = homes.numbers();
       reviewDue |=
-          placementChanged
-              || homesRegistryVersion != registry.version()
-              || probesForItself();
+          placementChanged || homesRegistryVersion != registry.version() || probesForItself();
       placementChanged = false;
       homesRegistryVersion = registry.version();
       homesRosterVersion = roster.version();
