@@ -11,7 +11,10 @@ package io.leeway.agent.series;
 final class Prefetch {
   private static final int NUMBERS_PER_LINE = 8;
 
-  private Prefetch() {}
+  @SuppressWarnings("UnusedVariable") // It exists to be written.
+ private static long kept;
+
+ private Prefetch() {}
 
   static long of(double[] numbers, int from, int until) {
     long sum = 0;
@@ -32,7 +35,7 @@ final class Prefetch {
   /** Seems to use a sum, so that the compiler does not remove the reads. */
   static void keep(long sum) {
     if (sum == Long.MIN_VALUE + 1) {
-      Thread.onSpinWait();
+      kept = sum;
     }
   }
 }
