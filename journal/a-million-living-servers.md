@@ -127,3 +127,9 @@ Does the slowest of 1,000 small machines spoil fleet-wide answers? Their own clo
 and one machine of the fleet was destroyed 28 s before the end. The record survived, and had no offence. 90% of the answers were usable away from the planned faults, a figure that includes the lost machine's silence.
 The kill settled in 2.3 s, and the cuts in under 1 s. The pause took 13 s from its start, but it lasted 7 s and held both relays of 674 servers. The surge took 5.9 s, which we have not traced.
 The machines' own agents were not queried, since their coordinator's certificate lacked its name. That was mended, and tried on one machine only.
+
+## Before that: does the product hold 60,000 living servers with series?
+
+Do relays, coordinators and clients hold 60,000 servers of `--series --living` and 5,000 queries, on `planet`'s links at an MTU of 1,500, when the fleet does not share their cores?
+[One machine collapsed](living-series-in-real-processes.md) with the fleet taking over a third of its cores, so it cannot say. The cluster is sized from the run of 16,000 servers, for cores that are half as fast: about 220 cores.
+It has the plan, the faults and the commands of the run on 1,000 machines, so it is also that run's rehearsal.
