@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 import own_agents
+import own_answers
 import shipping
 from commands import Machine
 from plan import Plan
@@ -41,6 +42,8 @@ def main() -> int:
                 run(machine, options.start, options.linger, gathered)
             case "judge":
                 judge(machine, gathered)
+            case "check-own":
+                own_answers.check(machine.logs / "watch.log", len(plan.seats("own-agent")))
     except (OSError, ValueError) as error:
         print(f"machines: {error}", file=sys.stderr)
         return 1
@@ -49,7 +52,7 @@ def main() -> int:
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="machines", description=__doc__)
-    parser.add_argument("command", choices=["keys", "prepare", "run", "judge"])
+    parser.add_argument("command", choices=["keys", "prepare", "run", "judge", "check-own"])
     parser.add_argument("plan", type=Path)
     parser.add_argument("--host", default=socket.gethostname(), help="its name in the plan")
     parser.add_argument("--leeway", type=Path, default=Path("leeway"), help="the launcher")

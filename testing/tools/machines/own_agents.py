@@ -6,6 +6,7 @@ queries, and the judge knows only the workload's servers.
 
 import json
 
+import own_answers
 from commands import Machine
 from plan import Seat
 
@@ -44,9 +45,10 @@ def put_queries(machine: Machine) -> list[object]:
     access = ["--server", servers, "--ca", machine.keys / "ca.pem"]
     access += ["--token-file", machine.keys / "admin.token"]
     machine.call("query", ["metric", "add", *CPU_GAUGE, "--timeout", "30s", *access])
-    for name, text in machine.plan.own_queries.items():
+    queries = {**machine.plan.own_queries, own_answers.COUNT_ID: own_answers.COUNT_QUERY}
+    for name, text in queries.items():
         machine.call("query", ["query", "add", name, text, "--timeout", "30s", *access])
-    return ["watch", "--json", *machine.plan.own_queries, *access]
+    return ["watch", "--json", *queries, *access]
 
 
 def _zone_of(seat: Seat) -> str:

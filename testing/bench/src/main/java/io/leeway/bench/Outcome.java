@@ -37,4 +37,10 @@ public record Outcome(
     }
     return new Outcome(failures, verdict, usage, coldStart);
   }
+
+  public Outcome failedBy(String reason) {
+    List<String> all = new ArrayList<>(failures);
+    all.add(reason);
+    return new Outcome(all, verdict, usage, coldStart);
+  }
 }

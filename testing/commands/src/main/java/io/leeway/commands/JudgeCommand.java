@@ -2,6 +2,7 @@ package io.leeway.commands;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import java.nio.file.Files;
 import io.leeway.bench.Outcome;
 import io.leeway.bench.role.Merger;
 import io.leeway.bench.role.Parts;
@@ -42,7 +43,7 @@ final class JudgeCommand implements Callable<Integer> {
   @Option(
       names = "--allow-lost-shards",
       description =
-          "Judge although some of the fleet's machines were lost, from what they had recorded.")
+          "Judge although some of the fleet or the clients did not finish, from what they had recorded.")
   boolean allowsLostShards;
 
   @Option(
@@ -75,6 +76,11 @@ final class JudgeCommand implements Callable<Integer> {
       Run run = record.readRun();
       long slackUs = Math.min(run.clockSlackUs(), MICROSECONDS.convert(clockSlack));
       record.writeRun(new Run(run.startUs(), run.endUs(), slackUs));
+    }
+    if (!Files.exists(record.catalog().path())) {
+      return output.print(
+          Outcome.of(Judge.judgeWithoutFinalList(workload, record), List.of(), null)
+              .failedBy("the clients did not finish, so a lost write would go unnoticed"));
     }
     return output.print(Outcome.of(Judge.judge(workload, record), List.of(), null));
   }

@@ -1,7 +1,6 @@
 package io.leeway.bench.fleet;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -15,9 +14,9 @@ public final class Background<T> implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
-  /** One of several numbered tasks, each of which makes some rows. */
-  public interface Lane<R> {
-    List<R> run(int number) throws InterruptedException;
+  /** A lane is one of several numbered tasks. */
+  public interface Lane {
+    void run(int number) throws IOException, InterruptedException;
   }
 
   private final String name;
@@ -45,18 +44,16 @@ public final class Background<T> implements AutoCloseable {
         });
   }
 
-  /** Runs so many lanes side by side, and returns the rows of them all. */
-  public static <R> List<R> gather(String name, int lanes, Lane<R> lane)
+  /** Runs so many lanes side by side, and waits for them all. */
+  public static void inLanes(String name, int lanes, Lane lane)
       throws IOException, InterruptedException {
-    List<Background<List<R>>> threads =
+    List<Background<?>> threads =
         IntStream.range(0, lanes)
-            .mapToObj(number -> start(name + "-" + number, () -> lane.run(number)))
+            .<Background<?>>mapToObj(number -> run(name + "-" + number, () -> lane.run(number)))
             .toList();
-    List<R> rows = new ArrayList<>();
-    for (Background<List<R>> thread : threads) {
-      rows.addAll(thread.await());
+    for (Background<?> thread : threads) {
+      thread.await();
     }
-    return rows;
   }
 
   public boolean isDone() {

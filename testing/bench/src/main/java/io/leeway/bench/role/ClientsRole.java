@@ -1,5 +1,6 @@
 package io.leeway.bench.role;
 
+import io.leeway.workload.files.Json;
 import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.Timeline;
@@ -7,7 +8,6 @@ import io.leeway.client.LeewayClient;
 import io.leeway.workload.Workload;
 import io.leeway.workload.record.CatalogRow;
 import io.leeway.workload.record.RecordFolder;
-import io.leeway.workload.record.RetirementRow;
 import io.leeway.workload.record.Run;
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -80,16 +80,17 @@ public record ClientsRole(
 
   private void play() throws IOException, InterruptedException {
     RecordFolder part = parts.create(Parts.Role.CLIENTS, String.valueOf(share.index()));
+    Json.write(
+        part.path().resolve(ClientsPart.HEADING),
+        new ClientsPart.Heading(timeline.startUs(), Timeline.nowUs(), share));
     Map<Integer, LeewayClient> clients = clients();
     LeewayClient first = Objects.requireNonNull(clients.get(share.index()));
     Map<String, Integer> clientByQuery = workload.clientByQuery();
     Recorder recorder = new Recorder(workload);
+    Retirements retirements = new Retirements(workload.fleet(), timeline, first, share);
     try (Background<?> writing =
             Background.run("recorder", () -> recorder.write(part, timeline.endUs() + LINGER_US));
-        Background<List<RetirementRow>> retiring =
-            Background.start(
-                "retirements",
-                new Retirements(workload.fleet(), timeline, first, share)::sendAll)) {
+        Background<?> retiring = Background.run("retirements", () -> retirements.sendAll(part))) {
       Setup setup = new Setup(first, workload, timeline.endUs());
       setup.declareMetrics();
       Map<Integer, List<String>> idsByClient =
@@ -105,9 +106,8 @@ public record ClientsRole(
       if (putsAtStart) {
         Timeline.sleepUntil(timeline.startUs());
       }
-      Operator operator = new Operator(workload, timeline, clients, socketThreads());
-      part.operations().write(operator.sendAll());
-      part.retirements().write(retiring.await());
+      new Operator(workload, timeline, clients, socketThreads()).sendAll(part);
+      retiring.await();
       writing.await();
     } finally {
       clients.values().forEach(LeewayClient::close);

@@ -1,5 +1,7 @@
 package io.leeway.bench.role;
 
+import io.leeway.workload.record.OperationRow;
+import io.leeway.workload.record.RetirementRow;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.role.ClockComparison.Offset;
 import io.leeway.workload.Fault;
@@ -28,40 +30,58 @@ import java.util.function.ToLongFunction;
 /** Puts the parts that the roles wrote together into one record. */
 public record Merger(Workload workload, Parts parts, RecordFolder record) {
 
-  /** Fails unless every shard's part is complete. */
+  /** Fails unless every part is complete. */
   public void merge() throws IOException {
     List<Path> incomplete = mergeDespiteLosses();
     if (!incomplete.isEmpty()) {
-      throw new IOException("these shards did not finish: " + incomplete);
+      throw new IOException("these parts did not finish: " + incomplete);
     }
   }
 
-  /** Returns the parts of the shards that did not finish, which {@link ShardPart} has completed. */
+  /**
+   * Returns the parts that did not finish, which {@link ShardPart} and {@link ClientsPart} have
+   * completed. The record has the final list of queries only if all the clients finished.
+   */
   public List<Path> mergeDespiteLosses() throws IOException {
-    List<RecordFolder> found = parts.find(Parts.Role.CLIENTS);
-    if (found.isEmpty()) {
+    List<RecordFolder> clients = parts.find(Parts.Role.CLIENTS);
+    if (clients.isEmpty()) {
       throw new IOException(parts.folder() + " holds no part from the clients");
     }
-    Run run = found.get(0).readRun();
-    Timeline timeline = new Timeline(run.startUs(), workload.outline());
-    for (RecordFolder part : found) {
-      if (!part.readRun().equals(run)) {
-        throw new IOException(part.path() + " has another start time than " + found.get(0).path());
+    Timeline timeline = new ClientsPart(workload, clients.get(0)).timeline;
+    List<Path> incomplete = mergeClients(clients, timeline);
+    Offset offsets = mergeFleet(timeline, incomplete);
+    mergeFaults(timeline);
+    mergeTraffic(timeline);
+    record.writeRun(new Run(timeline.startUs(), timeline.endUs(), offsets.widthUs()));
+    return incomplete;
+  }
+
+  /** Returns the parts that did not finish. */
+  private List<Path> mergeClients(List<RecordFolder> found, Timeline timeline) throws IOException {
+    List<Path> incomplete = new ArrayList<>();
+    List<OperationRow> operations = new ArrayList<>();
+    List<RetirementRow> retirements = new ArrayList<>();
+    for (RecordFolder folder : found) {
+      ClientsPart part = new ClientsPart(workload, folder);
+      if (part.timeline.startUs() != timeline.startUs()) {
+        throw new IOException(folder.path() + " has another start time than " + found.get(0).path());
       }
+      operations.addAll(part.operations());
+      retirements.addAll(part.retirements());
+      if (!part.isComplete()) {
+        incomplete.add(folder.path());
+      }
+    }
+    record.operations().write(operations);
+    if (!workload.fleet().changes().isEmpty()) {
+      record.retirements().write(retirements);
     }
     concatenate(found, RecordFolder::answers);
     concatenate(found, RecordFolder::notices);
     concatenate(found, RecordFolder::estimates);
-    concatenate(found, RecordFolder::operations);
-    concatenate(found, RecordFolder::catalog);
-    if (!workload.fleet().changes().isEmpty()) {
-      concatenate(found, RecordFolder::retirements);
+    if (incomplete.isEmpty()) {
+      concatenate(found, RecordFolder::catalog);
     }
-    List<Path> incomplete = new ArrayList<>();
-    Offset offsets = mergeFleet(timeline, incomplete);
-    mergeFaults(timeline);
-    mergeTraffic(timeline);
-    record.writeRun(new Run(run.startUs(), run.endUs(), offsets.widthUs()));
     return incomplete;
   }
 

@@ -1,5 +1,7 @@
 package io.leeway.bench.role;
 
+import io.leeway.workload.files.JsonLines;
+import io.leeway.workload.record.RecordFolder;
 import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.LeewayClient;
@@ -9,7 +11,6 @@ import io.leeway.workload.Workload;
 import io.leeway.workload.record.OperationRow;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,40 +40,41 @@ final class Operator {
   }
 
   /** Blocks until every operation is acknowledged or given up. Those of step 0 go at once. */
-  List<OperationRow> sendAll() throws IOException, InterruptedException {
-    return Background.gather("operations", lanes, this::sendLane);
+  void sendAll(RecordFolder part) throws IOException, InterruptedException {
+    try (JsonLines.Writer<OperationRow> rows = part.operations().writer()) {
+      Background.inLanes("operations", lanes, lane -> sendLane(lane, rows));
+    }
   }
 
-  private List<OperationRow> sendLane(int lane) throws InterruptedException {
-    List<OperationRow> rows = new ArrayList<>();
+  private void sendLane(int lane, JsonLines.Writer<OperationRow> rows)
+      throws IOException, InterruptedException {
     for (int line = 0; line < operations.size(); line++) {
       Operation operation = operations.get(line);
       if (clientOf(operation) % lanes == lane && clients.containsKey(clientOf(operation))) {
         if (operation.step() > 0) {
           Timeline.sleepUntil(timeline.stepAtUs(operation.step()));
         }
-        rows.add(send(line, operation));
+        send(line, operation, rows);
       }
     }
-    return rows;
   }
 
   private int clientOf(Operation operation) {
     return Objects.requireNonNull(clientByQuery.get(operation.id()));
   }
 
-  private OperationRow send(int line, Operation operation) {
+  private void send(int line, Operation operation, JsonLines.Writer<OperationRow> rows) throws IOException {
     LeewayClient client = Objects.requireNonNull(clients.get(clientOf(operation)));
     long sentUs = Timeline.nowUs();
+    rows.addAtOnce(new OperationRow(line, sentUs, null, null));
     try {
       long revision =
           operation instanceof Operation.Put put
               ? client.putQuery(put.id(), put.text()).revision()
               : client.deleteQuery(operation.id());
-      return new OperationRow(line, sentUs, Timeline.nowUs(), revision);
+      rows.addAtOnce(new OperationRow(line, sentUs, Timeline.nowUs(), revision));
     } catch (LeewayException e) {
       LOG.log(Level.WARNING, "operation on {0} failed: {1}", operation.id(), e.getMessage());
-      return new OperationRow(line, sentUs, null, null);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.leeway.bench.role;
 
+import io.leeway.workload.files.JsonLines;
+import io.leeway.workload.record.RecordFolder;
 import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.LeewayClient;
@@ -22,15 +24,17 @@ record Retirements(Fleet fleet, Timeline timeline, LeewayClient client, ClientsR
   /** So many requests may be in flight, so that a slow one holds up no other. */
   private static final int LANES = 16;
 
-  private record Due(String id, long atUs) {}
+  record Due(String id, long atUs) {}
 
   /** Blocks until each of this process's retirements is acknowledged or given up. */
-  List<RetirementRow> sendAll() throws IOException, InterruptedException {
-    Queue<Due> due = new ConcurrentLinkedQueue<>(inOrder());
-    return Background.gather("retirements", Math.min(LANES, due.size()), lane -> sendFrom(due));
+  void sendAll(RecordFolder part) throws IOException, InterruptedException {
+    Queue<Due> due = new ConcurrentLinkedQueue<>(inOrder(fleet, timeline, share));
+    try (JsonLines.Writer<RetirementRow> rows = part.retirements().writer()) {
+      Background.inLanes("retirements", Math.min(LANES, due.size()), lane -> sendFrom(due, rows));
+    }
   }
 
-  private List<Due> inOrder() {
+  static List<Due> inOrder(Fleet fleet, Timeline timeline, ClientsRole.Share share) {
     List<Due> due = new ArrayList<>();
     for (int source = 0; source < fleet.size(); source++) {
       for (Change change : fleet.changesOf(source)) {
@@ -45,23 +49,22 @@ record Retirements(Fleet fleet, Timeline timeline, LeewayClient client, ClientsR
     return due;
   }
 
-  private List<RetirementRow> sendFrom(Queue<Due> queue) throws InterruptedException {
-    List<RetirementRow> rows = new ArrayList<>();
+  private void sendFrom(Queue<Due> queue, JsonLines.Writer<RetirementRow> rows)
+      throws IOException, InterruptedException {
     for (Due due = queue.poll(); due != null; due = queue.poll()) {
       Timeline.sleepUntil(due.atUs());
-      rows.add(send(due.id()));
+      send(due.id(), rows);
     }
-    return rows;
   }
 
-  private RetirementRow send(String id) {
+  private void send(String id, JsonLines.Writer<RetirementRow> rows) throws IOException {
     long sentUs = Timeline.nowUs();
+    rows.addAtOnce(new RetirementRow(id, sentUs, null));
     try {
       client.retireSource(id);
-      return new RetirementRow(id, sentUs, Timeline.nowUs());
+      rows.addAtOnce(new RetirementRow(id, sentUs, Timeline.nowUs()));
     } catch (LeewayException e) {
       LOG.log(Level.WARNING, "the retirement of {0} failed: {1}", id, e.getMessage());
-      return new RetirementRow(id, sentUs, null);
     }
   }
 }

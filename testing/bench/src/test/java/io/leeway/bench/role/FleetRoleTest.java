@@ -3,6 +3,7 @@ package io.leeway.bench.role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.workload.files.Json;
 import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.RelayLayout;
 import io.leeway.bench.fleet.Secrets;
@@ -41,6 +42,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Two shards play, as if on two machines, to relays that never answer. */
 class FleetRoleTest {
+  private static final long LAUNCHED_US = 5;
+
   @TempDir Path folder;
 
   @Test
@@ -103,6 +106,34 @@ class FleetRoleTest {
     assertThat(Judge.judge(workload, record).examples()).isEmpty();
   }
 
+  @Test
+  void clientsThatDidNotFinishKeepTheirAcknowledgementsAndGainNone()
+      throws IOException, InterruptedException {
+    Workload workload =
+        Generator.write(Recipe.of(4, 2).withQueries(3, 1, false), List.of(), folder);
+    Timeline timeline = new Timeline(Timeline.nowUs() + 500_000, workload.outline());
+    Parts parts = new Parts(folder.resolve("parts"));
+    playShards(workload, timeline, parts);
+    OperationRow acknowledged = new OperationRow(0, 10, 20L, 1L);
+    OperationRow inFlight = new OperationRow(1, 30, null, null);
+    beginClients(timeline, parts)
+        .operations()
+        .write(List.of(new OperationRow(0, 10, null, null), acknowledged, inFlight));
+    RecordFolder record = RecordFolder.create(folder.resolve("record"));
+    Merger merger = new Merger(workload, parts, record);
+
+    assertThatThrownBy(merger::merge).hasMessageContaining("did not finish");
+    assertThat(merger.mergeDespiteLosses()).hasSize(1);
+    assertThat(record.operations().read())
+        .containsExactly(acknowledged, inFlight, new OperationRow(2, LAUNCHED_US, null, null));
+    assertThat(record.catalog().path()).doesNotExist();
+    assertThat(Judge.judgeWithoutFinalList(workload, record).examples()).isEmpty();
+    assertThat(Judge.judge(workload, record).examples())
+        .singleElement()
+        .asString()
+        .contains("acknowledged but not listed");
+  }
+
   private static void playShards(Workload workload, Timeline timeline, Parts parts)
       throws IOException, InterruptedException {
     RelayLayout relays =
@@ -125,11 +156,19 @@ class FleetRoleTest {
     }
   }
 
-  private static void writeIdleClients(Timeline timeline, Parts parts) throws IOException {
+  private static RecordFolder beginClients(Timeline timeline, Parts parts) throws IOException {
     RecordFolder part = parts.create(Parts.Role.CLIENTS, "all");
+    Json.write(
+        part.path().resolve(ClientsPart.HEADING),
+        new ClientsPart.Heading(timeline.startUs(), LAUNCHED_US, new ClientsRole.Share(0, 1)));
     part.answers().write(List.of());
     part.notices().write(List.of());
     part.estimates().write(List.of());
+    return part;
+  }
+
+  private static void writeIdleClients(Timeline timeline, Parts parts) throws IOException {
+    RecordFolder part = beginClients(timeline, parts);
     part.catalog().write(List.of());
     part.retirements().write(List.of());
     part.operations().write(List.of(new OperationRow(0, timeline.startUs(), null, null)));

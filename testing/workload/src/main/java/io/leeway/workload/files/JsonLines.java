@@ -63,6 +63,12 @@ public record JsonLines<T>(Path path, Class<T> type) {
       }
     }
 
+    /** Adds a row that must outlast this process. */
+    public void addAtOnce(T row) throws IOException {
+      add(row);
+      flush();
+    }
+
     public void flush() throws IOException {
       out.flush();
     }

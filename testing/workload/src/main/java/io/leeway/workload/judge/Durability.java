@@ -11,15 +11,20 @@ import org.jspecify.annotations.Nullable;
 final class Durability {
   private Durability() {}
 
-  static void check(History history, List<CatalogRow> catalog, Offences offences) {
-    Map<String, Long> listed = new HashMap<>();
-    catalog.forEach(row -> listed.put(row.id(), row.revision()));
+  static void checkRevisions(History history, Offences offences) {
     for (QueryHistory query : history.queries.values()) {
       for (Request<Put> put : query.puts) {
         if (put.acked() && put.revision() <= revisionBefore(put, query.puts)) {
           offences.add(Offence.DURABILITY, put.row(), "the revision did not increase");
         }
       }
+    }
+  }
+
+  static void checkFinalList(History history, List<CatalogRow> catalog, Offences offences) {
+    Map<String, Long> listed = new HashMap<>();
+    catalog.forEach(row -> listed.put(row.id(), row.revision()));
+    for (QueryHistory query : history.queries.values()) {
       checkListing(query, listed.remove(query.id), offences);
     }
     listed.keySet().forEach(id -> offences.add(Offence.DURABILITY, id, "listed but never put"));

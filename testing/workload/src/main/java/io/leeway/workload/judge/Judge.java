@@ -1,7 +1,9 @@
 package io.leeway.workload.judge;
 
+import java.util.Optional;
 import io.leeway.workload.Workload;
 import io.leeway.workload.record.Applied;
+import io.leeway.workload.record.CatalogRow;
 import io.leeway.workload.record.NoticeRow;
 import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
@@ -17,6 +19,18 @@ public final class Judge {
    * @throws IOException if the record is incomplete or contradicts its workload
    */
   public static Verdict judge(Workload workload, RecordFolder record) throws IOException {
+    return judge(workload, record, Optional.of(record.catalog().read()));
+  }
+
+  /** Checks every promise but that the final list of queries reflects each write. */
+  public static Verdict judgeWithoutFinalList(Workload workload, RecordFolder record)
+      throws IOException {
+    return judge(workload, record, Optional.empty());
+  }
+
+  private static Verdict judge(
+      Workload workload, RecordFolder record, Optional<List<CatalogRow>> finalList)
+      throws IOException {
     Offences offences = new Offences();
     History history = new History(workload, record, offences);
     Applied applied = record.openApplied(workload.outline().steps(), workload.fleet().size());
@@ -34,7 +48,8 @@ public final class Judge {
     new Notices(history, truth, offences).check(notices);
     Widths.check(history, offences);
     Leases.check(history, offences);
-    Durability.check(history, record.catalog().read(), offences);
+    Durability.checkRevisions(history, offences);
+    finalList.ifPresent(rows -> Durability.checkFinalList(history, rows, offences));
     for (QueryHistory query : history.queries.values()) {
       query.streams().forEach(stream -> checkOrder(stream, offences));
     }

@@ -15,6 +15,10 @@ public record RecordFolder(Path path) {
     return new RecordFolder(Files.createDirectories(path));
   }
 
+  public boolean hasRun() {
+    return Files.exists(path.resolve(RUN));
+  }
+
   public Run readRun() throws IOException {
     return Json.read(path.resolve(RUN), Run.class);
   }
