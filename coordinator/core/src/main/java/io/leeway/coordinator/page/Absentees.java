@@ -11,10 +11,9 @@ import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,28 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Says what the missing members of one alert count for, when it is asked whether a page may end.
  */
 final class Absentees {
-  /** Some missing members of one version of a zone. Few of these change from beat to beat. */
-  private record Listed(Zone zone, Positions sources) {
-    Stream<String> ids() {
-      return sources.stream().mapToObj(position -> zone.member(position).id());
-    }
-  }
-
-  /**
-   * One missing server.
-   *
-   * @param zone as it was before the server went missing, if that is known
-   * @param lists how many of the lists have it
-   */
-  private record Lost(@Nullable Zone zone, int lists) {
-    @Nullable Lost inMoreLists(int more) {
-      return lists + more == 0 ? null : new Lost(zone, lists + more);
-    }
-  }
-
   private final Recalls recalls;
-  private final Map<String, Lost> lost = new HashMap<>();
-  private Set<Listed> followed = Set.of();
+  private final LostServers lost = new LostServers();
   private boolean isFollowing;
 
   /** The roster of the last answer that was followed. */
@@ -59,29 +38,25 @@ final class Absentees {
     if (answer.members() == 0) {
       return;
     }
-    Set<Listed> next = new HashSet<>();
+    Map<Zone, BitSet> missing = new LinkedHashMap<>();
     for (MissingMembers.Part part : answer.result().coverage().missing().parts()) {
-      Listed listed = new Listed(part.zone(), part.sources());
-      if (!part.zone().isOfUnenrolled() && next.add(listed) && !followed.contains(listed)) {
-        Zone asItWas = requireNonNullElse(before.zone(part.zone().number()), part.zone());
-        Lost first = new Lost(isFollowing ? asItWas : null, 1);
-        listed.ids().forEach(id -> lost.merge(id, first, (known, unused) -> known.inMoreLists(1)));
+      if (!part.zone().isOfUnenrolled()) {
+        part.sources().addTo(missing.computeIfAbsent(part.zone(), first -> new BitSet()));
       }
     }
-    for (Listed listed : followed) {
-      if (!next.contains(listed)) {
-        listed.ids().forEach(id -> lost.computeIfPresent(id, (same, it) -> it.inMoreLists(-1)));
-      }
-    }
-    followed = next;
+    Roster roster = catalog.rosters().at(answer.timestampUs());
+    lost.follow(missing, requireNonNullElse(roster, Roster.EMPTY)::zone, this::asItWas);
     isFollowing = true;
-    before = requireNonNullElse(catalog.rosters().at(answer.timestampUs()), before);
+    before = requireNonNullElse(roster, before);
+  }
+
+  private @Nullable Zone asItWas(Zone zone) {
+    return isFollowing ? requireNonNullElse(before.zone(zone.number()), zone) : null;
   }
 
   void stopFollowing() {
     if (isFollowing) {
       isFollowing = false;
-      followed = Set.of();
       lost.clear();
       before = Roster.EMPTY;
     }
@@ -99,11 +74,11 @@ final class Absentees {
     }
     Zone home = zoneOf(server, roster, catalog);
     if (home == null || home.isOfUnenrolled()) {
-      return !isFollowing || lost.containsKey(server) ? null : nothingOf(server);
+      return !isFollowing || lost.find(server, null) != null ? null : nothingOf(server);
     }
     long key = question.apply(home).key();
-    Lost known = lost.get(server);
-    Zone then = known == null ? null : known.zone();
+    LostServers.Loss known = lost.find(server, home);
+    Zone then = known == null ? null : known.before();
     boolean mayHaveMoved = then == null || then.number() != home.number();
     if (!mayHaveMoved && then != home && question.apply(then).key() != key) {
       // The relay's question follows the labels of the zone's members, and its values went with it.
