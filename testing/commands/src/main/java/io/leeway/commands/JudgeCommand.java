@@ -2,7 +2,6 @@ package io.leeway.commands;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import java.nio.file.Files;
 import io.leeway.bench.Outcome;
 import io.leeway.bench.role.Merger;
 import io.leeway.bench.role.Parts;
@@ -11,6 +10,7 @@ import io.leeway.workload.judge.Judge;
 import io.leeway.workload.record.RecordFolder;
 import io.leeway.workload.record.Run;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -8,7 +8,6 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.model.keyed.Question;
-import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;

@@ -85,7 +85,9 @@ final class LostServers {
     byZone.clear();
   }
 
-  /** Takes those servers out of a loss that do not have the same slot in the zone's next version. */
+  /**
+   * Takes those servers out of a loss that do not have the same slot in the zone's next version.
+   */
   private static void takeDisplaced(Loss loss, @Nullable Zone next, Map<String, Loss> displaced) {
     if (next == loss.zone()) {
       return;
@@ -94,7 +96,8 @@ final class LostServers {
     for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
       Member member = loss.zone().member(at);
       Member successor = next == null ? null : next.occupant(at);
-      if (!Objects.equals(member, successor) && (successor == null || !successor.id().equals(member.id()))) {
+      if (!Objects.equals(member, successor)
+          && (successor == null || !successor.id().equals(member.id()))) {
         positions.clear(at);
         displaced.put(member.id(), loss);
       }

@@ -32,7 +32,8 @@ class LostServersTest {
       Map<String, Zone> ifNewlyLost = new HashMap<>();
       for (Zone zone : zones) {
         double share = random.nextInt(3) / 2.0;
-        for (int at : zone.occupied().stream().filter(any -> random.nextDouble() < share).toArray()) {
+        for (int at :
+            zone.occupied().stream().filter(any -> random.nextDouble() < share).toArray()) {
           missing.computeIfAbsent(zone, first -> new BitSet()).set(at);
           ifNewlyLost.put(zone.member(at).id(), before[zone.number()]);
         }
@@ -41,7 +42,8 @@ class LostServersTest {
       ifNewlyLost.forEach(expected::putIfAbsent);
       boolean hasRoster = random.nextInt(10) > 0;
 
-      lost.follow(missing, number -> hasRoster ? zones[number] : null, zone -> before[zone.number()]);
+      lost.follow(
+          missing, number -> hasRoster ? zones[number] : null, zone -> before[zone.number()]);
 
       for (int server = 0; server < SERVERS; server++) {
         LostServers.Loss loss = lost.find("s" + server, zones[server % zones.length]);

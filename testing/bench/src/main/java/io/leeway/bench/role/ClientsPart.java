@@ -65,7 +65,8 @@ final class ClientsPart {
     folder.retirements().read().forEach(row -> rows.put(row.id(), row));
     if (!isComplete()) {
       Retirements.inOrder(workload.fleet(), timeline, heading.share())
-          .forEach(due -> rows.putIfAbsent(due.id(), new RetirementRow(due.id(), due.atUs(), null)));
+          .forEach(
+              due -> rows.putIfAbsent(due.id(), new RetirementRow(due.id(), due.atUs(), null)));
     }
     return rows.values();
   }

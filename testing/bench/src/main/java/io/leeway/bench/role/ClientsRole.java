@@ -1,11 +1,11 @@
 package io.leeway.bench.role;
 
-import io.leeway.workload.files.Json;
 import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.LeewayClient;
 import io.leeway.workload.Workload;
+import io.leeway.workload.files.Json;
 import io.leeway.workload.record.CatalogRow;
 import io.leeway.workload.record.RecordFolder;
 import io.leeway.workload.record.Run;

@@ -1,7 +1,5 @@
 package io.leeway.bench.role;
 
-import io.leeway.workload.record.OperationRow;
-import io.leeway.workload.record.RetirementRow;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.role.ClockComparison.Offset;
 import io.leeway.workload.Fault;
@@ -11,7 +9,9 @@ import io.leeway.workload.judge.TrafficCurve;
 import io.leeway.workload.record.AgentRow;
 import io.leeway.workload.record.Applied;
 import io.leeway.workload.record.FaultRow;
+import io.leeway.workload.record.OperationRow;
 import io.leeway.workload.record.RecordFolder;
+import io.leeway.workload.record.RetirementRow;
 import io.leeway.workload.record.Run;
 import io.leeway.workload.record.TrafficRow;
 import java.io.IOException;
@@ -64,7 +64,8 @@ public record Merger(Workload workload, Parts parts, RecordFolder record) {
     for (RecordFolder folder : found) {
       ClientsPart part = new ClientsPart(workload, folder);
       if (part.timeline.startUs() != timeline.startUs()) {
-        throw new IOException(folder.path() + " has another start time than " + found.get(0).path());
+        throw new IOException(
+            folder.path() + " has another start time than " + found.get(0).path());
       }
       operations.addAll(part.operations());
       retirements.addAll(part.retirements());

@@ -1,14 +1,14 @@
 package io.leeway.bench.role;
 
-import io.leeway.workload.files.JsonLines;
-import io.leeway.workload.record.RecordFolder;
 import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.workload.Operation;
 import io.leeway.workload.Workload;
+import io.leeway.workload.files.JsonLines;
 import io.leeway.workload.record.OperationRow;
+import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.List;
@@ -63,7 +63,8 @@ final class Operator {
     return Objects.requireNonNull(clientByQuery.get(operation.id()));
   }
 
-  private void send(int line, Operation operation, JsonLines.Writer<OperationRow> rows) throws IOException {
+  private void send(int line, Operation operation, JsonLines.Writer<OperationRow> rows)
+      throws IOException {
     LeewayClient client = Objects.requireNonNull(clients.get(clientOf(operation)));
     long sentUs = Timeline.nowUs();
     rows.addAtOnce(new OperationRow(line, sentUs, null, null));

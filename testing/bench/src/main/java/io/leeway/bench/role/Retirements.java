@@ -1,13 +1,13 @@
 package io.leeway.bench.role;
 
-import io.leeway.workload.files.JsonLines;
-import io.leeway.workload.record.RecordFolder;
 import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.workload.Change;
 import io.leeway.workload.Fleet;
+import io.leeway.workload.files.JsonLines;
+import io.leeway.workload.record.RecordFolder;
 import io.leeway.workload.record.RetirementRow;
 import java.io.IOException;
 import java.lang.System.Logger.Level;

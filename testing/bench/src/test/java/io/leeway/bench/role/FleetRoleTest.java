@@ -3,7 +3,6 @@ package io.leeway.bench.role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.leeway.workload.files.Json;
 import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.RelayLayout;
 import io.leeway.bench.fleet.Secrets;
@@ -18,6 +17,7 @@ import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
 import io.leeway.workload.Zone;
 import io.leeway.workload.files.Folders;
+import io.leeway.workload.files.Json;
 import io.leeway.workload.generator.Generator;
 import io.leeway.workload.generator.Recipe;
 import io.leeway.workload.judge.Judge;

@@ -1,6 +1,5 @@
 package io.leeway.workload.judge;
 
-import java.util.Optional;
 import io.leeway.workload.Workload;
 import io.leeway.workload.record.Applied;
 import io.leeway.workload.record.CatalogRow;
@@ -8,6 +7,7 @@ import io.leeway.workload.record.NoticeRow;
 import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** Judges the record of a run. */
 public final class Judge {

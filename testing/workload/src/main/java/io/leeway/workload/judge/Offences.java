@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** Counts offences from any thread, and keeps a few examples of each kind. The debug log has all. */
+/**
+ * Counts offences from any thread, and keeps a few examples of each kind. The debug log has all.
+ */
 final class Offences {
   private static final System.Logger LOG = System.getLogger(Offences.class.getName());
   private static final int EXAMPLES_OF_EACH = 3;
