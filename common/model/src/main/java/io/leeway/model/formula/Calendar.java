@@ -11,16 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One of PromQL's functions of the calendar, in UTC, of seconds since 1970. */
 public record Calendar(String function, Formula operand) implements Formula {
-  private static final Map<String, ToIntFunction<LocalDateTime>> FUNCTIONS =
+  /** A field of a date has a way to read it, and a range that holds it in any date. */
+  private record Field(ToIntFunction<LocalDateTime> of, Range range) {}
+
+  private static final Map<String, Field> FUNCTIONS =
       Map.of(
-          "minute", LocalDateTime::getMinute,
-          "hour", LocalDateTime::getHour,
-          "day_of_week", time -> time.getDayOfWeek().getValue() % 7,
-          "day_of_month", LocalDateTime::getDayOfMonth,
-          "day_of_year", LocalDateTime::getDayOfYear,
-          "days_in_month", time -> time.toLocalDate().lengthOfMonth(),
-          "month", LocalDateTime::getMonthValue,
-          "year", LocalDateTime::getYear);
+          "minute", new Field(LocalDateTime::getMinute, new Range(0, 59)),
+          "hour", new Field(LocalDateTime::getHour, new Range(0, 23)),
+          "day_of_week", new Field(time -> time.getDayOfWeek().getValue() % 7, new Range(0, 6)),
+          "day_of_month", new Field(LocalDateTime::getDayOfMonth, new Range(1, 31)),
+          "day_of_year", new Field(LocalDateTime::getDayOfYear, new Range(1, 366)),
+          "days_in_month", new Field(time -> time.toLocalDate().lengthOfMonth(), new Range(28, 31)),
+          "month", new Field(LocalDateTime::getMonthValue, new Range(1, 12)),
+          "year", new Field(LocalDateTime::getYear, Range.ALL));
 
   /** No function changes twice within this many seconds. */
   private static final double WIDEST_S = 59;
@@ -47,13 +50,20 @@ public record Calendar(String function, Formula operand) implements Formula {
   }
 
   private @Nullable Range apply(@Nullable Range seconds) {
-    return seconds == null || !DATES.contains(seconds) || seconds.width() > WIDEST_S
-        ? null
-        : at(seconds.lo()).hull(at(seconds.hi()));
+    if (seconds == null) {
+      return null;
+    }
+    return DATES.contains(seconds) && seconds.width() <= WIDEST_S
+        ? at(seconds.lo()).hull(at(seconds.hi()))
+        : field().range();
   }
 
   private Range at(double seconds) {
     LocalDateTime time = LocalDateTime.ofEpochSecond((long) seconds, 0, ZoneOffset.UTC);
-    return Range.exactly(Objects.requireNonNull(FUNCTIONS.get(function)).applyAsInt(time));
+    return Range.exactly(field().of().applyAsInt(time));
+  }
+
+  private Field field() {
+    return Objects.requireNonNull(FUNCTIONS.get(function));
   }
 }
