@@ -59,6 +59,7 @@ final class ExporterHealth {
 
   private final Map<String, Had> had = new HashMap<>();
   private final MetricNames expected;
+  private final ExportersKernel kernel;
   private long nameCharacters;
 
   /** The flags on the last page that have shown success. */
@@ -69,7 +70,8 @@ final class ExporterHealth {
   private FailedParts failedParts = FailedParts.NONE;
 
   /** The metrics that the config names in full are awaited from any collector that fails. */
-  ExporterHealth(MetricNames expected) {
+  ExporterHealth(MetricNames expected, ExportersKernel kernel) {
+    this.kernel = kernel;
     this.expected = expected;
   }
 
@@ -94,7 +96,8 @@ final class ExporterHealth {
           return lines == 0 ? Had.SOMETHING : new Had(lines, page.family(metric).series());
         });
     List<FailureFlag> neverWorked =
-        failing.stream().filter(it -> it.isAboutCollecting() && !haveWorked.contains(it)).toList();
+        failing.stream().filter(it -> it.isAboutCollecting() && !haveWorked.contains(it))
+.filter(it -> !hasNothingToRead(it, page)).toList();
     page.metrics()
         .forEach(
             (metric, family) -> {
@@ -138,6 +141,14 @@ final class ExporterHealth {
     return haveWorked.contains(failing)
         || failing.isAboutTheTarget()
         || failing.labels().equals(Labels.NONE);
+  }
+
+  private boolean hasNothingToRead(FailureFlag flag, Scrape page) {
+    Family bootTime = page.family(ExportersKernel.BOOT_TIME);
+    return flag.isAboutANodeCollector()
+        && flag.part().isEmpty()
+        && bootTime.series().equals(List.of(Labels.NONE))
+        && kernel.hasNothingFor(flag.collector(), bootTime.values()[0]);
   }
 
   /** Returns the flags that show no success, and notes those that do. */

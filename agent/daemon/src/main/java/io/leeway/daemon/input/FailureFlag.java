@@ -54,6 +54,10 @@ record FailureFlag(String name, Labels labels) {
     return name.endsWith("_up") && collector().isEmpty() && isAboutCollecting();
   }
 
+  boolean isAboutANodeCollector() {
+    return name.equals(NODE_COLLECTORS);
+  }
+
   /** Whether it is about the collector of text files, which may hold metrics of any name. */
   boolean isAboutTextFiles() {
     return name.contains(TEXT_FILES) || collector().equals(TEXT_FILES);
@@ -75,7 +79,7 @@ record FailureFlag(String name, Labels labels) {
       return expected.patterns();
     }
     boolean isKnownCollector =
-        name.equals(NODE_COLLECTORS)
+        isAboutANodeCollector()
             && (REGULAR_NODE_COLLECTORS.matcher(collector()).matches()
                 || IRREGULAR_NODE_COLLECTORS.containsKey(collector()));
     if (isKnownCollector) {
@@ -104,7 +108,7 @@ record FailureFlag(String name, Labels labels) {
 
   private List<String> namedAfterCollector() {
     List<String> regular = List.of(prefix() + collector() + "_*");
-    return name.equals(NODE_COLLECTORS)
+    return isAboutANodeCollector()
         ? IRREGULAR_NODE_COLLECTORS.getOrDefault(collector(), regular)
         : regular;
   }
@@ -114,7 +118,7 @@ record FailureFlag(String name, Labels labels) {
     return (end < 0 ? name : name.substring(0, end)) + "_";
   }
 
-  private String collector() {
+  String collector() {
     return labels.get(COLLECTOR);
   }
 }

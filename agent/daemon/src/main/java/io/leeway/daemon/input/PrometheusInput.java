@@ -17,6 +17,7 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -98,7 +99,7 @@ public final class PrometheusInput implements Input {
                 .getBytes(StandardCharsets.UTF_8));
     this.expected = expected;
     this.sampling = sampling;
-    this.health = new ExporterHealth(expected);
+    this.health = new ExporterHealth(expected, new ExportersKernel(Path.of("/"), endpoint.url()));
     this.feedConfig =
         FeedConfig.of(sampling.maxAge())
             .withLabels(labels)
@@ -285,6 +286,7 @@ public final class PrometheusInput implements Input {
 
   private boolean wants(String metric) {
     return FailureFlag.mayBe(metric)
+ || metric.equals(ExportersKernel.BOOT_TIME)
         || requireNonNull(feeds).up().wants(metric)
         || choices.stream().anyMatch(choice -> choice.selector().name().equals(metric));
   }
