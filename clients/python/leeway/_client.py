@@ -175,8 +175,7 @@ class Client:
                 if limit_s <= 0:
                     break
                 try:
-                    return self._attempt_until_current(
-                        address, method, path, body, limit_s, headers)
+                    return self._attempt(address, method, path, body, limit_s, headers)
                 except FAILURES as failure:
                     failures[address] = str(failure)
                     self._coordinators.failed(address)
@@ -184,25 +183,6 @@ class Client:
             time.sleep(_PAUSE_BETWEEN_ROUNDS_S)
         details = "".join(f"\n  {address}: {why}" for address, why in failures.items())
         raise Unavailable("no coordinator could serve the request" + details)
-
-    def _attempt_until_current(
-        self,
-        address: str,
-        method: str,
-        path: str,
-        body: Json | None,
-        limit_s: float,
-        headers: Json | None,
-    ) -> tuple[Json, ServerTime]:
-        """A stale write is no fault of the coordinator, so it is sent there again at once."""
-        deadline_s = local_s() + limit_s
-        while True:
-            try:
-                return self._attempt(address, method, path, body, limit_s, headers)
-            except Unavailable as refusal:
-                limit_s = deadline_s - local_s()
-                if refusal.code != "stale_write" or limit_s <= 0:
-                    raise
 
     def _attempt(
         self,
@@ -223,7 +203,8 @@ class Client:
                     server_us = int(response.getheader("Leeway-Now-Us", "absent"))
                     return json.load(response), ServerTime(sent_s, server_us)
             except Unavailable as refusal:
-                if refusal.code != "stale_write" or local_s() >= until_s:
+                limit_s = until_s - local_s()
+                if refusal.code != "stale_write" or limit_s <= 0:
                     raise
 
 

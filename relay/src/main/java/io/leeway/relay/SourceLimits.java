@@ -23,20 +23,13 @@ final class SourceLimits {
   /** Enough for all the pieces of the largest report, a hundred times a second. */
   private static final int DATAGRAMS_PER_SECOND = 2_000;
 
-  /** The list of declared metrics can take 25 datagrams, and seldom changes. */
-  private static final int LISTS_AT_ONCE = 5;
-
-  private static final int LISTS_PER_SECOND = 1;
-
   private final TokenBucket datagrams;
-  private final TokenBucket lists;
   private final TokenBucket asks;
   private final TokenBucket alarms;
   private final TokenBucket moves;
 
   SourceLimits(long nowUs) {
     this.datagrams = new TokenBucket(DATAGRAMS_PER_SECOND, DATAGRAMS_PER_SECOND, nowUs);
-    this.lists = new TokenBucket(LISTS_AT_ONCE, LISTS_PER_SECOND, nowUs);
     this.asks = new TokenBucket(ASKS_AT_ONCE, ASKS_PER_SECOND, nowUs);
     this.alarms = new TokenBucket(ALARMS_AT_ONCE, ALARMS_PER_SECOND, nowUs);
     this.moves = new TokenBucket(MOVES_AT_ONCE, MOVES_PER_SECOND, nowUs);
@@ -48,10 +41,6 @@ final class SourceLimits {
 
   boolean mayAskAgain(long nowUs) {
     return asks.tryTake(nowUs);
-  }
-
-  boolean mayBeSentList(long nowUs) {
-    return lists.tryTake(nowUs);
   }
 
   boolean mayMove(Move move, long nowUs) {

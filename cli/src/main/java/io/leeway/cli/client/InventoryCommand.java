@@ -55,9 +55,8 @@ public final class InventoryCommand {
     boolean force;
 
     // This ends the widening that an autoscaler's crashed servers cause, with no operator. It is
-    // off
-    // by default because a list that is kept by hand proves nothing of a silent server. Turn it on
-    // for an inventory that follows the autoscaler. See journal/edges-fail-aloud.md.
+    // off by default because a list that is kept by hand proves nothing of a silent server. Turn it
+    // on for an inventory that follows the autoscaler. See journal/edges-fail-aloud.md.
     @Option(
         names = "--retire",
         description = "Retire each source that was listed and no longer is, once it is silent.")

@@ -89,11 +89,6 @@ public record Identity(Role role, String zone, List<Pin> pins, List<String> host
     return SCHEME + role + "/" + escape(zone) + (query.isEmpty() ? "" : "?" + query);
   }
 
-  /** Whether each pinned label has one of its values. As in a query, an absent label is empty. */
-  public boolean mayVouchFor(Map<String, String> labels) {
-    return refusedLabel(labels).isEmpty();
-  }
-
   /** The first pinned label that has none of its values. */
   public Optional<String> refusedLabel(Map<String, String> labels) {
     return pins.stream()

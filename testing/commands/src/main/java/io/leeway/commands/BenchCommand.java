@@ -101,6 +101,8 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Give this to every child's JVM, for instance to profile it. May be repeated.")
   List<String> javaOptions = new ArrayList<>();
 
+  // Without security, 60,000 sources enrolled 5 to 15 s sooner. This is off by default because real
+  // clusters have security. Turn it on only to measure that cost. See journal/tls-and-rotation.md.
   @Option(
       names = "--no-security",
       description = "Run without sealed datagrams, TLS and tokens, to see what they cost.")

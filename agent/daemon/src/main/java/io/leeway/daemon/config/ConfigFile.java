@@ -266,10 +266,9 @@ public final class ConfigFile {
             section.flag("whole_collections"),
             // With unique_resources, a Collector, a proxy and a sender that keeps no connection are
             // admitted, where their metrics would never be known. It is off because two workers
-            // with
-            // one resource would pass for one sender, which once bounded a sum of 510 at 10. Turn
-            // it
-            // on if no two processes have the same resource. See journal/otlp-without-guesses.md.
+            // with one resource would pass for one sender, which once bounded a sum of 510 at 10.
+            // Turn it on if no two processes have the same resource.
+            // See journal/otlp-without-guesses.md.
             section.flag("unique_resources")),
         sampling);
   }

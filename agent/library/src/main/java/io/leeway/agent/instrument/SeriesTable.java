@@ -135,13 +135,6 @@ public final class SeriesTable<K, T> {
     return entries;
   }
 
-  public synchronized List<T> entriesOf(String name) {
-    Metric metric = metrics.get(name);
-    return metric == null
-        ? List.of()
-        : metric.entries.values().stream().map(Weighed::entry).toList();
-  }
-
   public synchronized void removeIf(Predicate<T> gone) {
     for (Metric metric : metrics.values()) {
       for (Iterator<Weighed<T>> all = metric.entries.values().iterator(); all.hasNext(); ) {

@@ -144,7 +144,6 @@ public final class Layout {
   /** The footprint of the table when it had only the keys of the centres. */
   private long centresKeyBytes;
 
-  private long subjectsVersion;
   private int slots;
   private int sources;
   private List<Plan.Warmup> warmups = List.of();
@@ -169,11 +168,6 @@ public final class Layout {
    */
   public long steps() {
     return steps;
-  }
-
-  /** Returns a number that rises whenever a subject is added, removed or regrouped. */
-  public long subjectsVersion() {
-    return subjectsVersion;
   }
 
   /** Returns a number that is above every subject's. */
@@ -612,7 +606,6 @@ public final class Layout {
     numbers.put(entry.subject, number);
     oldestFirst.add(number);
     stale.set(number);
-    subjectsVersion++;
   }
 
   /** Keeps only a centre that has no key, since a key may name a server that has left the group. */
@@ -631,7 +624,6 @@ public final class Layout {
     entry.unknown = List.of();
     entry.extraSeries = 0;
     stale.set(number);
-    subjectsVersion++;
   }
 
   private void checkNew(Subject subject) {
@@ -644,7 +636,6 @@ public final class Layout {
     closeCentres(number, entry(number));
     filters.values().close(number);
     stale.clear(number);
-    subjectsVersion++;
     numbers.removeInt(entry(number).subject);
     questions.release(entry(number).questionNumber);
     groups.release(entry(number).groupNumber);

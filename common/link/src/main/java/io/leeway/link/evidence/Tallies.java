@@ -126,14 +126,6 @@ public final class Tallies {
         from.isSharp(number));
   }
 
-  /** Returns whether both have a tally with this number, and the two are equal. */
-  public boolean isSame(int number, Tallies other) {
-    return isOfSameSources(number, other)
-        && flags[number] == other.flags[number]
-        && Double.compare(peak(number), other.peak(number)) == 0
-        && values.isSame(number, other.values, number);
-  }
-
   /** Returns whether both have a tally with this number, and this one is true if the other is. */
   public boolean contains(int number, Tallies truth, RowIndex scratch) {
     return isOfSameSources(number, truth)

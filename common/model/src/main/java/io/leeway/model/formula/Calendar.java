@@ -10,7 +10,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One of PromQL's functions of the calendar, in UTC, of seconds since 1970. */
-public record Calendar(String function, Formula operand) implements Formula {
+public record Calendar(String function, Formula operand) implements Formula.Unary {
   /** A field of a date has a way to read it, and a range that holds it in any date. */
   private record Field(ToIntFunction<LocalDateTime> of, Range range) {}
 
@@ -37,16 +37,6 @@ public record Calendar(String function, Formula operand) implements Formula {
   @Override
   public Vector compute(Inputs inputs) {
     return operand.evaluate(inputs).map(sample -> sample.withRange(apply(sample.range())));
-  }
-
-  @Override
-  public List<String> labels() {
-    return operand.labels();
-  }
-
-  @Override
-  public List<Formula> operands() {
-    return List.of(operand);
   }
 
   private @Nullable Range apply(@Nullable Range seconds) {

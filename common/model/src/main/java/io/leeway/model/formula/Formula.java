@@ -15,19 +15,7 @@ public sealed interface Formula
     permits Formula.Leaf,
         Formula.Fixed,
         Formula.Time,
-        Formula.Absent,
-        Formula.Relabel,
-        Formula.Unpack,
-        Arithmetic,
-        Join,
-        Leaders,
-        Calendar,
-        Tie,
-        SetOperation,
-        MathFunction,
-        GroupAggregate,
-        HistogramQuantile,
-        Ranking {
+Formula.Unary, Arithmetic, Join, Tie, SetOperation {
 
   /**
    * The results of an expression's terms, in their order, at one instant.
@@ -75,6 +63,21 @@ public sealed interface Formula
   private void addPartsTo(Stream.Builder<Formula> parts) {
     parts.add(this);
     operands().forEach(operand -> operand.addPartsTo(parts));
+  }
+
+  /** A formula of one operand keeps that operand's labels, unless it says otherwise. */
+  sealed interface Unary extends Formula permits Absent, Relabel, Unpack, Leaders, Calendar, MathFunction, GroupAggregate, HistogramQuantile, Ranking {
+    Formula operand();
+
+    @Override
+    default List<String> labels() {
+      return operand().labels();
+    }
+
+    @Override
+    default List<Formula> operands() {
+      return List.of(operand());
+    }
   }
 
   /** The result of the term with this index. */
@@ -129,7 +132,7 @@ public sealed interface Formula
   }
 
   /** The value 1, which passes if the operand has no group. */
-  record Absent(Formula operand) implements Formula {
+  record Absent(Formula operand) implements Unary {
     @Override
     public Vector compute(Inputs inputs) {
       Truth absent = operand.evaluate(inputs).presence().not();
@@ -140,15 +143,10 @@ public sealed interface Formula
     public List<String> labels() {
       return List.of();
     }
-
-    @Override
-    public List<Formula> operands() {
-      return List.of(operand);
-    }
   }
 
   /** Gives each group the labels that its servers {@linkplain PackedLabels packed} into one. */
-  record Unpack(Formula operand) implements Formula {
+  record Unpack(Formula operand) implements Unary {
     @Override
     public Vector compute(Inputs inputs) {
       Vector packed = operand.evaluate(inputs);
@@ -160,16 +158,6 @@ public sealed interface Formula
                   groups.merge(name.unpacked(), sample, (one, other) -> Sample.possible(null)));
       return new Vector(groups, packed.unlisted());
     }
-
-    @Override
-    public List<String> labels() {
-      return operand.labels();
-    }
-
-    @Override
-    public List<Formula> operands() {
-      return List.of(operand);
-    }
   }
 
   /**
@@ -177,7 +165,7 @@ public sealed interface Formula
    * known of any group if a new value could be too long, since nested calls multiply its length.
    */
   record Relabel(Formula operand, String target, String replacement, String source, String pattern)
-      implements Formula {
+      implements Unary {
     private static final int LONGEST_VALUE = 2_000;
     private static final int STEPS_TO_COMPILE_A_CHARACTER = 10;
     private static final int STEPS_PER_REFERENCE = 5;
@@ -225,11 +213,6 @@ public sealed interface Formula
           .distinct()
           .sorted()
           .toList();
-    }
-
-    @Override
-    public List<Formula> operands() {
-      return List.of(operand);
     }
   }
 }

@@ -15,7 +15,7 @@ import java.util.List;
  * all fail their comparison is 0, where PromQL has no result.
  */
 public record GroupAggregate(Aggregation.Function function, LabelChoice by, Formula operand)
-    implements Formula {
+    implements Formula.Unary {
   private static final Range ZERO = Range.exactly(0);
 
   /** The number of unlisted groups. */
@@ -29,11 +29,6 @@ public record GroupAggregate(Aggregation.Function function, LabelChoice by, Form
   @Override
   public List<String> labels() {
     return Labels.namesKept(by, operand.labels());
-  }
-
-  @Override
-  public List<Formula> operands() {
-    return List.of(operand);
   }
 
   private Sample reduce(Vector groups) {

@@ -20,7 +20,7 @@ import java.util.function.UnaryOperator;
  *
  * @param isOfCells whether the operand has {@link HistogramCells} in place of its buckets' counts
  */
-public record HistogramQuantile(double q, Formula operand, boolean isOfCells) implements Formula {
+public record HistogramQuantile(double q, Formula operand, boolean isOfCells) implements Formula.Unary {
   /** The label of a classic bucket, which counts all observations up to this edge. */
   public static final String EDGE = NumericLabels.EDGE;
 
@@ -106,11 +106,6 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
   public List<String> labels() {
     String ofBuckets = bucketLabel(operand.labels());
     return operand.labels().stream().filter(label -> !label.equals(ofBuckets)).toList();
-  }
-
-  @Override
-  public List<Formula> operands() {
-    return List.of(operand);
   }
 
   /**

@@ -13,7 +13,7 @@ import java.util.Map;
  *
  * @param direction 1 for topk and -1 for bottomk
  */
-public record Leaders(int k, int direction, LabelChoice by, Formula operand) implements Formula {
+public record Leaders(int k, int direction, LabelChoice by, Formula operand) implements Formula.Unary {
   private static final int STEPS_TO_SORT_A_GROUP = 4;
 
   @Override
@@ -23,16 +23,6 @@ public record Leaders(int k, int direction, LabelChoice by, Formula operand) imp
     Map<Labels, Sample> judged = new HashMap<>();
     groups.partition(by).values().forEach(part -> judge(part, judged));
     return new Vector(judged, groups.unlisted());
-  }
-
-  @Override
-  public List<String> labels() {
-    return operand.labels();
-  }
-
-  @Override
-  public List<Formula> operands() {
-    return List.of(operand);
   }
 
   private void judge(Vector part, Map<Labels, Sample> judged) {

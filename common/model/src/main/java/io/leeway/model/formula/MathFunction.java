@@ -12,22 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param parameters its other arguments
  */
 public record MathFunction(Call.Function function, Formula operand, List<Double> parameters)
-    implements Formula {
+    implements Formula.Unary {
   @Override
   public Vector compute(Inputs inputs) {
     return operand
         .evaluate(inputs)
         .map(sample -> sample.isNaN() ? sample : sample.withRange(apply(sample.range())));
-  }
-
-  @Override
-  public List<String> labels() {
-    return operand.labels();
-  }
-
-  @Override
-  public List<Formula> operands() {
-    return List.of(operand);
   }
 
   /** How far the result moves for a small step from this value. Steps and clamps count as 1. */

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param direction 1 for topk and -1 for bottomk
  */
-public record Ranking(int k, int direction, Formula operand) implements Formula {
+public record Ranking(int k, int direction, Formula operand) implements Formula.Unary {
   /** The worst rank of a group that any number of unlisted ones may be ahead of. */
   public static final int UNBOUNDED = Integer.MAX_VALUE;
 
@@ -21,11 +21,6 @@ public record Ranking(int k, int direction, Formula operand) implements Formula 
   @Override
   public List<String> labels() {
     return List.of();
-  }
-
-  @Override
-  public List<Formula> operands() {
-    return List.of(operand);
   }
 
   /** Returns the labels of the {@linkplain Standings#leaders leaders}. */

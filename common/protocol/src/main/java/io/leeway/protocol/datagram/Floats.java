@@ -8,8 +8,4 @@ public final class Floats {
     float nearest = (float) value;
     return nearest > value ? Math.nextDown(nearest) : nearest;
   }
-
-  public static float atLeast(double value) {
-    return -atMost(-value);
-  }
 }

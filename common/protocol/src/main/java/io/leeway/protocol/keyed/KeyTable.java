@@ -11,7 +11,6 @@ public final class KeyTable {
   /** The number of {@link Key#NONE} in every table. */
   public static final int NONE = 0;
 
-  private static final long CROWDED_BYTES = 16 << 20;
 
   private Key[] keys = {Key.NONE};
 
@@ -48,11 +47,6 @@ public final class KeyTable {
 
   int lengthOf(int number) {
     return lengths[number];
-  }
-
-  /** Returns whether it has grown so large that its owner should start a new one. */
-  public boolean isCrowded() {
-    return footprint > CROWDED_BYTES;
   }
 
   /** Returns a key's number, or -1 if it has none. */

@@ -54,11 +54,6 @@ public final class Rows {
     return keys;
   }
 
-  /** Returns a number that is above that of every row that has been written. */
-  public int rows() {
-    return rows;
-  }
-
   /** Returns how many cells its rows have, with their rests. */
   public int cells() {
     return nextCell - 1 - replacedCells;

@@ -64,9 +64,9 @@ class AuthorityTest {
     Identity relay =
         Identity.relay("z", List.of(Pin.parse("site=a"), Pin.parse("site=b"), Pin.parse("r=eu")));
 
-    assertThat(relay.mayVouchFor(Map.of("site", "b", "r", "eu", "pool", "any"))).isTrue();
-    assertThat(relay.mayVouchFor(Map.of("site", "c", "r", "eu"))).isFalse();
-    assertThat(relay.mayVouchFor(Map.of("site", "a"))).isFalse();
+    assertThat(relay.refusedLabel(Map.of("site", "b", "r", "eu", "pool", "any"))).isEmpty();
+    assertThat(relay.refusedLabel(Map.of("site", "c", "r", "eu"))).isPresent();
+    assertThat(relay.refusedLabel(Map.of("site", "a"))).isPresent();
   }
 
   @Test

@@ -71,11 +71,6 @@ public final class LocalAggregator {
     return evidence.zone(zone);
   }
 
-  /** Those that have evidence. Not to be changed. */
-  public BitSet heardZones() {
-    return evidence.heardZones();
-  }
-
   /** The same evidence, as far as it still applies, under a roster that was learned of late. */
   public LocalAggregator movedTo(Roster other) {
     LocalAggregator moved =

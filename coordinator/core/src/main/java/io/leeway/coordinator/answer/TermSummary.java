@@ -80,11 +80,6 @@ public record TermSummary(
     return members;
   }
 
-  public TermSummary withAbsences(List<Absence> others) {
-    return new TermSummary(
-        reporting, extraSeries, combination, values, peak, isSharp, sharpWidth, others);
-  }
-
   public TermSummary withValues(KeyedSummary others) {
     return new TermSummary(reporting, extraSeries, combination, others, peak, isSharp, 0, absences);
   }

@@ -61,10 +61,6 @@ final class PublishedSummaries {
     return terms.size() - 1;
   }
 
-  ResolvedTerm term(int entry) {
-    return terms.get(entry);
-  }
-
   boolean has(ResolvedTerm term) {
     int entry = entryByTerm.get(term.key());
     return entry >= 0 && tables.get(entry) != null && terms.get(entry) == term;

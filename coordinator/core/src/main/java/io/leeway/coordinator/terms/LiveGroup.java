@@ -75,11 +75,6 @@ public final class LiveGroup implements Certifier.Group {
     return labels;
   }
 
-  /** Returns what the query asks of this group. */
-  Expression expression() {
-    return expression;
-  }
-
   /** In the order of the expression's. */
   @Override
   public List<LiveTerm> terms() {

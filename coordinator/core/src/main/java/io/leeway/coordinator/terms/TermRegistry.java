@@ -95,10 +95,6 @@ public final class TermRegistry {
     return queries.values();
   }
 
-  public Set<String> queryIds() {
-    return queries.keySet();
-  }
-
   /** The queries that ask for answers at a pace of their own. */
   public Collection<StandingQuery> frequent() {
     return frequent.values();

@@ -15,12 +15,10 @@ import java.util.regex.Pattern;
 public final class ExportedLabels {
   static final String EXPORTED = "exported_";
   static final String NO_VALUE = "(none)";
-  private static final String ESCAPED = "U__";
+  static final String ESCAPED = "U__";
 
   /** Prometheus drops a whole scrape for one illegal name, and reserves a leading __. */
   private static final Pattern PLAIN_NAME = Pattern.compile("(?!U?__)[a-zA-Z_]\\w*");
-
-  private static final Pattern ESCAPE = Pattern.compile("__|_([0-9a-f]{1,5}|10[0-9a-f]{4})_");
 
   private ExportedLabels() {}
 
@@ -31,53 +29,13 @@ public final class ExportedLabels {
     return exported;
   }
 
-  /** Undoes {@link #of}. The result for any other labels is one that it does not spell so. */
-  public static SortedMap<String, String> undo(Map<String, String> exported, Set<String> reserved) {
-    SortedMap<String, String> labels = new TreeMap<>();
-    exported.forEach(
-        (name, value) -> labels.put(originalName(name, reserved), originalValue(value)));
-    return labels;
-  }
-
-  private static String originalName(String name, Set<String> reserved) {
-    if (name.startsWith(ESCAPED)) {
-      return ESCAPE
-          .matcher(name.substring(ESCAPED.length()))
-          .replaceAll(
-              found ->
-                  found.group(1) == null
-                      ? "_"
-                      : Matcher.quoteReplacement(
-                          Character.toString(Integer.parseInt(found.group(1), 16))));
-    }
-    return name.startsWith(EXPORTED) && mustMakeWay(name.substring(EXPORTED.length()), reserved)
-        ? name.substring(EXPORTED.length())
-        : name;
-  }
-
-  private static String originalValue(String value) {
-    if (value.equals(NO_VALUE)) {
-      return "";
-    }
-    return value.startsWith(NO_VALUE) ? value.substring(0, value.length() - 1) : value;
-  }
-
-  /** An exported name, as it would be spelt if no name were reserved and none had the prefix. */
-  public static String withoutPrefixes(String name) {
-    int start = 0;
-    while (name.startsWith(EXPORTED, start)) {
-      start += EXPORTED.length();
-    }
-    return name.substring(start);
-  }
-
   private static String nameOf(String name, Set<String> reserved) {
     String moved = mustMakeWay(name, reserved) ? EXPORTED + name : name;
     return PLAIN_NAME.matcher(name).matches() && !reserved.contains(moved) ? moved : escape(name);
   }
 
   /** Whether the name is reserved, or is what another becomes by making way. */
-  private static boolean mustMakeWay(String name, Set<String> reserved) {
+  static boolean mustMakeWay(String name, Set<String> reserved) {
     return reserved.contains(name)
         || (name.startsWith(EXPORTED) && mustMakeWay(name.substring(EXPORTED.length()), reserved));
   }
