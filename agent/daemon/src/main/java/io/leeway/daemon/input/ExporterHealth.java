@@ -96,8 +96,10 @@ final class ExporterHealth {
           return lines == 0 ? Had.SOMETHING : new Had(lines, page.family(metric).series());
         });
     List<FailureFlag> neverWorked =
-        failing.stream().filter(it -> it.isAboutCollecting() && !haveWorked.contains(it))
-.filter(it -> !hasNothingToRead(it, page)).toList();
+        failing.stream()
+            .filter(it -> it.isAboutCollecting() && !haveWorked.contains(it))
+            .filter(it -> !hasNothingToRead(it, page))
+            .toList();
     page.metrics()
         .forEach(
             (metric, family) -> {

@@ -286,7 +286,7 @@ public final class PrometheusInput implements Input {
 
   private boolean wants(String metric) {
     return FailureFlag.mayBe(metric)
- || metric.equals(ExportersKernel.BOOT_TIME)
+        || metric.equals(ExportersKernel.BOOT_TIME)
         || requireNonNull(feeds).up().wants(metric)
         || choices.stream().anyMatch(choice -> choice.selector().name().equals(metric));
   }

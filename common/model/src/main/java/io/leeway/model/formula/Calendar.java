@@ -3,7 +3,6 @@ package io.leeway.model.formula;
 import io.leeway.protocol.number.Range;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToIntFunction;

@@ -15,7 +15,11 @@ public sealed interface Formula
     permits Formula.Leaf,
         Formula.Fixed,
         Formula.Time,
-Formula.Unary, Arithmetic, Join, Tie, SetOperation {
+        Formula.Unary,
+        Arithmetic,
+        Join,
+        Tie,
+        SetOperation {
 
   /**
    * The results of an expression's terms, in their order, at one instant.
@@ -66,7 +70,16 @@ Formula.Unary, Arithmetic, Join, Tie, SetOperation {
   }
 
   /** A formula of one operand keeps that operand's labels, unless it says otherwise. */
-  sealed interface Unary extends Formula permits Absent, Relabel, Unpack, Leaders, Calendar, MathFunction, GroupAggregate, HistogramQuantile, Ranking {
+  sealed interface Unary extends Formula
+      permits Absent,
+          Relabel,
+          Unpack,
+          Leaders,
+          Calendar,
+          MathFunction,
+          GroupAggregate,
+          HistogramQuantile,
+          Ranking {
     Formula operand();
 
     @Override

@@ -20,7 +20,8 @@ import java.util.function.UnaryOperator;
  *
  * @param isOfCells whether the operand has {@link HistogramCells} in place of its buckets' counts
  */
-public record HistogramQuantile(double q, Formula operand, boolean isOfCells) implements Formula.Unary {
+public record HistogramQuantile(double q, Formula operand, boolean isOfCells)
+    implements Formula.Unary {
   /** The label of a classic bucket, which counts all observations up to this edge. */
   public static final String EDGE = NumericLabels.EDGE;
 

@@ -3,7 +3,6 @@ package io.leeway.model.formula;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.number.Range;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -13,7 +12,8 @@ import java.util.Map;
  *
  * @param direction 1 for topk and -1 for bottomk
  */
-public record Leaders(int k, int direction, LabelChoice by, Formula operand) implements Formula.Unary {
+public record Leaders(int k, int direction, LabelChoice by, Formula operand)
+    implements Formula.Unary {
   private static final int STEPS_TO_SORT_A_GROUP = 4;
 
   @Override

@@ -11,7 +11,6 @@ public final class KeyTable {
   /** The number of {@link Key#NONE} in every table. */
   public static final int NONE = 0;
 
-
   private Key[] keys = {Key.NONE};
 
   /** By number, the number that the key had in the last table into which it was translated. */

@@ -42,11 +42,11 @@ class ExportedLabelsTest {
   void theSpellingOfAnyNameAndValueCanBeUndone(String text) {
     Map<String, String> labels = Map.of(text, text);
 
-    assertThat(undo(ExportedLabels.of(labels, RESERVED), RESERVED))
-        .isEqualTo(labels);
+    assertThat(undo(ExportedLabels.of(labels, RESERVED), RESERVED)).isEqualTo(labels);
   }
 
-  private static SortedMap<String, String> undo(Map<String, String> exported, Set<String> reserved) {
+  private static SortedMap<String, String> undo(
+      Map<String, String> exported, Set<String> reserved) {
     SortedMap<String, String> labels = new TreeMap<>();
     exported.forEach(
         (name, value) -> labels.put(originalName(name, reserved), originalValue(value)));
