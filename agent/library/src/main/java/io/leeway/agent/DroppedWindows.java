@@ -26,7 +26,7 @@ final class DroppedWindows {
   }
 
   Set<ServerExpression> windows() {
- return keptUntilUs.keySet();
+    return keptUntilUs.keySet();
   }
 
   /** Gives up those whose time has passed, and returns whether there were any. */

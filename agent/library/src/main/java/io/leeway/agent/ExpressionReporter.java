@@ -13,13 +13,11 @@ import io.leeway.protocol.wire.MalformedMessageException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.WeakHashMap;
-
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the server expressions that relays have ordered, and reads them for reports. */
@@ -83,7 +81,7 @@ final class ExpressionReporter {
 
   void recover() {
     encoder.startAgain();
- takeOver(this);
+    takeOver(this);
   }
 
   void takeOver(ExpressionReporter predecessor) {

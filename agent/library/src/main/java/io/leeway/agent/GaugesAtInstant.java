@@ -41,14 +41,16 @@ final class GaugesAtInstant implements GaugeValues {
 
   /** Whether this class evaluates the expression. It cannot look back, or tell the time. */
   boolean evaluates(ServerExpression expression) {
-    return !gauges.isEmpty() && readsOnlyPresentGauges(expression) && !expression.metrics().isEmpty();
+    return !gauges.isEmpty()
+        && readsOnlyPresentGauges(expression)
+        && !expression.metrics().isEmpty();
   }
 
   /** Takes all the source's expressions, and keeps those that it evaluates. */
   void setExpressions(Collection<ServerExpression> expressions) {
     if (!gauges.isEmpty()) {
-store.setExpressions(expressions.stream().filter(this::evaluates).toList());
-}
+      store.setExpressions(expressions.stream().filter(this::evaluates).toList());
+    }
   }
 
   /** Evaluates them all for an instant between two readings of the monotonic clock. */

@@ -2,15 +2,15 @@ package io.leeway.agent.series;
 
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import java.util.HashSet;
-import java.util.Collection;
-import java.util.Collections;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some expressions that share no metric with any others, and so are evaluated apart. A block is in
@@ -28,7 +28,7 @@ final class Block {
   private static final int LONGEST_PAUSE = 32;
 
   private final List<Root> roots;
- private final Set<String> metrics;
+  private final Set<String> metrics;
   private final List<SelectorNode> leaves = new ArrayList<>(0);
   private boolean isAwake = true;
   private @Nullable Feed feed;

@@ -55,8 +55,8 @@ record Chunk(long first, List<Labels> labels, byte[] bytes, long weight) {
     private List<Labels> series = List.of();
     private long bytesOfGone;
 
- /** The size of the largest earlier chunk that was made in the same memory. */
- private int mostBytes;
+    /** The size of the largest earlier chunk that was made in the same memory. */
+    private int mostBytes;
 
     Writer(long first) {
       this(first, new WireWriter());

@@ -6,13 +6,13 @@ import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.function.Predicate;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -64,8 +64,8 @@ final class Evaluator {
   private volatile Request requested = new Request(List.of());
   private @Nullable Request adopted = requested;
   private long requests = 1;
- private long ranks;
- private LostTime lost;
+  private long ranks;
+  private LostTime lost;
   private volatile boolean isIdNew;
 
   /** It stays set if a change throws, after which no node can be trusted. */
@@ -149,7 +149,7 @@ final class Evaluator {
         () -> {
           if (!feed.isClosed()) {
             Prefetch.keep(feed.prefetch() + Block.prefetch(blocks, feed));
- graph.beforeScrape(feed);
+            graph.beforeScrape(feed);
             if (!feed.keepsItsMetricsIn(scrape)) {
               wakeAll();
               feed.noteMetricsOf(scrape);
@@ -357,7 +357,8 @@ final class Evaluator {
       demand.lastRequest = number;
     }
     Predicate<Root> isDropped = root -> root.demand().lastRequest != number;
-    List<Root> dropped = kept == roots.size() ? List.of() : roots.stream().filter(isDropped).toList();
+    List<Root> dropped =
+        kept == roots.size() ? List.of() : roots.stream().filter(isDropped).toList();
     hasUnusedNodes |= !dropped.isEmpty() && roots.removeIf(isDropped);
     roots.addAll(added);
     blocks = Block.divide(blocks, added, dropped);

@@ -26,7 +26,9 @@ final class Groups {
       return choice.mode() == LabelChoice.Mode.ONLY ? Labels.NONE : series;
     }
     Labels group = series.keeping(choice::keeps);
-    return group.areOfAnInput() || group.length() > Copies.LONGEST_TEXT ? group : GROUPS.shared(group);
+    return group.areOfAnInput() || group.length() > Copies.LONGEST_TEXT
+        ? group
+        : GROUPS.shared(group);
   }
 
   int numberOf(Labels group) {

@@ -1,6 +1,7 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.NumericLabels;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -13,7 +14,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import io.leeway.protocol.keyed.Key;
 
 /**
  * The labels of a series, without its metric's name. A label with an empty value is the same as

@@ -66,7 +66,7 @@ final class Operands {
   private ResultLog evaluate(Map<ServerExpression, Node> given, Reading reading) {
     WorkBudget budget = reading.budget();
     Demand again = new Demand(expression, reading.clock());
- Graph graph = new Graph(reading.clock(), reading.server(), budget);
+    Graph graph = new Graph(reading.clock(), reading.server(), budget);
     List<Node> nodes = new ArrayList<>();
     budget.beginTurn(false, reading.clock().monotonicUs());
     try {
@@ -75,7 +75,7 @@ final class Operands {
       return logOf(Unknown.TOO_MUCH_WORK, reading);
     }
     new Root(again, nodes, reading.server(), 0).logResult(graph);
- return again.log();
+    return again.log();
   }
 
   /** Computes a part from those that are given, and lists each node after its operands. */

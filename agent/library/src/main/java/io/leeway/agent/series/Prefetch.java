@@ -12,9 +12,9 @@ final class Prefetch {
   private static final int NUMBERS_PER_LINE = 8;
 
   @SuppressWarnings("UnusedVariable") // It exists to be written.
- private static long kept;
+  private static long kept;
 
- private Prefetch() {}
+  private Prefetch() {}
 
   static long of(double[] numbers, int from, int until) {
     long sum = 0;

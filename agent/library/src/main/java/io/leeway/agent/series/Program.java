@@ -46,7 +46,7 @@ final class Program {
 
   static final int PREFETCH_PASSES = 3;
 
- private static final Operator[] OPERATORS = Operator.values();
+  private static final Operator[] OPERATORS = Operator.values();
 
   /** Programs that share a thread share its registers, which thus stay in the cache. */
   private static final ThreadLocal<double[]> REGISTERS =

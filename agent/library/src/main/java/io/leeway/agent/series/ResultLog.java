@@ -30,7 +30,8 @@ final class ResultLog {
   private static final Key[] NO_KEYS = {};
   private static final double[] NO_ENDS = {};
   private static final Result FORGOTTEN =
-      new Result(Long.MIN_VALUE, Long.MAX_VALUE, Unknown.NOT_EVALUATED, NO_KEYS, NO_ENDS, null, null);
+      new Result(
+          Long.MIN_VALUE, Long.MAX_VALUE, Unknown.NOT_EVALUATED, NO_KEYS, NO_ENDS, null, null);
 
   /** Reads a log. Without a reading, gauges have the values with which they were sampled. */
   record Reader(ResultLog log, Operands.@Nullable Reading reading) implements SeriesStore.Reader {
@@ -50,15 +51,15 @@ final class ResultLog {
       long freshUntilUs,
       @Nullable Unknown problem,
       Key[] keys,
-      double[] ends, @Nullable Operands operands, Tape.@Nullable Part tape) {}
+      double[] ends,
+      @Nullable Operands operands,
+      Tape.@Nullable Part tape) {}
 
   private final Clock clock;
   private final ReportedNaN nan;
 
   /** The oldest result is first. */
   private final List<Result> results = new ArrayList<>(1);
-
-  
 
   // The keys that were last read have these numbers in that table.
   private Key[] numberedKeys = NO_KEYS;
@@ -71,7 +72,8 @@ final class ResultLog {
   }
 
   synchronized void add(Key[] keys, double[] ends, long freshUntilUs, @Nullable Operands operands) {
-    leaveTape(); append(new Result(clock.monotonicUs(), freshUntilUs, null, keys, ends, operands, null));
+    leaveTape();
+    append(new Result(clock.monotonicUs(), freshUntilUs, null, keys, ends, operands, null));
   }
 
   /** Only the thread that adds results may call this. */

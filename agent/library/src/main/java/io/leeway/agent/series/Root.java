@@ -20,10 +20,8 @@ final class Root {
   private static final Key[] NO_KEYS = {};
   private static final double[] NO_ENDS = {};
 
-  
-
   private final Demand demand;
-private final ServerExpression expression;
+  private final ServerExpression expression;
   private final Labels server;
   private final ResultLog log;
 

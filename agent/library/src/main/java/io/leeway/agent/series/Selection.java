@@ -27,7 +27,7 @@ record Selection(
     boolean isGauge,
     Labels server,
     WorkBudget budget) {
-  
+
   private static final String BUCKET = "bucket";
   private static final String EXPORTED = "exported_";
 

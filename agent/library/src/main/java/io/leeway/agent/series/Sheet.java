@@ -6,10 +6,10 @@ import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.keyed.Rows;
 import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the expressions of one report after another. It remembers where on a {@link Tape} each
@@ -40,14 +40,14 @@ public final class Sheet {
   private final @Nullable Unknown[] problems;
   private int[] keys = {};
 
- private Tape[] distinctTapes = {};
+  private Tape[] distinctTapes = {};
 
   public Sheet(List<Line> lines) {
     readers = new Reader[lines.size()];
     places = new @Nullable Place[lines.size()];
     fields = new long[FIELDS * lines.size()];
     tapes = new @Nullable Tape[lines.size()];
- problems = new @Nullable Unknown[lines.size()];
+    problems = new @Nullable Unknown[lines.size()];
     for (int i = 0; i < readers.length; i++) {
       fields[FIELDS * i + ID] = lines.get(i).id();
       fields[FIELDS * i + TOKEN] = lines.get(i).token();
@@ -61,7 +61,7 @@ public final class Sheet {
     int[] origins = Origins.of(next.readers, readers);
     Arrays.setAll(next.places, line -> origins[line] < 0 ? null : places[origins[line]]);
     next.table = table;
- next.keys = keys;
+    next.keys = keys;
     next.flatten();
     return next;
   }
@@ -72,10 +72,10 @@ public final class Sheet {
     if (rows.keys() != table) {
       table = rows.keys();
       Arrays.fill(tapes, null);
- Arrays.fill(places, null);
+      Arrays.fill(places, null);
     }
     Prefetch.keep(prefetch());
- boolean hasMoved = false;
+    boolean hasMoved = false;
     for (int line = 0, at = 0, firstKey = 0; line < tapes.length; line++, at += FIELDS) {
       Tape tape = tapes[line];
       int start = (int) fields[at + START];

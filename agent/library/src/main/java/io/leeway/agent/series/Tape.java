@@ -3,7 +3,6 @@ package io.leeway.agent.series;
 import io.leeway.protocol.keyed.ReportedNaN;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.time.Clock;
-import java.util.Arrays;
 
 /**
  * The results of a {@link Program}'s runs over the last few seconds, with one frame for each run.
@@ -88,7 +87,8 @@ final class Tape {
   synchronized boolean read(
       long fromUs, long untilUs, int start, int count, int[] keys, int firstKey, Rows into) {
     long newest = lastUntil(untilUs);
-    long oldest = lastUntil(Math.min(fromUs - 1, untilUs)); if (isClosed || oldest < first || !wereFresh(oldest, newest, untilUs)) {
+    long oldest = lastUntil(Math.min(fromUs - 1, untilUs));
+    if (isClosed || oldest < first || !wereFresh(oldest, newest, untilUs)) {
       return false;
     }
     int shift = into.nextCell() - start;
@@ -111,7 +111,8 @@ final class Tape {
    * if it has forgotten one that may have.
    */
   synchronized boolean play(long fromUs, long untilUs, Part part, Listener listener) {
-    long oldest = lastUntil(Math.min(fromUs - 1, untilUs)); for (long frame = lastUntil(untilUs); frame >= Math.max(oldest, first); frame--) {
+    long oldest = lastUntil(Math.min(fromUs - 1, untilUs));
+    for (long frame = lastUntil(untilUs); frame >= Math.max(oldest, first); frame--) {
       int at = indexOf(frame);
       double[] ends = new double[2 * part.count()];
       for (int i = 0; i < ends.length; i++) {

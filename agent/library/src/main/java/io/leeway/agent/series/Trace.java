@@ -1,6 +1,7 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,9 +9,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-
 import org.jspecify.annotations.Nullable;
-import io.leeway.protocol.expression.Unknown;
 
 /**
  * Writes a {@link Program} that repeats what some nodes have just computed. Each node says how it
@@ -130,7 +129,8 @@ final class Trace {
     metricsOfWindows.add(numberOf(name, series));
     int own = fill(Program.RISES, windows.size());
     windows.add(window);
-    int divisor = window.isFilled() ? registers.computeIfAbsent(window.startUs(), first -> own) : own;
+    int divisor =
+        window.isFilled() ? registers.computeIfAbsent(window.startUs(), first -> own) : own;
     int[] rates = new int[last.size()];
     for (int i = 0; i < rates.length; i++) {
       int rise = next();

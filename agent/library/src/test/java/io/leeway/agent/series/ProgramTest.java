@@ -48,11 +48,14 @@ class ProgramTest extends StoreFixture {
   }
 
   @ParameterizedTest
- @ValueSource(ints = {0, 3, 20})
- void programsAgreeWithNodesThatAreKeptAwake(int stepsBetweenOrders) {
+  @ValueSource(ints = {0, 3, 20})
+  void programsAgreeWithNodesThatAreKeptAwake(int stepsBetweenOrders) {
     for (int seed = 0; seed < Integer.getInteger("fuzz.seeds", 500); seed++) {
       random = new Random(seed * 7_919L);
-      compare(Stream.generate(() -> expression(random.nextInt(4))).limit(3).toList(), seed, stepsBetweenOrders);
+      compare(
+          Stream.generate(() -> expression(random.nextInt(4))).limit(3).toList(),
+          seed,
+          stepsBetweenOrders);
     }
   }
 
@@ -106,9 +109,9 @@ class ProgramTest extends StoreFixture {
     SeriesStore awake = new SeriesStore(this, "s1", Map.of());
     FeedConfig config = EXPORTER.withNewCounters(oneOf(FeedConfig.NewCounters.values()));
     List<Feed> feeds = List.of(running.addFeed(config), awake.addFeed(config));
-    
+
     List<Sheet.Line> lines = new ArrayList<>();
-    
+
     Sheet sheet = new Sheet(lines);
     double[] totals = random.doubles(12, -300, 1_000).map(Math::rint).toArray();
     double unit = oneOf(1.0, 1.0, 0.01);

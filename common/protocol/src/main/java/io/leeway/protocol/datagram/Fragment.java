@@ -3,13 +3,13 @@ package io.leeway.protocol.datagram;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.leeway.protocol.wire.MessageCodec;
 
 /**
  * A piece of a {@link Report} that does not fit one datagram. The report counts once all its pieces
@@ -36,7 +36,8 @@ public record Fragment(
 
   private static final ThreadLocal<WireWriter> SCRATCH = ThreadLocal.withInitial(WireWriter::new);
 
-public Fragment { if (count > MAX_COUNT || index >= count) {
+  public Fragment {
+    if (count > MAX_COUNT || index >= count) {
       throw new IllegalArgumentException("no report has piece " + index + " of " + count);
     }
   }

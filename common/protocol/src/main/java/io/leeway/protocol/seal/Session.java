@@ -2,8 +2,8 @@ package io.leeway.protocol.seal;
 
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A pair of nonces, one drawn by each end, and the packets numbered under them. */
 final class Session {
@@ -12,13 +12,12 @@ final class Session {
   private final InetSocketAddress peer;
   private final long salt;
   private long sent;
-  
+
   // The last datagram is copied into these. Kept as it is, each would outlive a young collection.
   private byte[] lastBody = {};
   private int lastLength;
   private long lastWrittenAtUs;
   private int lastResends;
-
 
   private final ReplayWindow received = new ReplayWindow(Long.SIZE);
 
@@ -52,7 +51,9 @@ final class Session {
 
   /** What to send again if the peer turns out not to know this session. */
   @Nullable SentDatagram last() {
-    return sent == 0 ? null : new SentDatagram(Arrays.copyOf(lastBody, lastLength), lastWrittenAtUs, lastResends);
+    return sent == 0
+        ? null
+        : new SentDatagram(Arrays.copyOf(lastBody, lastLength), lastWrittenAtUs, lastResends);
   }
 
   Packet next(SentDatagram datagram) {

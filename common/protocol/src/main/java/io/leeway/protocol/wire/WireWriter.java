@@ -2,6 +2,9 @@ package io.leeway.protocol.wire;
 
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,9 +14,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
-import java.nio.ByteOrder;
 
 /**
  * Writes the primitives of Leeway's binary formats. Integers are LEB128, zigzagged if signed;
