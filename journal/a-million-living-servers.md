@@ -112,12 +112,14 @@ Silent zones' ranges had fallen from 20% of the thread to 11%, so that was a cau
 No one item would save it. Work for silent zones is done by every coordinator for the whole fleet, so more coordinators do not help, and a late beat is always followed by a later one. We have not separated the first puts from the first changes as the trigger.
 A replay cannot show this, since its coordinators are never late. The next step is one coordinator, with a million-server roster and most zones silent, timed on one machine.
 
-**The judge found 186 offences, which are not all explained.** The clients were still retrying when the run was ended, so we completed their part by hand, with every put and retirement sent on schedule and none acknowledged.
+**The judge found 186 offences.** The clients were still retrying when the run was ended, so we completed their part by hand, with every put and retirement sent on schedule and none acknowledged.
 That makes durability unchecked and the usable share meaningless. The judge took 4 minutes on 8 cores for 95,759 answers. None was an offence of containment. We traced the six examples that it printed, all of widened answers:
 
-- 182 are `reported`. In the three examples, a server whose goodbye was confirmed at 4.5 s was still named as missing at 13 and 15 s, where the judge allows 5 s. That errs on the wide side. Its silent zone's last list, or a postponed roster, may have kept it.
-- 4 are `members`. In the three examples, an answer that was not to be acted on left out a new server that only its relay had heard, 0.2 to 5 s before. That is right if the relay went unheard, as most did. The judge infers that from
-  the names of the missing, which stop at 100, so it may have missed that. We could not show it from the record.
+- 182 are `reported`. In the three examples, a server whose goodbye was confirmed at 4.5 s was still named as missing at 13 and 15 s, where the judge allows 5 s. That errs on the wide side. The product was wrong. A late owner had left its relay with the roster from before the goodbye. It took every record
+  that only the relay's roster had for a new one, and listed it as joining. The zone was silent from then on, so that list stayed in force. Of an earlier roster it now lists only a twin, or a retired agent that is still heard (`PostponedRosterTest`).
+- 4 are `members`. In the three examples, an answer that was not to be acted on left out a new server that only its relay had heard, 0.2 to 5 s before. Those answers were right: at each of those instants,
+  other answers name steady servers of the same sites as missing, so the relays went unheard. The judge excuses that, but reads only answers that follow a put's acknowledgement, and our completed record had none.
+  We had blamed the limit of 100 names, wrongly, and the judge is unchanged. It did not print the fourth.
 
 ## The next question
 

@@ -2,6 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Outliers;
+import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
@@ -16,20 +17,35 @@ import java.util.List;
 public final class HeardBeyondRoster {
   private HeardBeyondRoster() {}
 
-  /** The session may have a later roster, whose new records then belong on the list too. */
+  /**
+   * Returns the digest's list, with the records that only the digest's version of the zone has. If
+   * that version is the earlier one, their runs have ended, and only those that come back are
+   * added.
+   */
   public static UndescribedRuns of(
-      Digest digest, List<Metric> metrics, Zone inSession, Zone inRoster) {
+      Digest digest, RelaySession session, Zone inSession, Zone inRoster) {
     if (inSession.version() == inRoster.version()) {
       return digest.undescribed();
     }
-    List<UndescribedRun> recordedSince = new ArrayList<>();
+    boolean isLater = inSession.version() > inRoster.version();
+    List<UndescribedRun> others = new ArrayList<>();
     for (Member member : inSession.members()) {
-      int position = inRoster.positionOf(member.id());
-      if (position < 0 || !inRoster.member(position).equals(member)) {
-        recordedSince.add(asCompared(digest, metrics, member, inSession.positionOf(member.id())));
+      int recorded = inRoster.positionOf(member.id());
+      if (recorded < 0 || !inRoster.member(recorded).equals(member)) {
+        int position = inSession.positionOf(member.id());
+        if (isLater || comesBack(member, position, digest.presence(), session)) {
+          others.add(asCompared(digest, session.metrics(), member, position));
+        }
       }
     }
-    return digest.undescribed().and(UndescribedRuns.of(recordedSince));
+    return digest.undescribed().and(UndescribedRuns.of(others));
+  }
+
+  /** A retired agent that is heard enrols again, and a replaced one is its successor's twin. */
+  private static boolean comesBack(
+      Member member, int position, Presence presence, RelaySession session) {
+    return presence.twins().get(position)
+        || (presence.present().get(position) && session.wasRetired(member.id()));
   }
 
   /**

@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * The coordinator's copy of what a relay has passed on in one session. It starts empty, so a new
@@ -46,6 +47,7 @@ public final class RelaySession {
   private final List<Metric> metrics;
 
   private final LongSupplier relayHeapBytes;
+  private final Predicate<String> wasRetired;
   private final Layout layout;
   private final ZoneTerms terms;
 
@@ -66,10 +68,16 @@ public final class RelaySession {
 
   /** Creates a session with a relay whose heap is no limit. */
   public RelaySession(long session, Zone zone, List<Metric> metrics) {
-    this(session, zone, metrics, () -> Long.MAX_VALUE);
+    this(session, zone, metrics, () -> Long.MAX_VALUE, source -> false);
   }
 
-  public RelaySession(long session, Zone zone, List<Metric> metrics, LongSupplier relayHeapBytes) {
+  public RelaySession(
+      long session,
+      Zone zone,
+      List<Metric> metrics,
+      LongSupplier relayHeapBytes,
+      Predicate<String> wasRetired) {
+    this.wasRetired = wasRetired;
     this.relayHeapBytes = relayHeapBytes;
     this.session = session;
     this.zone = zone;
@@ -91,6 +99,11 @@ public final class RelaySession {
 
   public long relayHeapBytes() {
     return relayHeapBytes.getAsLong();
+  }
+
+  /** Returns whether a source was lately retired, other than by its own goodbye. */
+  boolean wasRetired(String source) {
+    return wasRetired.test(source);
   }
 
   public List<Metric> metrics() {

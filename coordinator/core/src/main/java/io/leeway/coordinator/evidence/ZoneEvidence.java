@@ -229,7 +229,7 @@ public final class ZoneEvidence {
 
   /** Returns the runs that the relay hears, and that a roster's version of the zone lacks. */
   public UndescribedRuns undescribedIn(Zone inRoster) {
-    return HeardBeyondRoster.of(latest, relaySession.metrics(), zone(), inRoster);
+    return HeardBeyondRoster.of(latest, relaySession, zone(), inRoster);
   }
 
   /** Returns the latest comparison of the sources with their assumed ranges, metric by metric. */

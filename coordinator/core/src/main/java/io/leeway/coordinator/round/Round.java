@@ -169,9 +169,7 @@ final class Round {
     } else if (!isOfRoster && claims.digest().first()) {
       Zone inRoster = roster().versionOf(claims.zone());
       shareList(
-          zone,
-          HeardBeyondRoster.of(
-              claims.digest(), claims.session().metrics(), claims.zone(), inRoster));
+          zone, HeardBeyondRoster.of(claims.digest(), claims.session(), claims.zone(), inRoster));
     }
     if (own.evidence(zone) != null || merger.covers(zone)) {
       zoneTimeouts.cancel(zone);

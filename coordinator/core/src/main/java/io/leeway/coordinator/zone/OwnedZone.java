@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,6 +70,7 @@ public final class OwnedZone {
   private final TokenBucket digestBudget;
   private final long spreadUs;
   private final LongSupplier sessionNumbers;
+  private final Predicate<String> wasRetired;
   private final long ownedSinceUs;
   private final RelayChoice choice;
 
@@ -95,7 +97,13 @@ public final class OwnedZone {
    * A link can outlive this object, so session numbers come from outside and are never used twice.
    */
   OwnedZone(
-      int number, long spreadUs, LongSupplier sessionNumbers, Decisions decisions, long nowUs) {
+      int number,
+      long spreadUs,
+      LongSupplier sessionNumbers,
+      Predicate<String> wasRetired,
+      Decisions decisions,
+      long nowUs) {
+    this.wasRetired = wasRetired;
     this.number = number;
     this.spikeBudget = new TokenBucket(SPIKES_AT_ONCE, SPIKES_PER_SECOND, nowUs);
     this.digestBudget = new TokenBucket(STEPS_AT_ONCE, STEPS_PER_SECOND, nowUs);
@@ -330,7 +338,9 @@ public final class OwnedZone {
             || !relaySession.metrics().equals(metrics)
             || !timetable.equals(newTimetable);
     if (begins) {
-      relaySession = new RelaySession(sessionNumbers.getAsLong(), zone, metrics, active::heapBytes);
+      relaySession =
+          new RelaySession(
+              sessionNumbers.getAsLong(), zone, metrics, active::heapBytes, wasRetired);
       timetable = newTimetable;
 
       assigned.clear();

@@ -519,7 +519,14 @@ public final class RelayManager {
     OwnedZone ownedZone =
         ownedZones.computeIfAbsent(
             zone.name(),
-            absent -> new OwnedZone(zone.number(), spreadUs, () -> ++sessions, decisions, nowUs));
+            absent ->
+                new OwnedZone(
+                    zone.number(),
+                    spreadUs,
+                    () -> ++sessions,
+                    rosterUpdater::wasRetired,
+                    decisions,
+                    nowUs));
     if (relay.hasSentStatus() && !ownedZone.relays().contains(relay)) {
       ownedZone.add(relay);
     }

@@ -212,6 +212,11 @@ public final class RosterUpdater {
         List.of());
   }
 
+  /** Returns whether a source was lately retired. A goodbye or a successor ends only one run. */
+  boolean wasRetired(String source) {
+    return runs().endedAtUs(RunId.anyOf(source), Long.MAX_VALUE) != Long.MIN_VALUE;
+  }
+
   /** Returns all of a zone's records. */
   RunRecords describeAll(Zone zone) {
     List<RunId> records =

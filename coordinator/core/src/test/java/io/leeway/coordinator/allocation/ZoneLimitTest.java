@@ -97,7 +97,8 @@ class ZoneLimitTest {
     long usableBytes = heapMegabytes == 64 ? 64 << 20 : (heapMegabytes << 20) * 9 / 10;
     ZonePlan plan =
         new ZonePlan(
-            new RelaySession(1, roster.zones().get(0), roster.metrics(), () -> usableBytes),
+            new RelaySession(
+                1, roster.zones().get(0), roster.metrics(), () -> usableBytes, source -> false),
             ofTerms);
     BitSet selected = new BitSet();
     selected.set(0, servers);

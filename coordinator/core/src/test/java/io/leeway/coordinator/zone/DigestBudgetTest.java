@@ -50,6 +50,7 @@ class DigestBudgetTest {
           0,
           ReportTimes.SPREAD_US,
           () -> 1,
+          source -> false,
           new Decisions("c1", new LoneReplica(Clock.SYSTEM).replica),
           0);
   private final List<KeyedValue> values =

@@ -23,6 +23,7 @@ class HostileFrameTest {
             0,
             ReportTimes.SPREAD_US,
             () -> 1,
+            source -> false,
             new Decisions("c1", new LoneReplica(Clock.SYSTEM).replica),
             0);
 

@@ -44,13 +44,7 @@ class PostponedRosterTest {
   /** The relay has not learned of a retirement, so its digest of the beat is no evidence. */
   @Test
   void aServerThatOnlyADigestOfAnotherRosterListsIsMissing() {
-    scene
-        .world
-        .network()
-        .corrupt(
-            scene.ownerOf("a"),
-            sent ->
-                sent instanceof Reassignment || sent instanceof Plan ? List.of() : List.of(sent));
+    keepRostersFromTheRelays();
     scene.runPastBeat(100_000);
     scene.submit(new Command.Retire(List.of("a1")));
     scene.run(200_000);
@@ -62,6 +56,40 @@ class PostponedRosterTest {
         .filteredOn(answer -> answer.timestampUs() == beatUs)
         .isNotEmpty()
         .allSatisfy(answer -> assertThat(answer.missingSources()).containsOnly("a1", "a2", "a3"));
+  }
+
+  @Test
+  void aServerThatSaidGoodbyeIsNotMissingWhileItsRelayHasAnEarlierRoster() {
+    keepRostersFromTheRelays();
+    scene.source("a1").source().leave();
+    assertOnlyTheOtherIsMissing();
+  }
+
+  @Test
+  void norIsOneThatWasRetiredAfterItsCrash() {
+    keepRostersFromTheRelays();
+    scene.scrap("a1");
+    scene.submit(new Command.Retire(List.of("a1")));
+    assertOnlyTheOtherIsMissing();
+  }
+
+  private void assertOnlyTheOtherIsMissing() {
+    scene.run(3 * BEAT_US);
+
+    assertThat(scene.catalog().rosters().isEnrolled("a1")).isFalse();
+    assertThat(answersTo("all", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allSatisfy(answer -> assertThat(answer.missingSources()).containsOnly("a2"));
+  }
+
+  private void keepRostersFromTheRelays() {
+    scene
+        .world
+        .network()
+        .corrupt(
+            scene.ownerOf("a"),
+            sent ->
+                sent instanceof Reassignment || sent instanceof Plan ? List.of() : List.of(sent));
   }
 
   private Runnable stall(SimulatedLog.Way stalled) {
