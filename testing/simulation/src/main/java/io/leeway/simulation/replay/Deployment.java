@@ -1,5 +1,6 @@
 package io.leeway.simulation.replay;
 
+import io.leeway.coordinator.answer.AnswerListener;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.SourceConfig;
@@ -40,7 +41,7 @@ final class Deployment {
   private final int[] byPhase;
   private final Optional<Regions> regions;
 
-  Deployment(World world, Workload workload, Replay.Setup setup, Clients clients) {
+  Deployment(World world, Workload workload, Replay.Setup setup, Function<CoordinatorHost, AnswerListener> clients) {
     this.world = world;
     this.zones = workload.zones(Zone.DEFAULT_LEAST_SOURCES);
     this.servers = new ReplayedServer[workload.fleet().size()];
@@ -54,7 +55,7 @@ final class Deployment {
     int coordinators =
         workload.network().map(n -> n.coordinators().size()).orElse(setup.coordinators());
     for (int i = 0; i < coordinators; i++) {
-      world.addCoordinator(clockErrorUs, setup.allocator(), clients::answerListenerOf);
+      world.addCoordinator(clockErrorUs, setup.allocator(), clients);
     }
     this.regions = workload.network().map(network -> new Regions(world, network));
     OptionalLong declaredUs =

@@ -95,7 +95,7 @@ public final class Replay {
     this.workload = workload;
     this.outline = workload.outline();
     this.clients = new Clients(world, workload);
-    this.deployment = new Deployment(world, workload, setup, clients);
+    this.deployment = new Deployment(world, workload, setup, clients::answerListenerOf);
     this.changes = new Changes(world, workload, deployment, writes);
     this.series = workload.exporters().map(all -> new SeriesInputs(workload, all, deployment));
     world.network().lengthenUplinks(setup.roundTripUs());
