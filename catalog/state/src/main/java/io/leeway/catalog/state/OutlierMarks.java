@@ -99,7 +99,9 @@ public final class OutlierMarks {
     return bySource.get(source);
   }
 
-  /** Rises whenever a mark may have changed. */
+  public boolean isEmpty() { return bySource.isEmpty(); }
+
+/** Rises whenever a mark may have changed. */
   public long changes() {
     return changes;
   }

@@ -1,5 +1,7 @@
 package io.leeway.model.roster;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -139,6 +141,11 @@ public final class MemberSet {
       }
     }
     return found;
+  }
+
+  /** Returns the same slices, of which each is found only when it is reached. */
+  public Stream<Slice> findSlicesIn(BitSet zones) {
+    return IntStream.range(0, census.zones()).filter(index -> zones.get(census.numberAt(index))).mapToObj(this::sliceAt);
   }
 
   public @Nullable Slice slice(int zoneNumber) {

@@ -85,7 +85,8 @@ public final class Zone {
 
   private final int number;
   private final String name;
-  private final long version;
+  private final boolean isOfUnenrolled;
+private final long version;
   private final @Nullable Member[] bySlot;
 
   /** The occupied slots, in the order of their members' ids. */
@@ -110,6 +111,7 @@ public final class Zone {
   private @Nullable Set<String> labelNames;
   private @Nullable CommonNames commonNames;
   private @Nullable ZoneBytes bytes;
+private @Nullable Boolean hasLimits;
 
   /**
    * Gives the members the first slots, in order of id.
@@ -140,7 +142,8 @@ public final class Zone {
       Map<String, Long> maintenanceUntilUs) {
     this.number = number;
     this.name = name;
-    this.version = version;
+    this.isOfUnenrolled = name.startsWith(NOT_ENROLLED);
+this.version = version;
     this.bySlot = bySlot;
     this.slotsById = slotsById;
     for (int slot : slotsById) {
@@ -230,6 +233,9 @@ public final class Zone {
     next.groups = groups;
     List<SlotChange> changes = SlotChange.between(this, next);
     next.bytes = bytes == null ? null : bytes.after(changes);
+    if (!hasLimits()) {
+      next.hasLimits = changes.stream().anyMatch(change -> !change.member().limits().isEmpty());
+    }
     countingByMetric.forEach(
         (metric, known) -> {
           BitSet counting = BitSet.valueOf(known.toLongArray());
@@ -372,7 +378,7 @@ public final class Zone {
 
   /** Whether its members are known only from the inventory. Such a zone has no relays. */
   public boolean isOfUnenrolled() {
-    return name.startsWith(NOT_ENROLLED);
+    return isOfUnenrolled;
   }
 
   /** For each member that is in maintenance, by id: the instant from which it counts again. */
@@ -400,14 +406,22 @@ public final class Zone {
     return counting;
   }
 
+  /** Returns whether any member has a limit of its own. If none has, all have the same ranges. */
+  public synchronized boolean hasLimits() {
+    if (hasLimits == null) {
+      hasLimits = members().stream().anyMatch(member -> !member.limits().isEmpty());
+    }
+    return hasLimits;
+  }
+
   /** Each member's {@link Member#assumedRange}, by position. */
   public List<Range> assumedRanges(Metric metric) {
-    return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).byPosition();
+    return hasLimits() ? assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).byPosition() : Collections.nCopies(slots(), metric.range());
   }
 
   /** Null unless there are members, and all have the same {@link Member#assumedRange}. */
   public @Nullable Range commonAssumedRange(Metric metric) {
-    return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).common();
+    return size() == 0 || hasLimits() ? assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).common() : metric.range();
   }
 
   /** Members with the same limit share one interval. */

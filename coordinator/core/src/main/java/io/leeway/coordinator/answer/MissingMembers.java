@@ -57,9 +57,17 @@ public final class MissingMembers {
     }
   }
 
+  private interface Lister {
+    /** Returns the parts, with at most so many of each run that is {@link #listedLater}. */
+    List<Part> list(int mostLater);
+  }
+
   private final int count;
   private final @Nullable Reason gravest;
-  private final Supplier<List<Part>> parts;
+  private final Lister parts;
+
+  /** How many are listed later, or -1 if another part may have some of them too. */
+  private final int later;
   private final @Nullable MissingMembers counted;
   private final int countedElsewhere;
 
@@ -75,39 +83,42 @@ public final class MissingMembers {
    *     all
    */
   public MissingMembers(int count, List<Part> parts) {
-    this(count, gravest(parts, Part::reason), () -> parts);
+    this(count, gravest(parts, Part::reason), mostLater -> parts, 0);
   }
 
-  private MissingMembers(int count, @Nullable Reason gravest, Supplier<List<Part>> parts) {
-    this(count, gravest, parts, null, 0);
+  private MissingMembers(int count, @Nullable Reason gravest, Lister parts, int later) {
+    this(count, gravest, parts, later, null, 0);
   }
 
-  private MissingMembers(
-      int count,
-      @Nullable Reason gravest,
-      Supplier<List<Part>> parts,
-      @Nullable MissingMembers counted,
+  private MissingMembers(int count, @Nullable Reason gravest, Lister parts, int later, @Nullable MissingMembers counted,
       int countedElsewhere) {
     this.countedElsewhere = countedElsewhere;
     this.counted = counted;
     this.count = count;
     this.gravest = gravest;
     this.parts = parts;
+this.later = later;
   }
 
-  /** So many members that are missing for one reason. Any thread may ask for their parts. */
-  public static MissingMembers listedLater(int count, Reason reason, Supplier<Stream<Part>> parts) {
-    return new MissingMembers(count, reason, () -> parts.get().toList());
+  /** Returns so many members of silent zones. Any thread may ask for their parts. */
+  public static MissingMembers listedLater(int count, Supplier<Stream<Part>> parts) {
+    return new MissingMembers(count, Reason.ZONE_SILENT, most -> parts.get().limit(most).toList(), count);
+  }
+
+  /** Returns the same members, of which some may be in several parts. */
+  public MissingMembers withRepeats() {
+    return later <= 0 ? this : new MissingMembers(count, gravest, parts, -1);
   }
 
   /** Of values that have no member in common. */
   public static MissingMembers ofDisjoint(List<MissingMembers> all) {
     List<MissingMembers> some = new ArrayList<>();
     int count = 0;
-    for (MissingMembers missing : all) {
+int later = 0; for (MissingMembers missing : all) {
       if (missing.count > 0) {
         some.add(missing);
         count += missing.count;
+later = Math.min(later, missing.later) < 0 ? -1 : later + missing.later;
       }
     }
     if (some.size() <= 1) {
@@ -116,11 +127,7 @@ public final class MissingMembers {
     return new MissingMembers(
         count,
         gravest(some, missing -> missing.gravest),
-        () -> {
-          List<Part> parts = new ArrayList<>();
-          some.forEach(missing -> parts.addAll(missing.parts()));
-          return parts;
-        });
+        mostLater -> { List<Part> parts = new ArrayList<>(); some.forEach(missing -> parts.addAll(missing.parts.list(mostLater))); return parts; }, later);
   }
 
   public int count() {
@@ -129,7 +136,7 @@ public final class MissingMembers {
 
   /** Returns a list that must not be changed. */
   public List<Part> parts() {
-    return parts.get();
+    return parts.list(Integer.MAX_VALUE);
   }
 
   /** The first {@link #MAX_NAMES} ids. */
@@ -137,7 +144,7 @@ public final class MissingMembers {
     List<String> known = count == 0 ? List.of() : names;
     if (known == null) {
       Set<String> first = new ObjectLinkedOpenHashSet<>(Math.min(count, MAX_NAMES));
-      for (Iterator<Part> rest = parts().iterator(); rest.hasNext() && first.size() < MAX_NAMES; ) {
+      for (Iterator<Part> rest = parts.list(MAX_NAMES).iterator(); rest.hasNext() && first.size() < MAX_NAMES; ) {
         Part part = rest.next();
         String[] ids = new String[part.sources().size()];
         Arrays.setAll(ids, part::id);
@@ -171,9 +178,9 @@ public final class MissingMembers {
     return listed == count;
   }
 
-  boolean includeAnyOf(Zone zone, BitSet positions) {
-    for (Part part : parts()) {
-      if (part.zone() == zone && part.sources().anyIn(positions)) {
+  /** Takes some undescribed runs, which are never listed later. */
+boolean includeAnyOf(Zone zone, BitSet positions) {
+    for (Part part : parts.list(0)) { if (part.zone() == zone && part.sources().anyIn(positions)) {
         return true;
       }
     }
@@ -233,23 +240,28 @@ public final class MissingMembers {
     if (!includeAnyOf(zone, positions)) {
       return this;
     }
-    List<Part> rest = new ArrayList<>();
+    Lister others =
+        mostLater ->
+            parts.list(mostLater).stream()
+                .map(part -> part.zone() == zone ? part.besides(positions) : part)
+                .filter(part -> part.sources().size() > 0)
+                .toList();
     Set<String> leftOut = new HashSet<>();
-    for (Part part : parts()) {
+    for (Part part : parts.list(0)) {
       if (part.zone() == zone) {
-        part.sources().where(positions::get).stream()
+        part.sources().within(positions).stream()
             .forEach(at -> leftOut.add(zone.member(at).id()));
       }
-      rest.add(part.zone() == zone ? part.besides(positions) : part);
     }
-    rest.removeIf(part -> part.sources().size() == 0);
+    List<Part> rest = others.list(later < 0 ? Integer.MAX_VALUE : 0);
     for (Part part : rest) {
       for (int member = 0; member < part.sources().size(); member++) {
         leftOut.remove(part.id(member));
       }
     }
-    MissingMembers left = new MissingMembers(countDistinct(rest), rest);
-    return new MissingMembers(count, gravest, parts, left, leftOut.size());
+    Reason reason = Result.worse(gravest(rest, Part::reason), later > 0 ? Reason.ZONE_SILENT : null);
+    MissingMembers left = new MissingMembers(countDistinct(rest) + Math.max(0, later), reason, others, later);
+    return new MissingMembers(count, gravest, parts, later, left, leftOut.size());
   }
 
   /**
@@ -277,13 +289,13 @@ public final class MissingMembers {
     int most = all.stream().mapToInt(MissingMembers::count).max().orElse(0);
     if (most == both.count || most >= members || all.stream().allMatch(all.get(0)::areListedAs)) {
       // One lacks all that any does, as when a query is new, so nobody need be looked at.
-      return new MissingMembers(Math.min(members, most), both.gravest, both.parts);
+      return new MissingMembers(Math.min(members, most), both.gravest, both.parts, -1);
     }
     List<Part> listed = both.parts();
     int listedTwice =
         listed.stream().mapToInt(part -> part.sources().size()).sum() - countDistinct(listed);
     return new MissingMembers(
-        Math.min(members, both.count - listedTwice), both.gravest, both.parts);
+        Math.min(members, both.count - listedTwice), both.gravest, both.parts, -1);
   }
 
   private static int countDistinct(List<Part> parts) {

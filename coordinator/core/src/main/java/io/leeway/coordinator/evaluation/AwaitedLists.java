@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evaluation;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -16,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class AwaitedLists {
   private final PartialMerger merger;
   private final BitSet unserved = new BitSet();
-  private final BitSet waiting = new BitSet();
+  /** By the number of each query that waits, the zones that it was last found to wait for. */
+  private final Int2ObjectMap<BitSet> waiting = new Int2ObjectOpenHashMap<>();
+
+  private Roster roster = Roster.EMPTY;
+  private final BitSet enrolledZones = new BitSet();
 
   /** The zones whose lists may still come, or null if they must be found again. */
   private @Nullable BitSet unheard;
@@ -28,14 +35,14 @@ final class AwaitedLists {
     this.merger = merger;
   }
 
-  /** Returns whether a query must wait, in which case it is released when there is news. */
+  /** Returns whether a query must wait, in which case it is released when the wait is over. */
   boolean holds(LiveQuery query, Roster roster, Catalog catalog) {
     if (isOverdue || unheardIn(roster).isEmpty()) {
       return false;
     }
     BitSet awaited = (BitSet) unheardIn(roster).clone();
     awaited.andNot(query.pinnedOut().in(catalog));
-    waiting.set(query.number(), !awaited.isEmpty());
+    if (!awaited.isEmpty()) { waiting.put(query.number(), awaited); }
     return !awaited.isEmpty();
   }
 
@@ -57,12 +64,13 @@ final class AwaitedLists {
       hasNews = true;
     }
     BitSet released = new BitSet();
-    if (hasNews) {
-      released.or(waiting);
-      waiting.clear();
-      hasNews = false;
+    if (hasNews && !waiting.isEmpty()) {
+      BitSet awaited = isOverdue ? new BitSet() : unheardIn(roster);
+      Int2ObjectMaps.fastForEach(waiting, one -> { if (!one.getValue().intersects(awaited)) { released.set(one.getIntKey()); } });
+      released.stream().forEach(waiting::remove);
     }
-    return released;
+    hasNews = false;
+return released;
   }
 
   /** Returns when the wait ends, on the monotonic clock. */
@@ -70,13 +78,17 @@ final class AwaitedLists {
     return isOverdue || waiting.isEmpty() ? Long.MAX_VALUE : now.monotonicAfter(dueUs);
   }
 
-  private BitSet unheardIn(Roster roster) {
+  private BitSet unheardIn(Roster present) {
+    if (present != roster) {
+      roster = present;
+      unheard = null;
+      enrolledZones.clear();
+      present.zones().forEach(zone -> enrolledZones.set(zone.number(), !zone.isOfUnenrolled()));
+    }
     if (unheard == null) {
-      BitSet zones = new BitSet();
-      for (Zone zone : roster.zones()) {
-        zones.set(zone.number(), !zone.isOfUnenrolled() && !merger.covers(zone.number()));
-      }
-      zones.andNot(unserved);
+      BitSet zones = (BitSet) enrolledZones.clone();
+      zones.andNot(merger.coveredZones());
+zones.andNot(unserved);
       unheard = zones;
     }
     return unheard;

@@ -30,7 +30,11 @@ final class AwaitedMembers {
 
   /** Whether each member has either reported or been named as missing by its relay. */
   boolean areAllAccountedFor(LiveTerm term, Roster roster) {
-    return merger.accountsFor(term) >= term.resolveMembers(roster).members();
+    return countUnheard(term, roster) <= 0; }
+
+  /** Returns for how many members no partial has spoken. */
+  int countUnheard(LiveTerm term, Roster roster) {
+    return term.resolveMembers(roster).members() - merger.accountsFor(term);
   }
 
   /** Whether a term awaits no more members than it lacked at the last beat. */
@@ -82,8 +86,8 @@ final class AwaitedMembers {
     if (darkZones.isEmpty()) {
       return false;
     }
-    BitSet stillDark = new BitSet();
-    darkZones.stream().filter(zone -> !merger.covers(zone)).forEach(stillDark::set);
+    BitSet stillDark = (BitSet) darkZones.clone();
+stillDark.andNot(merger.coveredZones());
     return query.terms().stream().anyMatch(term -> term.resolveMembers(roster).touches(stillDark));
   }
 }

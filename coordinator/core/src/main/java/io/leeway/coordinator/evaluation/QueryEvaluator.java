@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.model.query.Query;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.answer.AlertState;
@@ -39,7 +40,9 @@ import java.util.function.Consumer;
  * with what there is, and may be improved afterwards.
  */
 public final class QueryEvaluator {
-  private final long instantUs;
+  private static final int FEW_UNHEARD = 20;
+
+private final long instantUs;
   private final RoundQueries queries;
   private final Certifier certifier;
   private final AnswerDeadline deadline;
@@ -124,13 +127,30 @@ public final class QueryEvaluator {
     }
     LiveTerm term = context.answered().needs(key) ? registry.withKey(key) : null;
     if (term != null && isWorthDrafting(term)) {
-      term.groups().forEach(group -> reconsider(group.query()));
+      for (LiveGroup group : term.groups()) {
+ if (!staysUseless(group.query(), term)) { reconsider(group.query()); } }
       if (term.existsIn(roster)) {
         merged.add(term);
       }
     } else if (term != null && members.areAsManyInAsLastTime(term, roster)) {
       earlyProbes.onMerged(term);
     }
+  }
+
+  /**
+   * Returns whether a query has been answered, and still lacks far too many of a term's members. To
+   * answer it again for each late partial would keep a late cluster late.
+   */
+  private boolean staysUseless(LiveQuery query, LiveTerm term) {
+    if (!queue.isSettled(query.number()) || !term.existsIn(roster)) {
+      return false;
+    }
+    Query asked = query.standing().query();
+    int all = term.resolveMembers(roster).members();
+    int unheard = members.countUnheard(term, roster);
+    return unheard > Math.max(FEW_UNHEARD, all / 4)
+        && asked.alert() == null
+        && !asked.tolerance().allows(unheard, all);
   }
 
   /** This coordinator has made a partial, and has no other zone to wait for. */

@@ -140,7 +140,9 @@ final class QueryQueue {
     settled.set(query);
   }
 
-  void markFinished(int query) {
+  boolean isSettled(int query) { return settled.get(query); }
+
+void markFinished(int query) {
     finished.set(query);
   }
 

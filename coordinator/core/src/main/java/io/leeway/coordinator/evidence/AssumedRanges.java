@@ -28,7 +28,9 @@ final class AssumedRanges {
   private final OutlierRegistry.Scope scope;
 
   /** For each zone asked about, the range of each metric if all its sources have the same. */
-  private final Int2ObjectMap<Optional<List<Range>>> commonByZone = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Optional<List<Range>>> commonByZone;
+
+private final CommonRanges known;
 
   /** The uncovered zones that are not among the {@link #silentZones}. */
   private final BitSet otherUncoveredZones = new BitSet();
@@ -57,12 +59,14 @@ final class AssumedRanges {
       OutlierRegistry.Scope scope,
       List<Metric> metrics,
       PartialMerger merger,
-      OutlierRegistry outliers) {
+      CommonRanges known) {
     this.scope = scope;
     this.merger = merger;
 
     this.metrics = metrics;
-    this.outliers = outliers;
+    this.known = known;
+this.outliers = known.outliers();
+this.commonByZone = known.of(scope, metrics);
   }
 
   /** Sorts the uncovered zones, which no term needs whose own zones are all covered. */
@@ -74,9 +78,8 @@ final class AssumedRanges {
     otherUncoveredZones.or(merger.coveredZones());
     otherUncoveredZones.flip(0, scope.roster().zones().size());
     for (int number : otherUncoveredZones.stream().toArray()) {
-      Zone zone = scope.roster().zone(number);
-      List<Range> common = zone == null || zone.isOfUnenrolled() ? null : commonOf(zone);
-      if (common != null && (silentZones.isEmpty() || common.equals(inSilentZones))) {
+      List<Range> common = commonOf(number);
+      if (common != null && !scope.roster().zones().get(number).isOfUnenrolled() && (silentZones.isEmpty() || common.equals(inSilentZones))) {
         inSilentZones = common;
         silentZones.set(number);
       }
@@ -116,7 +119,7 @@ final class AssumedRanges {
 
   /** Returns the range of each of some members, by its place among them. Any thread may ask. */
   IntFunction<Range> of(ResolvedTerm term, Zone zone, Positions sources) {
-    List<Range> common = commonOf(zone);
+    List<Range> common = commonOf(zone.number());
     if (term.mayHaveSeriesForGauge(zone.commonNames())) {
       IntFunction<Range> gauges = ofEach(term, zone, sources);
       IntFunction<Range> series = ofSeries().ofEach(term, zone, sources);
@@ -140,8 +143,7 @@ final class AssumedRanges {
           new AssumedRanges(
               new OutlierRegistry.Scope(scope.roster(), scope.next(), true),
               metrics,
-              merger,
-              outliers);
+              merger, known);
     }
     return ofSeries;
   }
@@ -156,21 +158,24 @@ final class AssumedRanges {
             zone.member(sources.get(member)));
   }
 
-  private @Nullable List<Range> commonOf(Zone zone) {
+  private @Nullable List<Range> commonOf(int zone) {
     return commonByZone
-        .computeIfAbsent(zone.number(), number -> Optional.ofNullable(findCommon(zone)))
+        .computeIfAbsent(zone, number -> Optional.ofNullable(findCommon(scope.roster().zone(zone))))
         .orElse(null);
   }
 
-  private @Nullable List<Range> findCommon(Zone zone) {
-    List<Range> common = new ArrayList<>(metrics.size());
+  private @Nullable List<Range> findCommon(@Nullable Zone zone) {
+    if (zone == null) {
+      return null;
+    }
+List<Range> common = new ArrayList<>(metrics.size());
     for (Metric metric : metrics) {
       Range range = outliers.assumeOfAll(zone, metric, scope);
       if (range == null) {
         return null;
       }
-      common.add(range);
-    }
-    return common;
+      common.add(range); }
+// The same list is quicker to compare than an equal one.
+ return common.equals(inSilentZones) ? inSilentZones : common;
   }
 }

@@ -103,7 +103,7 @@ public final class Certifier {
   private final long instantUs;
   private final PartialMerger merger;
   private final CatalogView view;
-  private final OutlierRegistry outliers;
+  private final CommonRanges commonRanges;
   private final RosterScanner scanner;
 
   /** Null until the catalog has been confirmed. */
@@ -127,7 +127,7 @@ public final class Certifier {
     this.instantUs = instantUs;
     this.merger = merger;
     this.view = view;
-    this.outliers = outliers;
+    this.commonRanges = new CommonRanges(outliers);
     this.timetable = view.catalog().settings().timetable();
   }
 
@@ -226,9 +226,7 @@ public final class Certifier {
               answeredBy,
               rosterOfSessions(answeredBy),
               undescribed,
-              merger,
-              outliers,
-              absentZones);
+              merger, commonRanges, absentZones);
     }
 
     /** Between beats, relays may already have the roster of the next beat. */

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.link.evidence.Outliers;
@@ -54,11 +56,12 @@ public final class OutlierRegistry {
   record Scope(Roster roster, Roster next, boolean ofSeries) {}
 
   /** By zone number. */
-  private final Map<Integer, Entry> entries = new HashMap<>();
+  private final Int2ObjectMap<Entry> entries = new Int2ObjectOpenHashMap<>();
 
   private final Set<Metric> logged = new HashSet<>();
 
   private final @Nullable RecordedOutliers recorded;
+private long changes;
 
   /** Remembers only in memory. */
   public OutlierRegistry() {
@@ -150,11 +153,14 @@ public final class OutlierRegistry {
         outliers == null ? ranges.get(source) : outliers.widen(source, ranges.get(source));
   }
 
+  /** Returns a count that grows whenever anything else may be assumed of a version of a zone. */
+  long changes() {
+    return changes + (recorded == null ? 0 : recorded.changes());
+  }
+
   /** The range in which every source of a zone is taken to be; null if they differ. */
   @Nullable Range assumeOfAll(Zone zone, Metric metric, Scope scope) {
-    boolean isPlain =
-        doubted(zone, metric, scope) == null
-            && rangesOf(zone, metric, scope.next()).equals(zone.assumedRanges(metric));
+    boolean isPlain = doubted(zone, metric, scope) == null && (keepsLimits(zone, scope.next()) || rangesOf(zone, metric, scope.next()).equals(zone.assumedRanges(metric)));
     return isPlain ? zone.commonAssumedRange(metric) : null;
   }
 
@@ -163,10 +169,8 @@ public final class OutlierRegistry {
    * tells of values above the old one, so the new one is allowed for.
    */
   private static List<Range> rangesOf(Zone zone, Metric metric, Roster next) {
-    Zone later = next.zone(zone.number());
-    if (later == null || later.version() == zone.version()) {
-      return zone.assumedRanges(metric);
-    }
+    if (keepsLimits(zone, next)) { return zone.assumedRanges(metric); }
+Zone later = next.versionOf(zone);
     List<Range> ranges = new ArrayList<>(zone.assumedRanges(metric));
     for (int source : zone.occupied().stream().toArray()) {
       Member member = zone.member(source);
@@ -176,6 +180,11 @@ public final class OutlierRegistry {
       }
     }
     return ranges;
+  }
+
+  private static boolean keepsLimits(Zone zone, Roster next) {
+    Zone later = next.zone(zone.number());
+    return later == null || later.version() == zone.version() || !(zone.hasLimits() || later.hasLimits());
   }
 
   /** Returns the known outliers and those that nobody has checked, or null if there are none. */
@@ -279,8 +288,8 @@ public final class OutlierRegistry {
   /** A partial that may have been made before some of the known outliers were heard only adds. */
   private void learn(Zone zone, long instantUs, Map<Metric, Outliers> told) {
     Entry known = entries.get(zone.number());
-    if (known == null
-        || instantUs > known.instantUs()
+    changes += told.isEmpty() && (known == null || known.byMetric().isEmpty()) ? 0 : 1;
+    if (known == null || instantUs > known.instantUs()
         || (instantUs == known.instantUs() && !known.hasLateNews())) {
       entries.put(zone.number(), new Entry(zone, instantUs, false, told));
     } else if (!told.isEmpty()) {

@@ -93,12 +93,13 @@ public final class PartialMerger {
     SortedMap<String, PeerPartial> chosen = new TreeMap<>();
 
     countedZones.clear();
+    boolean isDisputed = haveOverlaps(rosterVersion);
     for (boolean owners : new boolean[] {true, false}) {
-      partials.forEach(
+partials.forEach(
           (sender, peerPartial) -> {
             if (peerPartial.rosterVersion == rosterVersion
                 && !peerPartial.zones.intersects(countedZones)
-                && owners == peerPartial.zones.stream().allMatch(zone -> owns.test(sender, zone))) {
+                && owners == (!isDisputed || peerPartial.zones.stream().allMatch(zone -> owns.test(sender, zone)))) {
               chosen.put(sender, peerPartial);
               countedZones.or(peerPartial.zones);
             }
@@ -121,6 +122,18 @@ public final class PartialMerger {
     return !chosen.equals(expected);
   }
 
+  private boolean haveOverlaps(long rosterVersion) {
+    BitSet all = new BitSet();
+    int zones = 0;
+    for (PeerPartial one : partials.values()) {
+      if (one.rosterVersion == rosterVersion) {
+        all.or(one.zones);
+        zones += one.zones.cardinality();
+      }
+    }
+    return zones > all.cardinality();
+  }
+
   private void findLateSources() {
     lateByZone.clear();
     lateZones.clear();
@@ -134,7 +147,7 @@ public final class PartialMerger {
   /** Returns whether a member of a term reported only after its lease had run out. */
   boolean hasLateMember(ResolvedTerm term, Roster roster) {
     return !lateZones.isEmpty()
-        && term.resolveMembers(roster).slicesIn(lateZones).stream()
+        && term.resolveMembers(roster).findSlicesIn(lateZones)
             .anyMatch(
                 slice ->
                     slice.positions().anyIn(requireNonNull(lateByZone.get(slice.zone().number()))));

@@ -48,6 +48,8 @@ public final class RecordedOutliers {
 
   private @Nullable OutlierMarks indexed;
   private long indexedChanges;
+private List<Metric> indexedMetrics = List.of();
+private long changes;
   private List<Metric> checkedAgainst = List.of();
   private boolean isProposing;
 
@@ -184,14 +186,26 @@ public final class RecordedOutliers {
     return unsent.computeIfAbsent(source, id -> new Change(id, new BitSet(), new BitSet()));
   }
 
-  private BitSet having(Zone zone, int bit) {
-    OutlierMarks marks = replica.catalog().fleet().outliers();
-    if (marks != indexed || marks.changes() != indexedChanges) {
+  /** Returns a count that grows whenever a mark, or the index of a metric, may have changed. */
+  long changes() {
+    followCatalog();
+    return changes;
+  }
+
+  private void followCatalog() { OutlierMarks marks = replica.catalog().fleet().outliers();
+    List<Metric> metrics = replica.catalog().rosters().latest().metrics();
+    if (marks != indexed || marks.changes() != indexedChanges || !metrics.equals(indexedMetrics)) {
       indexed = marks;
       indexedChanges = marks.changes();
+      indexedMetrics = metrics;
       byZone.clear();
-    }
-    return byZone
+      changes++; } }
+
+  private BitSet having(Zone zone, int bit) {
+    OutlierMarks marks = replica.catalog().fleet().outliers();
+    if (marks.isEmpty()) {
+      return new BitSet();
+    } followCatalog(); return byZone
         .computeIfAbsent(zone, absent -> index(zone, marks))
         .getOrDefault(bit, new BitSet());
   }

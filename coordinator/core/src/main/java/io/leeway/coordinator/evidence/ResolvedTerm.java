@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Assumption;
@@ -42,6 +43,9 @@ import java.util.function.IntFunction;
 
 /** A term, with its members and its declared metrics in whichever roster is asked about. */
 public class ResolvedTerm {
+  /** Where a member's value is if some metrics are in some ranges. */
+  private record Assumed(List<Metric> metrics, List<Range> ranges, Range value) {}
+
   private final Term term;
   private final long key;
   private final Reduction reduction;
@@ -84,6 +88,9 @@ public class ResolvedTerm {
   private final Map<Integer, Integer> readAsSeries = new HashMap<>();
 
   private long readAsSeriesInVersion;
+
+  /** Nearly all missing members have the same. Threads that race only repeat the work. */
+  private @Nullable Assumed lastAssumed;
 
   public ResolvedTerm(Term term, MemberSetCache membership) {
     if (!membership.selector().equals(term.selector())) {
@@ -228,7 +235,12 @@ public class ResolvedTerm {
    * ranges.
    */
   final Range assumedRange(List<Metric> metrics, List<Range> ranges) {
-    return ExpressionRange.of(term.expression(), byName(metrics, ranges));
+    Assumed last = lastAssumed;
+    if (last == null || !last.ranges().equals(ranges) || !last.metrics().equals(metrics)) {
+      last = new Assumed(metrics, ranges, ExpressionRange.of(term.expression(), byName(metrics, ranges)));
+      lastAssumed = last;
+    }
+    return last.value();
   }
 
   /** The same for one member, which is wider if it may have series in place of a gauge. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Assumption;
 import io.leeway.coordinator.answer.MissingMembers;
@@ -40,7 +41,7 @@ final class TermResults {
   private final Roster next;
   private final UndescribedMembers undescribed;
   private final PartialMerger merger;
-  private final OutlierRegistry outliers;
+  private final CommonRanges commonRanges;
   private final AbsentZones absentZones;
   private final Map<ResolvedTerm, TermResult> results = new HashMap<>();
   private final Map<Kind, AssumedRanges> assumedByKind = new HashMap<>();
@@ -51,8 +52,7 @@ final class TermResults {
       Roster next,
       UndescribedMembers undescribed,
       PartialMerger merger,
-      OutlierRegistry outliers,
-      AbsentZones absentZones) {
+      CommonRanges commonRanges, AbsentZones absentZones) {
     if (!merger.countsOnly(roster)) {
       throw new IllegalStateException("the partials are those of another roster");
     }
@@ -61,7 +61,7 @@ final class TermResults {
     this.next = next;
     this.undescribed = undescribed;
     this.merger = merger;
-    this.outliers = outliers;
+    this.commonRanges = commonRanges;
     this.absentZones = absentZones;
   }
 
@@ -177,9 +177,7 @@ final class TermResults {
     return new TermResult(
         instantUs,
         members,
-        summary,
-        all,
-        givenUp == missing,
+        summary, guests.count() == 0 ? all : all.withRepeats(), givenUp == missing,
         values.with(summary.values()),
         overReported,
         values.countsWith(summary));
@@ -187,7 +185,7 @@ final class TermResults {
 
   private AssumedRanges assume(Kind kind) {
     return new AssumedRanges(
-        new OutlierRegistry.Scope(roster, next, kind.ofSeries()), kind.metrics(), merger, outliers);
+        new OutlierRegistry.Scope(roster, next, kind.ofSeries()), kind.metrics(), merger, commonRanges);
   }
 
   /** Adds the term's undescribed runs to the missing values, and returns them. */
@@ -228,16 +226,17 @@ final class TermResults {
   /** Returns where the value of a server that has these runs is taken to be. */
   private Range rangeOf(ResolvedTerm term, List<UndescribedRun> runs) {
     List<Metric> metrics = term.declaredIn(roster);
-    return runs.stream()
-        .map(
-            run ->
-                term.assumedRange(
-                    metrics, metrics.stream().map(run::assumedRange).toList(), run.member()))
-        .reduce(Range::hull)
-        .orElseThrow();
+    Range all = null;
+    for (UndescribedRun run : runs) {
+      List<Range> ranges = new ArrayList<>(metrics.size());
+      metrics.forEach(metric -> ranges.add(run.assumedRange(metric)));
+      Range own = term.assumedRange(metrics, ranges, run.member());
+      all = all == null ? own : all.hull(own);
+    }
+    return requireNonNull(all);
   }
 
-  /** Adds the term's members in the silent zones to the missing values, and returns them. */
+/** Adds the term's members in the silent zones to the missing values, and returns them. */
   private MissingMembers addSilentZones(
       ResolvedTerm term, AssumedRanges assumed, MissingValues values) {
     MemberSet scope = term.resolveMembers(roster);
@@ -256,10 +255,7 @@ final class TermResults {
       values.add(range, members - series);
     }
     return MissingMembers.listedLater(
-        members,
-        Reason.ZONE_SILENT,
-        () ->
-            scope.slicesIn(zones).stream().map(slice -> silentPart(term, slice, range, ofSeries)));
+        members, () -> scope.findSlicesIn(zones).map(slice -> silentPart(term, slice, range, ofSeries)));
   }
 
   private static Part silentPart(ResolvedTerm term, Slice slice, Range usual, Range ofSeries) {

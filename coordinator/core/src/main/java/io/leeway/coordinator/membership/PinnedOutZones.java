@@ -25,7 +25,11 @@ public final class PinnedOutZones {
   @SuppressWarnings("ReferenceEquality") // Pins that have not changed are the same objects.
   public BitSet in(Catalog catalog) {
     @Nullable Pins[] pins = zonePins.in(catalog);
-    if (pins != foundIn) {
+    if (pins.length > 2 * foundIn.length) {
+      numbers.set(0, pins.length);
+      expression.terms().forEach(term -> numbers.and(zonePins.rulingOut(term.selector())));
+      foundIn = pins;
+    } else if (pins != foundIn) {
       numbers.clear(pins.length, Math.max(pins.length, foundIn.length));
       for (int zone = 0; zone < pins.length; zone++) {
         if (zone >= foundIn.length || pins[zone] != foundIn[zone]) {

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.membership;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
@@ -45,20 +47,15 @@ public final class UndescribedMembers {
    */
   private record Server(String id, int zone, boolean isRival) {}
 
-  /** A run, and the record that the instant's roster has of its server. */
-  private record Listed(
-      Server server, UndescribedRun run, @Nullable Member record, boolean isEnrolled) {
-    Member described() {
-      return record == null ? run.member() : record;
-    }
+  /** A run, and where the instant's roster has a record of its server, if it has one. */
+  private record Listed(Server server, UndescribedRun run, @Nullable Zone home, int position) { Member described() { return home == null ? run.member() : home.member(position); }
 
     boolean changes(String label) {
       return !run.member().label(label).equals(described().label(label));
     }
 
     boolean isRelabelled() {
-      return isEnrolled
-          && run.state() == RunState.JOINING
+      return home != null && !home.isOfUnenrolled() && run.state() == RunState.JOINING
           && !run.member().labels().equals(described().labels());
     }
   }
@@ -84,7 +81,10 @@ public final class UndescribedMembers {
   private final BitSet overlooked = new BitSet();
 
   private final Map<String, List<Listed>> byId;
-  private final Map<Zone, BitSet> withRunsBehind = new HashMap<>();
+  /** By zone, the positions of the records that stand for runs. */
+  private final Int2ObjectMap<BitSet> withRunsBehind;
+
+  private final BitSet relabelled = new BitSet();
 
   private UndescribedMembers(Roster roster, List<Listed> listed, List<Unnamed> unnamed) {
     this.roster = roster;
@@ -93,19 +93,27 @@ public final class UndescribedMembers {
     this.runs = Zone.ofUndescribed(roster, listed.stream().map(one -> one.run().member()).toList());
     this.records = Zone.ofUndescribed(roster, listed.stream().map(Listed::described).toList());
     this.byId = listed.stream().collect(Collectors.groupingBy(one -> one.server().id()));
-    IntStream.range(0, listed.size())
-        .filter(at -> listed.get(at).record() != null)
-        .forEach(recorded::set);
+    this.withRunsBehind = new Int2ObjectOpenHashMap<>();
+    for (int at = 0; at < listed.size(); at++) {
+      Listed one = listed.get(at);
+      if (one.home() != null) {
+        recorded.set(at);
+        relabelled.set(at, one.isRelabelled());
+        withRunsBehind.computeIfAbsent(one.home().number(), first -> new BitSet()).set(one.position());
+      }
+    }
   }
 
-  private UndescribedMembers(UndescribedMembers all, BitSet overlooked) {
+private UndescribedMembers(UndescribedMembers all, BitSet overlooked) {
     this.roster = all.roster;
     this.listed = all.listed;
     this.unnamed = all.unnamed;
     this.runs = all.runs;
     this.records = all.records;
     this.byId = all.byId;
-    this.recorded.or(all.recorded);
+    this.withRunsBehind = all.withRunsBehind;
+this.relabelled.or(all.relabelled);
+this.recorded.or(all.recorded);
     this.overlooked.or(overlooked);
   }
 
@@ -145,22 +153,27 @@ public final class UndescribedMembers {
   private static Optional<Listed> find(
       UndescribedRun run, int zone, List<Zone> homes, Predicate<String> isResting) {
     String id = run.member().id();
-    Zone home = homes.stream().filter(one -> one.positionOf(id) >= 0).findFirst().orElse(null);
-    boolean isTaken = run.state() == RunState.ID_TAKEN && !hasKeyOfRecord(run.member(), home);
+    Zone home = null;
+    int position = -1;
+    for (int index = 0; index < homes.size() && position < 0; index++) {
+      position = homes.get(index).positionOf(id);
+      home = position < 0 ? null : homes.get(index);
+    }
+boolean isTaken = run.state() == RunState.ID_TAKEN && !hasKeyOfRecord(run.member(), home);
     Server server = new Server(id, zone, isTaken && home != null);
     if (home != null
-        && home.member(home.positionOf(id)).fingerprint() == run.member().fingerprint()) {
+        && home.member(position).labels().equals(run.member().labels()) && home.member(position).fingerprint() == run.member().fingerprint()) {
       // A list that stays in force may even call an id taken that its run has since been given.
       return Optional.empty();
     } else if (home == null || isTaken) {
       return !isTaken && isResting.test(id)
           ? Optional.empty()
-          : Optional.of(new Listed(server, run, null, false));
+          : Optional.of(new Listed(server, run, null, -1));
     }
-    Member record = home.member(home.positionOf(id));
+    
     return home.maintenance().containsKey(id)
         ? Optional.empty()
-        : Optional.of(new Listed(server, run, record, !home.isOfUnenrolled()));
+        : Optional.of(new Listed(server, run, home, position));
   }
 
   /** Such a run was refused while another zone had the id, which has since come to its own. */
@@ -177,9 +190,8 @@ public final class UndescribedMembers {
 
   /** Returns the positions of the runs that a term misses. */
   public Positions missedBy(Term term) {
-    return listed.isEmpty() || runs.findMembers(term).isEmpty()
-        ? NOBODY
-        : Positions.of(oneOfEachServer(newTo(List.of(term))));
+    BitSet missed = listed.isEmpty() ? null : newTo(List.of(term));
+return missed == null || missed.isEmpty() ? NOBODY : Positions.of(oneOfEachServer(missed));
   }
 
   /** Returns the same, but for the servers that another term misses too. */
@@ -241,28 +253,16 @@ public final class UndescribedMembers {
 
   /** Returns the runs that a source's record stands for, and does not describe. */
   public List<UndescribedRun> runsBehind(String id) {
-    return runsOf(id, one -> one.record() != null);
+    return runsOf(id, one -> one.home() != null);
   }
 
   /** Returns whether the record of any of some sources of the roster stands for a run. */
   public boolean hasRunsBehind(Zone zone, Positions sources) {
-    if (!hasRecords()) {
-      return false;
-    }
-    BitSet standing = withRunsBehind.computeIfAbsent(zone, this::findWithRunsBehind);
-    return !standing.isEmpty() && sources.anyIn(standing);
+    BitSet standing = withRunsBehind.get(zone.number());
+    return standing != null && sources.anyIn(standing);
   }
 
-  private BitSet findWithRunsBehind(Zone zone) {
-    BitSet positions = new BitSet();
-    recorded.stream()
-        .map(run -> zone.positionOf(listed.get(run).server().id()))
-        .filter(position -> position >= 0)
-        .forEach(positions::set);
-    return positions;
-  }
-
-  /** Returns whether any record stands for a run. */
+/** Returns whether any record stands for a run. */
   public boolean hasRecords() {
     return !recorded.isEmpty();
   }
@@ -277,12 +277,8 @@ public final class UndescribedMembers {
     return hasRecords() && missedByAny(terms).intersects(countedBy(terms));
   }
 
-  /** Returns the positions of the lone runs that have other labels than their records. */
+  /** Returns the positions of the lone runs that have other labels than their records. The caller must not change the set. */
   public BitSet relabelled() {
-    BitSet relabelled = new BitSet();
-    recorded.stream()
-        .filter(position -> listed.get(position).isRelabelled())
-        .forEach(relabelled::set);
     return relabelled;
   }
 
@@ -353,7 +349,13 @@ public final class UndescribedMembers {
   }
 
   private List<UndescribedRun> runsOf(String id, Predicate<Listed> test) {
-    return byId.getOrDefault(id, List.of()).stream().filter(test).map(Listed::run).toList();
+    List<UndescribedRun> found = new ArrayList<>(1);
+    for (Listed one : byId.getOrDefault(id, List.of())) {
+      if (test.test(one)) {
+        found.add(one.run());
+      }
+    }
+    return found;
   }
 
   private BitSet changingGroups(BitSet positions, Expression expression) {
@@ -365,7 +367,8 @@ public final class UndescribedMembers {
   }
 
   private BitSet oneOfEachServer(BitSet positions) {
-    Set<Server> seen = new HashSet<>();
+    if (byId.size() == listed.size()) { return positions; }
+Set<Server> seen = new HashSet<>();
     BitSet first = new BitSet();
     positions.stream()
         .filter(position -> seen.add(listed.get(position).server()))
@@ -381,7 +384,7 @@ public final class UndescribedMembers {
 
   private BitSet newTo(List<Term> terms) {
     BitSet added = selectedBy(terms);
-    added.andNot(countedBy(terms));
+    if (added.intersects(recorded)) { added.andNot(countedBy(terms)); }
     return added;
   }
 

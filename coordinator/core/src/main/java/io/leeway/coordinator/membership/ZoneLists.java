@@ -48,8 +48,10 @@ public final class ZoneLists {
       byZone.put(zone, lists);
     }
     Listed listed = new Listed(list, withEarlier(list, lists.headMap(instantUs, false)));
-    changes += listed.equals(lists.put(instantUs, listed)) ? 0 : 1;
-    forgetUnneeded(lists, instantUs, timetable);
+    changes += listed.inForce().equals(inForceAt(instantUs, lists)) ? 0 : 1;
+lists.put(instantUs, listed);
+    changes += lists.lastKey() > instantUs + timetable.answerLifetimeUs() ? 1 : 0;
+forgetUnneeded(lists, instantUs, timetable);
     if (lists.values().stream().allMatch(Listed.NONE::equals)) {
       byZone.remove(zone);
     }
@@ -114,8 +116,9 @@ public final class ZoneLists {
   /** Returns the lists that are in force at an instant, by their zones' numbers. */
   public SortedMap<Integer, UndescribedRuns> at(long instantUs) {
     SortedMap<Integer, UndescribedRuns> inForce = new TreeMap<>();
-    byZone.forEach((zone, lists) -> inForce.put(zone, inForceAt(instantUs, lists)));
-    inForce.values().removeIf(list -> list.isEmpty() && !list.hasWrongTokens());
+    byZone.forEach((zone, lists) -> {
+ UndescribedRuns list = inForceAt(instantUs, lists);
+ if (!list.isEmpty() || list.hasWrongTokens()) { inForce.put(zone, list); } });
     return inForce;
   }
 

@@ -1,5 +1,11 @@
 package io.leeway.coordinator.membership;
 
+import io.leeway.model.roster.Member;
+import java.util.Set;
+import io.leeway.model.query.Matcher;
+import java.util.HashMap;
+import io.leeway.model.query.Selector;
+import java.util.BitSet;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.roster.Zone;
@@ -11,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog's pins by the numbers of their zones, which all queries share. */
 public final class ZonePins {
+  /** The zones that pin one label to values which are not empty, and those that allow each. */
+  private record Pinned(BitSet zones, Map<String, BitSet> byValue) {}
+
+  private final Map<String, Pinned> byLabel = new HashMap<>();
+  private boolean isIndexed;
   private @Nullable Map<String, Pins> foundIn;
   private @Nullable Pins[] byNumber = {};
 
@@ -20,6 +31,7 @@ public final class ZonePins {
     Map<String, Pins> pins = catalog.fleet().runs().pins();
     if (pins != foundIn) {
       foundIn = pins;
+isIndexed = false;
       List<Zone> zones = catalog.rosters().latest().zones();
       byNumber = Arrays.copyOf(byNumber, zones.size());
       for (Zone zone : zones) {
@@ -28,6 +40,43 @@ public final class ZonePins {
         }
       }
     }
-    return byNumber;
+    return byNumber; }
+
+  /** Returns the zones that can have no member of a selector, by the pins last asked for. */
+  BitSet rulingOut(Selector selector) {
+    if (!isIndexed) {
+      index();
+    }
+    BitSet zones = new BitSet();
+    for (Matcher matcher : selector.matchers()) {
+      Pinned pinned = byLabel.get(matcher.label());
+      if (pinned != null) {
+        BitSet refusing = (BitSet) pinned.zones().clone();
+        String only = matcher.onlyValue();
+        for (String value : only == null ? pinned.byValue().keySet() : Set.of(only)) {
+          if (matcher.accepts(value)) {
+            refusing.andNot(pinned.byValue().getOrDefault(value, new BitSet()));
+          }
+        }
+        zones.or(refusing);
+      }
+    }
+    return zones;
+  }
+
+  private void index() {
+    isIndexed = true;
+    byLabel.clear();
+    for (int zone = 0; zone < byNumber.length; zone++) {
+      for (var pin : Objects.requireNonNullElse(byNumber[zone], Pins.NONE).byLabel().entrySet()) {
+        if (!Member.isIdLabel(pin.getKey()) && !pin.getValue().contains("")) {
+          Pinned pinned = byLabel.computeIfAbsent(pin.getKey(), first -> new Pinned(new BitSet(), new HashMap<>()));
+          pinned.zones().set(zone);
+          for (String value : pin.getValue()) {
+            pinned.byValue().computeIfAbsent(value, first -> new BitSet()).set(zone);
+          }
+        }
+      }
+    }
   }
 }

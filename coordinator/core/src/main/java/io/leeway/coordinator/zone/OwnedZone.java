@@ -167,10 +167,10 @@ public final class OwnedZone {
     return active == null ? null : active.link().pins();
   }
 
-  /** Returns whether its relays may know of a source. */
-  boolean mayKnow(String source) {
+  /** Returns whether its relays may know of a source that the zone's latest version lacks. */
+ boolean mayKnow(String source, Zone latest) {
     return directory.containsKey(source)
-        || (relaySession != null && relaySession.zone().positionOf(source) >= 0);
+        || (relaySession != null && relaySession.zone() != latest && relaySession.zone().positionOf(source) >= 0);
   }
 
   void sendToAll(RunRecords news) {

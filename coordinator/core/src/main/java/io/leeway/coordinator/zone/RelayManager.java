@@ -234,13 +234,11 @@ public final class RelayManager {
 
   /** A command to retire these sources as of a time has been applied. */
   public void onRetired(List<String> sources, long atUs) {
+    List<String> unenrolled = sources.stream().filter(id -> !replica.catalog().rosters().isEnrolled(id)).toList();
     for (OwnedZone ownedZone : ownedZones.values()) {
-      List<String> gone =
-          sources.stream()
-              .filter(ownedZone::mayKnow)
-              .filter(id -> !replica.catalog().rosters().isEnrolled(id))
-              .toList();
-      if (!gone.isEmpty()) {
+      List<String> gone = new ArrayList<>(unenrolled);
+      gone.removeIf(id -> !ownedZone.mayKnow(id, latest(ownedZone)));
+if (!gone.isEmpty()) {
         ownedZone.forget(gone);
         untold.add(
             now ->

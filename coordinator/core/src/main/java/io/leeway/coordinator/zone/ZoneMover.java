@@ -38,6 +38,9 @@ final class ZoneMover {
    */
   private static final int STEPS = 24;
 
+/** A plan weighs every zone against every coordinator, which takes 3 ms for so many. */
+private static final int ZONES_PLANNED_PER_BEAT = 500;
+
   private final String self;
   private final CatalogReplica replica;
   private final Peers peers;
@@ -96,8 +99,18 @@ final class ZoneMover {
     zones().stream()
         .filter(zone -> placement().owns(self, zone.number()))
         .forEach(zone -> maybeReplaceSuccessor(zone, now));
-    plan = placement().plannedMoves(zones(), now.time().earliestUs());
-    takePlannedZones(beatAtUs, now);
+    if (isPlanDue(now)) {
+      plan = placement().plannedMoves(zones(), now.time().earliestUs());
+      takePlannedZones(beatAtUs, now);
+    }
+  }
+
+  /** Every coordinator looks at a large fleet that was in balance at the same few beats. */
+  private boolean isPlanDue(TimeFix now) {
+    long beat = now.time().earliestUs() / replica.catalog().settings().timetable().beatUs();
+    return !plan.isEmpty()
+        || beat % (1 + zones().size() / ZONES_PLANNED_PER_BEAT) == 0
+        || placement().coordinators().stream().anyMatch(one -> one.active() && one.draining());
   }
 
   /** Adopts a zone that is silent because its relays cannot reach an owner that is running. */

@@ -145,9 +145,7 @@ final class Sampled {
             roster,
             roster,
             UndescribedMembers.NONE,
-            merger,
-            outliers,
-            Certifier.AbsentZones.SILENT)
+            merger, new CommonRanges(outliers), Certifier.AbsentZones.SILENT)
         .of(term);
   }
 

@@ -134,7 +134,10 @@ private static final float SILENT_SHARE = 0.8f;
       rest.commit(new Command.Enrol(zone.name(), rest.originalsOf(zone, own.fleet())));
     }
     peers.configs().forEach(this::activate);
-    rest.enrol();
+    String real = world.coordinators().get(0).config().id();
+rest.commit(new Command.Drain(real, true));
+rest.enrol();
+rest.commit(new Command.Drain(real, false));
     List<Command.Measure.Distance> distances =
         rest.catalog().rosters().latest().zones().stream()
             .map(zone -> new Command.Measure.Distance(zone.number(), 0))
