@@ -284,7 +284,7 @@ layout.apply(
             class Heard {
               static final Map<Object, java.util.Set<String>> IDS = new java.util.WeakHashMap<>();
             }
-            var heard = Heard.IDS.computeIfAbsent(outliers, life -> new java.util.HashSet<>());
+            var heard = Heard.IDS.computeIfAbsent(commonRanges.outliers(), life -> new java.util.HashSet<>());
             var absent = new java.util.HashSet<String>();
             var uncovered = merger.coveredZones();
             uncovered.flip(0, roster.zones().size());
