@@ -10,7 +10,8 @@ public final class TestingExtension implements Extension {
     return List.of(
         UpCommand.class,
         SimulateCommand.class,
-        ReplayCommand.class, TimeBeatsCommand.class,
+        ReplayCommand.class,
+        TimeBeatsCommand.class,
         RivalsCommand.class,
         BenchCommand.class);
   }

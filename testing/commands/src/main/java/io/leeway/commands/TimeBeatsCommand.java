@@ -1,12 +1,12 @@
 package io.leeway.commands;
 
 import io.leeway.cli.Exit;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Mixin;
+import io.leeway.simulation.replay.LoneCoordinator;
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import io.leeway.simulation.replay.LoneCoordinator;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "time-beats",
@@ -17,19 +17,32 @@ import picocli.CommandLine.Command;
 public final class TimeBeatsCommand implements Callable<Integer> {
   @Mixin WorkloadOption workloadOption;
 
-  @Option(names = "--coordinators", defaultValue = "16", paramLabel = "N", description = "How many share the fleet. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--coordinators",
+      defaultValue = "16",
+      paramLabel = "N",
+      description = "How many share the fleet. Default: ${DEFAULT-VALUE}.")
   int coordinators;
 
-  @Option(names = "--calm", defaultValue = "15", paramLabel = "BEATS", description = "For how long every zone is heard. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--calm",
+      defaultValue = "15",
+      paramLabel = "BEATS",
+      description = "For how long every zone is heard. Default: ${DEFAULT-VALUE}.")
   int calmBeats;
 
-  @Option(names = "--silent", defaultValue = "6", paramLabel = "BEATS", description = "For how long most zones are silent after that. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--silent",
+      defaultValue = "6",
+      paramLabel = "BEATS",
+      description = "For how long most zones are silent after that. Default: ${DEFAULT-VALUE}.")
   int silentBeats;
 
   @Override
   public Integer call() throws IOException {
     SimulatedLogs.turnOff();
-    new LoneCoordinator(workloadOption.read(), coordinators).run(calmBeats, silentBeats, System.out::println);
+    new LoneCoordinator(workloadOption.read(), coordinators)
+        .run(calmBeats, silentBeats, System.out::println);
     return Exit.OK.code();
   }
 }

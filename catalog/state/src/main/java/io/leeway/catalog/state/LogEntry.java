@@ -34,7 +34,8 @@ public record LogEntry(long ticket, long stampUs, List<Request> requests) {
 
   /** Encodes an entry whose commands have no keys, and for which no proposer waits. */
   public static byte[] encode(long stampUs, List<Command> commands) {
-    return new LogEntry(0, stampUs, commands.stream().map(one -> new Request("", one)).toList()).encode();
+    return new LogEntry(0, stampUs, commands.stream().map(one -> new Request("", one)).toList())
+        .encode();
   }
 
   byte[] encode() {

@@ -99,9 +99,11 @@ public final class OutlierMarks {
     return bySource.get(source);
   }
 
-  public boolean isEmpty() { return bySource.isEmpty(); }
+  public boolean isEmpty() {
+    return bySource.isEmpty();
+  }
 
-/** Rises whenever a mark may have changed. */
+  /** Rises whenever a mark may have changed. */
   public long changes() {
     return changes;
   }

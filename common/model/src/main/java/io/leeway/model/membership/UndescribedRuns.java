@@ -73,7 +73,11 @@ public record UndescribedRuns(
 
   /** Returns these runs, and those of another list that have other descriptions. */
   public UndescribedRuns and(UndescribedRuns others) {
-    if (others.unnamed == 0 && named.size() >= others.named.size() && named.subList(0, others.named.size()).equals(others.named)) { return this; }
+    if (others.unnamed == 0
+        && named.size() >= others.named.size()
+        && named.subList(0, others.named.size()).equals(others.named)) {
+      return this;
+    }
     Map<Member, UndescribedRun> both = new LinkedHashMap<>();
     Stream.concat(named.stream(), others.named.stream())
         .forEach(run -> both.putIfAbsent(run.member(), run));

@@ -1,7 +1,5 @@
 package io.leeway.model.roster;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +12,8 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,7 +145,9 @@ public final class MemberSet {
 
   /** Returns the same slices, of which each is found only when it is reached. */
   public Stream<Slice> findSlicesIn(BitSet zones) {
-    return IntStream.range(0, census.zones()).filter(index -> zones.get(census.numberAt(index))).mapToObj(this::sliceAt);
+    return IntStream.range(0, census.zones())
+        .filter(index -> zones.get(census.numberAt(index)))
+        .mapToObj(this::sliceAt);
   }
 
   public @Nullable Slice slice(int zoneNumber) {

@@ -86,7 +86,7 @@ public final class Zone {
   private final int number;
   private final String name;
   private final boolean isOfUnenrolled;
-private final long version;
+  private final long version;
   private final @Nullable Member[] bySlot;
 
   /** The occupied slots, in the order of their members' ids. */
@@ -111,7 +111,7 @@ private final long version;
   private @Nullable Set<String> labelNames;
   private @Nullable CommonNames commonNames;
   private @Nullable ZoneBytes bytes;
-private @Nullable Boolean hasLimits;
+  private @Nullable Boolean hasLimits;
 
   /**
    * Gives the members the first slots, in order of id.
@@ -143,7 +143,7 @@ private @Nullable Boolean hasLimits;
     this.number = number;
     this.name = name;
     this.isOfUnenrolled = name.startsWith(NOT_ENROLLED);
-this.version = version;
+    this.version = version;
     this.bySlot = bySlot;
     this.slotsById = slotsById;
     for (int slot : slotsById) {
@@ -416,12 +416,16 @@ this.version = version;
 
   /** Each member's {@link Member#assumedRange}, by position. */
   public List<Range> assumedRanges(Metric metric) {
-    return hasLimits() ? assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).byPosition() : Collections.nCopies(slots(), metric.range());
+    return hasLimits()
+        ? assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).byPosition()
+        : Collections.nCopies(slots(), metric.range());
   }
 
   /** Null unless there are members, and all have the same {@link Member#assumedRange}. */
   public @Nullable Range commonAssumedRange(Metric metric) {
-    return size() == 0 || hasLimits() ? assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).common() : metric.range();
+    return size() == 0 || hasLimits()
+        ? assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).common()
+        : metric.range();
   }
 
   /** Members with the same limit share one interval. */

@@ -68,6 +68,7 @@ public final class MissingMembers {
 
   /** How many are listed later, or -1 if another part may have some of them too. */
   private final int later;
+
   private final @Nullable MissingMembers counted;
   private final int countedElsewhere;
 
@@ -90,19 +91,25 @@ public final class MissingMembers {
     this(count, gravest, parts, later, null, 0);
   }
 
-  private MissingMembers(int count, @Nullable Reason gravest, Lister parts, int later, @Nullable MissingMembers counted,
+  private MissingMembers(
+      int count,
+      @Nullable Reason gravest,
+      Lister parts,
+      int later,
+      @Nullable MissingMembers counted,
       int countedElsewhere) {
     this.countedElsewhere = countedElsewhere;
     this.counted = counted;
     this.count = count;
     this.gravest = gravest;
     this.parts = parts;
-this.later = later;
+    this.later = later;
   }
 
   /** Returns so many members of silent zones. Any thread may ask for their parts. */
   public static MissingMembers listedLater(int count, Supplier<Stream<Part>> parts) {
-    return new MissingMembers(count, Reason.ZONE_SILENT, most -> parts.get().limit(most).toList(), count);
+    return new MissingMembers(
+        count, Reason.ZONE_SILENT, most -> parts.get().limit(most).toList(), count);
   }
 
   /** Returns the same members, of which some may be in several parts. */
@@ -114,11 +121,12 @@ this.later = later;
   public static MissingMembers ofDisjoint(List<MissingMembers> all) {
     List<MissingMembers> some = new ArrayList<>();
     int count = 0;
-int later = 0; for (MissingMembers missing : all) {
+    int later = 0;
+    for (MissingMembers missing : all) {
       if (missing.count > 0) {
         some.add(missing);
         count += missing.count;
-later = Math.min(later, missing.later) < 0 ? -1 : later + missing.later;
+        later = Math.min(later, missing.later) < 0 ? -1 : later + missing.later;
       }
     }
     if (some.size() <= 1) {
@@ -127,7 +135,12 @@ later = Math.min(later, missing.later) < 0 ? -1 : later + missing.later;
     return new MissingMembers(
         count,
         gravest(some, missing -> missing.gravest),
-        mostLater -> { List<Part> parts = new ArrayList<>(); some.forEach(missing -> parts.addAll(missing.parts.list(mostLater))); return parts; }, later);
+        mostLater -> {
+          List<Part> parts = new ArrayList<>();
+          some.forEach(missing -> parts.addAll(missing.parts.list(mostLater)));
+          return parts;
+        },
+        later);
   }
 
   public int count() {
@@ -144,7 +157,8 @@ later = Math.min(later, missing.later) < 0 ? -1 : later + missing.later;
     List<String> known = count == 0 ? List.of() : names;
     if (known == null) {
       Set<String> first = new ObjectLinkedOpenHashSet<>(Math.min(count, MAX_NAMES));
-      for (Iterator<Part> rest = parts.list(MAX_NAMES).iterator(); rest.hasNext() && first.size() < MAX_NAMES; ) {
+      for (Iterator<Part> rest = parts.list(MAX_NAMES).iterator();
+          rest.hasNext() && first.size() < MAX_NAMES; ) {
         Part part = rest.next();
         String[] ids = new String[part.sources().size()];
         Arrays.setAll(ids, part::id);
@@ -179,8 +193,9 @@ later = Math.min(later, missing.later) < 0 ? -1 : later + missing.later;
   }
 
   /** Takes some undescribed runs, which are never listed later. */
-boolean includeAnyOf(Zone zone, BitSet positions) {
-    for (Part part : parts.list(0)) { if (part.zone() == zone && part.sources().anyIn(positions)) {
+  boolean includeAnyOf(Zone zone, BitSet positions) {
+    for (Part part : parts.list(0)) {
+      if (part.zone() == zone && part.sources().anyIn(positions)) {
         return true;
       }
     }
@@ -249,8 +264,7 @@ boolean includeAnyOf(Zone zone, BitSet positions) {
     Set<String> leftOut = new HashSet<>();
     for (Part part : parts.list(0)) {
       if (part.zone() == zone) {
-        part.sources().within(positions).stream()
-            .forEach(at -> leftOut.add(zone.member(at).id()));
+        part.sources().within(positions).stream().forEach(at -> leftOut.add(zone.member(at).id()));
       }
     }
     List<Part> rest = others.list(later < 0 ? Integer.MAX_VALUE : 0);
@@ -259,8 +273,10 @@ boolean includeAnyOf(Zone zone, BitSet positions) {
         leftOut.remove(part.id(member));
       }
     }
-    Reason reason = Result.worse(gravest(rest, Part::reason), later > 0 ? Reason.ZONE_SILENT : null);
-    MissingMembers left = new MissingMembers(countDistinct(rest) + Math.max(0, later), reason, others, later);
+    Reason reason =
+        Result.worse(gravest(rest, Part::reason), later > 0 ? Reason.ZONE_SILENT : null);
+    MissingMembers left =
+        new MissingMembers(countDistinct(rest) + Math.max(0, later), reason, others, later);
     return new MissingMembers(count, gravest, parts, later, left, leftOut.size());
   }
 

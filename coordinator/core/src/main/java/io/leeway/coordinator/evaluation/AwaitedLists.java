@@ -1,14 +1,13 @@
 package io.leeway.coordinator.evaluation;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TimeFix;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class AwaitedLists {
   private final PartialMerger merger;
   private final BitSet unserved = new BitSet();
+
   /** By the number of each query that waits, the zones that it was last found to wait for. */
   private final Int2ObjectMap<BitSet> waiting = new Int2ObjectOpenHashMap<>();
 
@@ -42,7 +42,9 @@ final class AwaitedLists {
     }
     BitSet awaited = (BitSet) unheardIn(roster).clone();
     awaited.andNot(query.pinnedOut().in(catalog));
-    if (!awaited.isEmpty()) { waiting.put(query.number(), awaited); }
+    if (!awaited.isEmpty()) {
+      waiting.put(query.number(), awaited);
+    }
     return !awaited.isEmpty();
   }
 
@@ -66,11 +68,17 @@ final class AwaitedLists {
     BitSet released = new BitSet();
     if (hasNews && !waiting.isEmpty()) {
       BitSet awaited = isOverdue ? new BitSet() : unheardIn(roster);
-      Int2ObjectMaps.fastForEach(waiting, one -> { if (!one.getValue().intersects(awaited)) { released.set(one.getIntKey()); } });
+      Int2ObjectMaps.fastForEach(
+          waiting,
+          one -> {
+            if (!one.getValue().intersects(awaited)) {
+              released.set(one.getIntKey());
+            }
+          });
       released.stream().forEach(waiting::remove);
     }
     hasNews = false;
-return released;
+    return released;
   }
 
   /** Returns when the wait ends, on the monotonic clock. */
@@ -88,7 +96,7 @@ return released;
     if (unheard == null) {
       BitSet zones = (BitSet) enrolledZones.clone();
       zones.andNot(merger.coveredZones());
-zones.andNot(unserved);
+      zones.andNot(unserved);
       unheard = zones;
     }
     return unheard;

@@ -30,7 +30,8 @@ final class AwaitedMembers {
 
   /** Whether each member has either reported or been named as missing by its relay. */
   boolean areAllAccountedFor(LiveTerm term, Roster roster) {
-    return countUnheard(term, roster) <= 0; }
+    return countUnheard(term, roster) <= 0;
+  }
 
   /** Returns for how many members no partial has spoken. */
   int countUnheard(LiveTerm term, Roster roster) {
@@ -87,7 +88,7 @@ final class AwaitedMembers {
       return false;
     }
     BitSet stillDark = (BitSet) darkZones.clone();
-stillDark.andNot(merger.coveredZones());
+    stillDark.andNot(merger.coveredZones());
     return query.terms().stream().anyMatch(term -> term.resolveMembers(roster).touches(stillDark));
   }
 }

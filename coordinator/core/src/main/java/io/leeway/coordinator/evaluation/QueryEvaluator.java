@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.model.query.Query;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.answer.AlertState;
@@ -20,6 +19,7 @@ import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.AnswerTimes;
@@ -42,7 +42,7 @@ import java.util.function.Consumer;
 public final class QueryEvaluator {
   private static final int FEW_UNHEARD = 20;
 
-private final long instantUs;
+  private final long instantUs;
   private final RoundQueries queries;
   private final Certifier certifier;
   private final AnswerDeadline deadline;
@@ -128,7 +128,10 @@ private final long instantUs;
     LiveTerm term = context.answered().needs(key) ? registry.withKey(key) : null;
     if (term != null && isWorthDrafting(term)) {
       for (LiveGroup group : term.groups()) {
- if (!staysUseless(group.query(), term)) { reconsider(group.query()); } }
+        if (!staysUseless(group.query(), term)) {
+          reconsider(group.query());
+        }
+      }
       if (term.existsIn(roster)) {
         merged.add(term);
       }

@@ -140,9 +140,11 @@ final class QueryQueue {
     settled.set(query);
   }
 
-  boolean isSettled(int query) { return settled.get(query); }
+  boolean isSettled(int query) {
+    return settled.get(query);
+  }
 
-void markFinished(int query) {
+  void markFinished(int query) {
     finished.set(query);
   }
 

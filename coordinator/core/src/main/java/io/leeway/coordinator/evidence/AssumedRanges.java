@@ -5,7 +5,6 @@ import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -30,7 +29,7 @@ final class AssumedRanges {
   /** For each zone asked about, the range of each metric if all its sources have the same. */
   private final Int2ObjectMap<Optional<List<Range>>> commonByZone;
 
-private final CommonRanges known;
+  private final CommonRanges known;
 
   /** The uncovered zones that are not among the {@link #silentZones}. */
   private final BitSet otherUncoveredZones = new BitSet();
@@ -56,17 +55,14 @@ private final CommonRanges known;
   private @Nullable AssumedRanges ofSeries;
 
   AssumedRanges(
-      OutlierRegistry.Scope scope,
-      List<Metric> metrics,
-      PartialMerger merger,
-      CommonRanges known) {
+      OutlierRegistry.Scope scope, List<Metric> metrics, PartialMerger merger, CommonRanges known) {
     this.scope = scope;
     this.merger = merger;
 
     this.metrics = metrics;
     this.known = known;
-this.outliers = known.outliers();
-this.commonByZone = known.of(scope, metrics);
+    this.outliers = known.outliers();
+    this.commonByZone = known.of(scope, metrics);
   }
 
   /** Sorts the uncovered zones, which no term needs whose own zones are all covered. */
@@ -79,7 +75,9 @@ this.commonByZone = known.of(scope, metrics);
     otherUncoveredZones.flip(0, scope.roster().zones().size());
     for (int number : otherUncoveredZones.stream().toArray()) {
       List<Range> common = commonOf(number);
-      if (common != null && !scope.roster().zones().get(number).isOfUnenrolled() && (silentZones.isEmpty() || common.equals(inSilentZones))) {
+      if (common != null
+          && !scope.roster().zones().get(number).isOfUnenrolled()
+          && (silentZones.isEmpty() || common.equals(inSilentZones))) {
         inSilentZones = common;
         silentZones.set(number);
       }
@@ -143,7 +141,8 @@ this.commonByZone = known.of(scope, metrics);
           new AssumedRanges(
               new OutlierRegistry.Scope(scope.roster(), scope.next(), true),
               metrics,
-              merger, known);
+              merger,
+              known);
     }
     return ofSeries;
   }
@@ -168,14 +167,15 @@ this.commonByZone = known.of(scope, metrics);
     if (zone == null) {
       return null;
     }
-List<Range> common = new ArrayList<>(metrics.size());
+    List<Range> common = new ArrayList<>(metrics.size());
     for (Metric metric : metrics) {
       Range range = outliers.assumeOfAll(zone, metric, scope);
       if (range == null) {
         return null;
       }
-      common.add(range); }
-// The same list is quicker to compare than an equal one.
- return common.equals(inSilentZones) ? inSilentZones : common;
+      common.add(range);
+    }
+    // The same list is quicker to compare than an equal one.
+    return common.equals(inSilentZones) ? inSilentZones : common;
   }
 }

@@ -226,7 +226,9 @@ public final class Certifier {
               answeredBy,
               rosterOfSessions(answeredBy),
               undescribed,
-              merger, commonRanges, absentZones);
+              merger,
+              commonRanges,
+              absentZones);
     }
 
     /** Between beats, relays may already have the roster of the next beat. */

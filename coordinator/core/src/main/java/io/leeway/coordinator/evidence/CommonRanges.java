@@ -1,14 +1,13 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.metric.Metric;
+import io.leeway.protocol.number.Range;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
-import io.leeway.protocol.number.Range;
-import java.util.Optional;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.Map;
-import io.leeway.model.metric.Metric;
-import io.leeway.model.roster.Zone;
+import java.util.Optional;
 
 /**
  * Remembers, for one instant, the zones whose sources are all assumed to be in the same ranges.

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.link.evidence.Outliers;
@@ -12,6 +10,8 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -61,7 +61,7 @@ public final class OutlierRegistry {
   private final Set<Metric> logged = new HashSet<>();
 
   private final @Nullable RecordedOutliers recorded;
-private long changes;
+  private long changes;
 
   /** Remembers only in memory. */
   public OutlierRegistry() {
@@ -160,7 +160,10 @@ private long changes;
 
   /** The range in which every source of a zone is taken to be; null if they differ. */
   @Nullable Range assumeOfAll(Zone zone, Metric metric, Scope scope) {
-    boolean isPlain = doubted(zone, metric, scope) == null && (keepsLimits(zone, scope.next()) || rangesOf(zone, metric, scope.next()).equals(zone.assumedRanges(metric)));
+    boolean isPlain =
+        doubted(zone, metric, scope) == null
+            && (keepsLimits(zone, scope.next())
+                || rangesOf(zone, metric, scope.next()).equals(zone.assumedRanges(metric)));
     return isPlain ? zone.commonAssumedRange(metric) : null;
   }
 
@@ -169,8 +172,10 @@ private long changes;
    * tells of values above the old one, so the new one is allowed for.
    */
   private static List<Range> rangesOf(Zone zone, Metric metric, Roster next) {
-    if (keepsLimits(zone, next)) { return zone.assumedRanges(metric); }
-Zone later = next.versionOf(zone);
+    if (keepsLimits(zone, next)) {
+      return zone.assumedRanges(metric);
+    }
+    Zone later = next.versionOf(zone);
     List<Range> ranges = new ArrayList<>(zone.assumedRanges(metric));
     for (int source : zone.occupied().stream().toArray()) {
       Member member = zone.member(source);
@@ -184,7 +189,9 @@ Zone later = next.versionOf(zone);
 
   private static boolean keepsLimits(Zone zone, Roster next) {
     Zone later = next.zone(zone.number());
-    return later == null || later.version() == zone.version() || !(zone.hasLimits() || later.hasLimits());
+    return later == null
+        || later.version() == zone.version()
+        || !(zone.hasLimits() || later.hasLimits());
   }
 
   /** Returns the known outliers and those that nobody has checked, or null if there are none. */
@@ -289,7 +296,8 @@ Zone later = next.versionOf(zone);
   private void learn(Zone zone, long instantUs, Map<Metric, Outliers> told) {
     Entry known = entries.get(zone.number());
     changes += told.isEmpty() && (known == null || known.byMetric().isEmpty()) ? 0 : 1;
-    if (known == null || instantUs > known.instantUs()
+    if (known == null
+        || instantUs > known.instantUs()
         || (instantUs == known.instantUs() && !known.hasLateNews())) {
       entries.put(zone.number(), new Entry(zone, instantUs, false, told));
     } else if (!told.isEmpty()) {

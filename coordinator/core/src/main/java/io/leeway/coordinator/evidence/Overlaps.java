@@ -127,7 +127,8 @@ final class Overlaps {
     List<Share> all = Stream.concat(Stream.of(own), loans.stream()).toList();
     KeyedSummary overReported = combine(combination, all.stream().map(Share::overReported));
     MissingMembers missing =
-        MissingMembers.ofDisjoint(all.stream().map(share -> share.of.missingMembers()).toList()).withRepeats();
+        MissingMembers.ofDisjoint(all.stream().map(share -> share.of.missingMembers()).toList())
+            .withRepeats();
     // Lenders that have nothing to lend must not hide that none of a group's own members reported.
     boolean isUnheard = own.of.summary().reporting() == 0 && overReported.size() == 0;
     Set<TermResult> lending =

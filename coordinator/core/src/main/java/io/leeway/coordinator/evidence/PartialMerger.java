@@ -95,11 +95,13 @@ public final class PartialMerger {
     countedZones.clear();
     boolean isDisputed = haveOverlaps(rosterVersion);
     for (boolean owners : new boolean[] {true, false}) {
-partials.forEach(
+      partials.forEach(
           (sender, peerPartial) -> {
             if (peerPartial.rosterVersion == rosterVersion
                 && !peerPartial.zones.intersects(countedZones)
-                && owners == (!isDisputed || peerPartial.zones.stream().allMatch(zone -> owns.test(sender, zone)))) {
+                && owners
+                    == (!isDisputed
+                        || peerPartial.zones.stream().allMatch(zone -> owns.test(sender, zone)))) {
               chosen.put(sender, peerPartial);
               countedZones.or(peerPartial.zones);
             }
@@ -147,7 +149,8 @@ partials.forEach(
   /** Returns whether a member of a term reported only after its lease had run out. */
   boolean hasLateMember(ResolvedTerm term, Roster roster) {
     return !lateZones.isEmpty()
-        && term.resolveMembers(roster).findSlicesIn(lateZones)
+        && term.resolveMembers(roster)
+            .findSlicesIn(lateZones)
             .anyMatch(
                 slice ->
                     slice.positions().anyIn(requireNonNull(lateByZone.get(slice.zone().number()))));

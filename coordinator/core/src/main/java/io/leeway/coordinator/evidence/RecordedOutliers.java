@@ -48,8 +48,8 @@ public final class RecordedOutliers {
 
   private @Nullable OutlierMarks indexed;
   private long indexedChanges;
-private List<Metric> indexedMetrics = List.of();
-private long changes;
+  private List<Metric> indexedMetrics = List.of();
+  private long changes;
   private List<Metric> checkedAgainst = List.of();
   private boolean isProposing;
 
@@ -192,20 +192,25 @@ private long changes;
     return changes;
   }
 
-  private void followCatalog() { OutlierMarks marks = replica.catalog().fleet().outliers();
+  private void followCatalog() {
+    OutlierMarks marks = replica.catalog().fleet().outliers();
     List<Metric> metrics = replica.catalog().rosters().latest().metrics();
     if (marks != indexed || marks.changes() != indexedChanges || !metrics.equals(indexedMetrics)) {
       indexed = marks;
       indexedChanges = marks.changes();
       indexedMetrics = metrics;
       byZone.clear();
-      changes++; } }
+      changes++;
+    }
+  }
 
   private BitSet having(Zone zone, int bit) {
     OutlierMarks marks = replica.catalog().fleet().outliers();
     if (marks.isEmpty()) {
       return new BitSet();
-    } followCatalog(); return byZone
+    }
+    followCatalog();
+    return byZone
         .computeIfAbsent(zone, absent -> index(zone, marks))
         .getOrDefault(bit, new BitSet());
   }

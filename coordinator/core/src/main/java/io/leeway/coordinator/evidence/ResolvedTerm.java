@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Assumption;
@@ -40,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A term, with its members and its declared metrics in whichever roster is asked about. */
 public class ResolvedTerm {
@@ -237,7 +237,9 @@ public class ResolvedTerm {
   final Range assumedRange(List<Metric> metrics, List<Range> ranges) {
     Assumed last = lastAssumed;
     if (last == null || !last.ranges().equals(ranges) || !last.metrics().equals(metrics)) {
-      last = new Assumed(metrics, ranges, ExpressionRange.of(term.expression(), byName(metrics, ranges)));
+      last =
+          new Assumed(
+              metrics, ranges, ExpressionRange.of(term.expression(), byName(metrics, ranges)));
       lastAssumed = last;
     }
     return last.value();

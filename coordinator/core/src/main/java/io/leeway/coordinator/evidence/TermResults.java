@@ -1,6 +1,7 @@
 package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Assumption;
 import io.leeway.coordinator.answer.MissingMembers;
@@ -52,7 +53,8 @@ final class TermResults {
       Roster next,
       UndescribedMembers undescribed,
       PartialMerger merger,
-      CommonRanges commonRanges, AbsentZones absentZones) {
+      CommonRanges commonRanges,
+      AbsentZones absentZones) {
     if (!merger.countsOnly(roster)) {
       throw new IllegalStateException("the partials are those of another roster");
     }
@@ -177,7 +179,9 @@ final class TermResults {
     return new TermResult(
         instantUs,
         members,
-        summary, guests.count() == 0 ? all : all.withRepeats(), givenUp == missing,
+        summary,
+        guests.count() == 0 ? all : all.withRepeats(),
+        givenUp == missing,
         values.with(summary.values()),
         overReported,
         values.countsWith(summary));
@@ -185,7 +189,10 @@ final class TermResults {
 
   private AssumedRanges assume(Kind kind) {
     return new AssumedRanges(
-        new OutlierRegistry.Scope(roster, next, kind.ofSeries()), kind.metrics(), merger, commonRanges);
+        new OutlierRegistry.Scope(roster, next, kind.ofSeries()),
+        kind.metrics(),
+        merger,
+        commonRanges);
   }
 
   /** Adds the term's undescribed runs to the missing values, and returns them. */
@@ -236,7 +243,7 @@ final class TermResults {
     return requireNonNull(all);
   }
 
-/** Adds the term's members in the silent zones to the missing values, and returns them. */
+  /** Adds the term's members in the silent zones to the missing values, and returns them. */
   private MissingMembers addSilentZones(
       ResolvedTerm term, AssumedRanges assumed, MissingValues values) {
     MemberSet scope = term.resolveMembers(roster);
@@ -255,7 +262,8 @@ final class TermResults {
       values.add(range, members - series);
     }
     return MissingMembers.listedLater(
-        members, () -> scope.findSlicesIn(zones).map(slice -> silentPart(term, slice, range, ofSeries)));
+        members,
+        () -> scope.findSlicesIn(zones).map(slice -> silentPart(term, slice, range, ofSeries)));
   }
 
   private static Part silentPart(ResolvedTerm term, Slice slice, Range usual, Range ofSeries) {

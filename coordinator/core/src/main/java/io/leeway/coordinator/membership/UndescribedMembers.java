@@ -1,7 +1,5 @@
 package io.leeway.coordinator.membership;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
@@ -15,10 +13,11 @@ import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,14 +46,19 @@ public final class UndescribedMembers {
   private record Server(String id, int zone, boolean isRival) {}
 
   /** A run, and where the instant's roster has a record of its server, if it has one. */
-  private record Listed(Server server, UndescribedRun run, @Nullable Zone home, int position) { Member described() { return home == null ? run.member() : home.member(position); }
+  private record Listed(Server server, UndescribedRun run, @Nullable Zone home, int position) {
+    Member described() {
+      return home == null ? run.member() : home.member(position);
+    }
 
     boolean changes(String label) {
       return !run.member().label(label).equals(described().label(label));
     }
 
     boolean isRelabelled() {
-      return home != null && !home.isOfUnenrolled() && run.state() == RunState.JOINING
+      return home != null
+          && !home.isOfUnenrolled()
+          && run.state() == RunState.JOINING
           && !run.member().labels().equals(described().labels());
     }
   }
@@ -81,6 +84,7 @@ public final class UndescribedMembers {
   private final BitSet overlooked = new BitSet();
 
   private final Map<String, List<Listed>> byId;
+
   /** By zone, the positions of the records that stand for runs. */
   private final Int2ObjectMap<BitSet> withRunsBehind;
 
@@ -99,12 +103,14 @@ public final class UndescribedMembers {
       if (one.home() != null) {
         recorded.set(at);
         relabelled.set(at, one.isRelabelled());
-        withRunsBehind.computeIfAbsent(one.home().number(), first -> new BitSet()).set(one.position());
+        withRunsBehind
+            .computeIfAbsent(one.home().number(), first -> new BitSet())
+            .set(one.position());
       }
     }
   }
 
-private UndescribedMembers(UndescribedMembers all, BitSet overlooked) {
+  private UndescribedMembers(UndescribedMembers all, BitSet overlooked) {
     this.roster = all.roster;
     this.listed = all.listed;
     this.unnamed = all.unnamed;
@@ -112,8 +118,8 @@ private UndescribedMembers(UndescribedMembers all, BitSet overlooked) {
     this.records = all.records;
     this.byId = all.byId;
     this.withRunsBehind = all.withRunsBehind;
-this.relabelled.or(all.relabelled);
-this.recorded.or(all.recorded);
+    this.relabelled.or(all.relabelled);
+    this.recorded.or(all.recorded);
     this.overlooked.or(overlooked);
   }
 
@@ -159,10 +165,11 @@ this.recorded.or(all.recorded);
       position = homes.get(index).positionOf(id);
       home = position < 0 ? null : homes.get(index);
     }
-boolean isTaken = run.state() == RunState.ID_TAKEN && !hasKeyOfRecord(run.member(), home);
+    boolean isTaken = run.state() == RunState.ID_TAKEN && !hasKeyOfRecord(run.member(), home);
     Server server = new Server(id, zone, isTaken && home != null);
     if (home != null
-        && home.member(position).labels().equals(run.member().labels()) && home.member(position).fingerprint() == run.member().fingerprint()) {
+        && home.member(position).labels().equals(run.member().labels())
+        && home.member(position).fingerprint() == run.member().fingerprint()) {
       // A list that stays in force may even call an id taken that its run has since been given.
       return Optional.empty();
     } else if (home == null || isTaken) {
@@ -170,7 +177,7 @@ boolean isTaken = run.state() == RunState.ID_TAKEN && !hasKeyOfRecord(run.member
           ? Optional.empty()
           : Optional.of(new Listed(server, run, null, -1));
     }
-    
+
     return home.maintenance().containsKey(id)
         ? Optional.empty()
         : Optional.of(new Listed(server, run, home, position));
@@ -191,7 +198,7 @@ boolean isTaken = run.state() == RunState.ID_TAKEN && !hasKeyOfRecord(run.member
   /** Returns the positions of the runs that a term misses. */
   public Positions missedBy(Term term) {
     BitSet missed = listed.isEmpty() ? null : newTo(List.of(term));
-return missed == null || missed.isEmpty() ? NOBODY : Positions.of(oneOfEachServer(missed));
+    return missed == null || missed.isEmpty() ? NOBODY : Positions.of(oneOfEachServer(missed));
   }
 
   /** Returns the same, but for the servers that another term misses too. */
@@ -262,7 +269,7 @@ return missed == null || missed.isEmpty() ? NOBODY : Positions.of(oneOfEachServe
     return standing != null && sources.anyIn(standing);
   }
 
-/** Returns whether any record stands for a run. */
+  /** Returns whether any record stands for a run. */
   public boolean hasRecords() {
     return !recorded.isEmpty();
   }
@@ -277,7 +284,10 @@ return missed == null || missed.isEmpty() ? NOBODY : Positions.of(oneOfEachServe
     return hasRecords() && missedByAny(terms).intersects(countedBy(terms));
   }
 
-  /** Returns the positions of the lone runs that have other labels than their records. The caller must not change the set. */
+  /**
+   * Returns the positions of the lone runs that have other labels than their records. The caller
+   * must not change the set.
+   */
   public BitSet relabelled() {
     return relabelled;
   }
@@ -367,8 +377,10 @@ return missed == null || missed.isEmpty() ? NOBODY : Positions.of(oneOfEachServe
   }
 
   private BitSet oneOfEachServer(BitSet positions) {
-    if (byId.size() == listed.size()) { return positions; }
-Set<Server> seen = new HashSet<>();
+    if (byId.size() == listed.size()) {
+      return positions;
+    }
+    Set<Server> seen = new HashSet<>();
     BitSet first = new BitSet();
     positions.stream()
         .filter(position -> seen.add(listed.get(position).server()))
@@ -384,7 +396,9 @@ Set<Server> seen = new HashSet<>();
 
   private BitSet newTo(List<Term> terms) {
     BitSet added = selectedBy(terms);
-    if (added.intersects(recorded)) { added.andNot(countedBy(terms)); }
+    if (added.intersects(recorded)) {
+      added.andNot(countedBy(terms));
+    }
     return added;
   }
 

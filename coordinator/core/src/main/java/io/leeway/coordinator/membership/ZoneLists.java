@@ -49,9 +49,9 @@ public final class ZoneLists {
     }
     Listed listed = new Listed(list, withEarlier(list, lists.headMap(instantUs, false)));
     changes += listed.inForce().equals(inForceAt(instantUs, lists)) ? 0 : 1;
-lists.put(instantUs, listed);
+    lists.put(instantUs, listed);
     changes += lists.lastKey() > instantUs + timetable.answerLifetimeUs() ? 1 : 0;
-forgetUnneeded(lists, instantUs, timetable);
+    forgetUnneeded(lists, instantUs, timetable);
     if (lists.values().stream().allMatch(Listed.NONE::equals)) {
       byZone.remove(zone);
     }
@@ -116,9 +116,13 @@ forgetUnneeded(lists, instantUs, timetable);
   /** Returns the lists that are in force at an instant, by their zones' numbers. */
   public SortedMap<Integer, UndescribedRuns> at(long instantUs) {
     SortedMap<Integer, UndescribedRuns> inForce = new TreeMap<>();
-    byZone.forEach((zone, lists) -> {
- UndescribedRuns list = inForceAt(instantUs, lists);
- if (!list.isEmpty() || list.hasWrongTokens()) { inForce.put(zone, list); } });
+    byZone.forEach(
+        (zone, lists) -> {
+          UndescribedRuns list = inForceAt(instantUs, lists);
+          if (!list.isEmpty() || list.hasWrongTokens()) {
+            inForce.put(zone, list);
+          }
+        });
     return inForce;
   }
 

@@ -1,18 +1,18 @@
 package io.leeway.coordinator.membership;
 
-import io.leeway.model.roster.Member;
-import java.util.Set;
-import io.leeway.model.query.Matcher;
-import java.util.HashMap;
-import io.leeway.model.query.Selector;
-import java.util.BitSet;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.model.membership.Pins;
+import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Selector;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's pins by the numbers of their zones, which all queries share. */
@@ -31,7 +31,7 @@ public final class ZonePins {
     Map<String, Pins> pins = catalog.fleet().runs().pins();
     if (pins != foundIn) {
       foundIn = pins;
-isIndexed = false;
+      isIndexed = false;
       List<Zone> zones = catalog.rosters().latest().zones();
       byNumber = Arrays.copyOf(byNumber, zones.size());
       for (Zone zone : zones) {
@@ -40,7 +40,8 @@ isIndexed = false;
         }
       }
     }
-    return byNumber; }
+    return byNumber;
+  }
 
   /** Returns the zones that can have no member of a selector, by the pins last asked for. */
   BitSet rulingOut(Selector selector) {
@@ -70,7 +71,9 @@ isIndexed = false;
     for (int zone = 0; zone < byNumber.length; zone++) {
       for (var pin : Objects.requireNonNullElse(byNumber[zone], Pins.NONE).byLabel().entrySet()) {
         if (!Member.isIdLabel(pin.getKey()) && !pin.getValue().contains("")) {
-          Pinned pinned = byLabel.computeIfAbsent(pin.getKey(), first -> new Pinned(new BitSet(), new HashMap<>()));
+          Pinned pinned =
+              byLabel.computeIfAbsent(
+                  pin.getKey(), first -> new Pinned(new BitSet(), new HashMap<>()));
           pinned.zones().set(zone);
           for (String value : pin.getValue()) {
             pinned.byValue().computeIfAbsent(value, first -> new BitSet()).set(zone);

@@ -168,9 +168,11 @@ public final class OwnedZone {
   }
 
   /** Returns whether its relays may know of a source that the zone's latest version lacks. */
- boolean mayKnow(String source, Zone latest) {
+  boolean mayKnow(String source, Zone latest) {
     return directory.containsKey(source)
-        || (relaySession != null && relaySession.zone() != latest && relaySession.zone().positionOf(source) >= 0);
+        || (relaySession != null
+            && relaySession.zone() != latest
+            && relaySession.zone().positionOf(source) >= 0);
   }
 
   void sendToAll(RunRecords news) {

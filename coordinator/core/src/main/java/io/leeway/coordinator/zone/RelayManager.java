@@ -234,11 +234,12 @@ public final class RelayManager {
 
   /** A command to retire these sources as of a time has been applied. */
   public void onRetired(List<String> sources, long atUs) {
-    List<String> unenrolled = sources.stream().filter(id -> !replica.catalog().rosters().isEnrolled(id)).toList();
+    List<String> unenrolled =
+        sources.stream().filter(id -> !replica.catalog().rosters().isEnrolled(id)).toList();
     for (OwnedZone ownedZone : ownedZones.values()) {
       List<String> gone = new ArrayList<>(unenrolled);
       gone.removeIf(id -> !ownedZone.mayKnow(id, latest(ownedZone)));
-if (!gone.isEmpty()) {
+      if (!gone.isEmpty()) {
         ownedZone.forget(gone);
         untold.add(
             now ->

@@ -38,8 +38,8 @@ final class ZoneMover {
    */
   private static final int STEPS = 24;
 
-/** A plan weighs every zone against every coordinator, which takes 3 ms for so many. */
-private static final int ZONES_PLANNED_PER_BEAT = 500;
+  /** A plan weighs every zone against every coordinator, which takes 3 ms for so many. */
+  private static final int ZONES_PLANNED_PER_BEAT = 500;
 
   private final String self;
   private final CatalogReplica replica;

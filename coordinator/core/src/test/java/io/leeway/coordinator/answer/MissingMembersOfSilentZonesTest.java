@@ -1,6 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.protocol.number.Range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.MissingMembers.Part;
@@ -8,6 +7,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.number.Range;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
@@ -26,7 +26,8 @@ class MissingMembersOfSilentZonesTest {
       MissingMembers.ofDisjoint(
           List.of(
               new MissingMembers(2, List.of(allOf(runs, Reason.NOT_ENROLLED))),
-              MissingMembers.listedLater(ZONES, () -> IntStream.range(0, ZONES).mapToObj(this::listZone))));
+              MissingMembers.listedLater(
+                  ZONES, () -> IntStream.range(0, ZONES).mapToObj(this::listZone))));
 
   @Test
   void theSilentAreCountedWithoutBeingListed() {
@@ -61,10 +62,12 @@ class MissingMembersOfSilentZonesTest {
   }
 
   private static Part allOf(Zone zone, Reason reason) {
-    return new Part(zone, Positions.of(zone.occupied()), reason, new Assumption("load", any -> Range.ALL));
+    return new Part(
+        zone, Positions.of(zone.occupied()), reason, new Assumption("load", any -> Range.ALL));
   }
 
   private static Zone zoneOf(String... ids) {
-    return Zone.ofUndescribed(Roster.EMPTY, Stream.of(ids).map(id -> new Member(id, new TreeMap<>())).toList());
+    return Zone.ofUndescribed(
+        Roster.EMPTY, Stream.of(ids).map(id -> new Member(id, new TreeMap<>())).toList());
   }
 }

@@ -1,11 +1,11 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.link.evidence.Outliers;
-import io.leeway.model.roster.MemberMetrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.link.evidence.Outliers;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Limits;
@@ -22,7 +22,9 @@ class AssumedRangesTest {
   private static final Metric LOAD = new Metric("load", "", 0, 100, 1);
 
   private final Roster plain =
-      Roster.EMPTY.withMetric(1, LOAD).withZone(2, 0, "ams", List.of(member("a", Map.of()), member("b", Map.of())));
+      Roster.EMPTY
+          .withMetric(1, LOAD)
+          .withZone(2, 0, "ams", List.of(member("a", Map.of()), member("b", Map.of())));
   private final Roster limited = with(plain, "b", member("b", Map.of("load", 400.0)));
   private final OutlierRegistry outliers = new OutlierRegistry();
   private final CommonRanges known = new CommonRanges(outliers);
@@ -35,7 +37,9 @@ class AssumedRangesTest {
     assertThat(hasOneRange(plain, plain)).isTrue();
     assertThat(hasOneRange(limited, limited)).isFalse();
     assertThat(hasOneRange(joined, joined)).isFalse();
-    assertThat(joined.zones().get(0).assumedRanges(LOAD)).extracting(range -> range.hi()).containsExactly(100.0, 400.0, 100.0);
+    assertThat(joined.zones().get(0).assumedRanges(LOAD))
+        .extracting(range -> range.hi())
+        .containsExactly(100.0, 400.0, 100.0);
     assertThat(hasOneRange(left, left)).isTrue();
     assertThat(left.zones().get(0).commonAssumedRange(LOAD)).isEqualTo(LOAD.range());
   }
@@ -63,7 +67,9 @@ class AssumedRangesTest {
 
   private boolean hasOneRange(Roster roster, Roster next) {
     OutlierRegistry.Scope scope = new OutlierRegistry.Scope(roster, next, false);
-    return new AssumedRanges(scope, List.of(LOAD), new PartialMerger(new Summariser()), known).silentZones().get(0);
+    return new AssumedRanges(scope, List.of(LOAD), new PartialMerger(new Summariser()), known)
+        .silentZones()
+        .get(0);
   }
 
   private static Roster with(Roster roster, String id, @Nullable Member record) {

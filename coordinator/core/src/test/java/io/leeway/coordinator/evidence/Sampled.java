@@ -145,7 +145,9 @@ final class Sampled {
             roster,
             roster,
             UndescribedMembers.NONE,
-            merger, new CommonRanges(outliers), Certifier.AbsentZones.SILENT)
+            merger,
+            new CommonRanges(outliers),
+            Certifier.AbsentZones.SILENT)
         .of(term);
   }
 

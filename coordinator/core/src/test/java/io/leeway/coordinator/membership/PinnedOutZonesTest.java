@@ -1,6 +1,5 @@
 package io.leeway.coordinator.membership;
 
-import io.leeway.protocol.time.Clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.CatalogReplica;
@@ -11,6 +10,7 @@ import io.leeway.catalog.state.LoneReplica;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.time.Clock;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,12 +48,16 @@ class PinnedOutZonesTest {
     PinnedOutZones standing = new PinnedOutZones(expression, zonePins);
     for (int zone = 0; zone < PINS.size(); zone++) {
       Pins pins = new Pins(new TreeMap<>(PINS.get(zone)));
-      List<Command> opening = List.of(new Command.Enrol("z" + zone, List.of()), new FleetChange.PinZone("z" + zone, pins));
+      List<Command> opening =
+          List.of(
+              new Command.Enrol("z" + zone, List.of()), new FleetChange.PinZone("z" + zone, pins));
       replica.onEntry(zone + 1L, LogEntry.encode(0, opening));
 
       assertThat(standing.in(replica.catalog()).get(zone))
-          .isEqualTo(expression.terms().stream().noneMatch(term -> pins.allowsMemberOf(term.selector())));
-      assertThat(new PinnedOutZones(expression, zonePins).in(replica.catalog())).isEqualTo(standing.in(replica.catalog()));
+          .isEqualTo(
+              expression.terms().stream().noneMatch(term -> pins.allowsMemberOf(term.selector())));
+      assertThat(new PinnedOutZones(expression, zonePins).in(replica.catalog()))
+          .isEqualTo(standing.in(replica.catalog()));
     }
   }
 }

@@ -37,7 +37,9 @@ final class BeatCosts implements Wiretap {
 
   @Override
   public void onArrived(Host from, Host to, MessageCodec.Message message, int bytes) {
-    if (to instanceof CoordinatorHost && world.coordinators().contains(to) && message instanceof Frame) {
+    if (to instanceof CoordinatorHost
+        && world.coordinators().contains(to)
+        && message instanceof Frame) {
       bytesByKind.merge(message.getClass().getSimpleName(), (long) bytes, Long::sum);
     }
   }

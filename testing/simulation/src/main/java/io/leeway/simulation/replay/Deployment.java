@@ -1,10 +1,10 @@
 package io.leeway.simulation.replay;
 
-import io.leeway.coordinator.answer.AnswerListener;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Catalog;
+import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
@@ -41,7 +41,11 @@ final class Deployment {
   private final int[] byPhase;
   private final Optional<Regions> regions;
 
-  Deployment(World world, Workload workload, Replay.Setup setup, Function<CoordinatorHost, AnswerListener> clients) {
+  Deployment(
+      World world,
+      Workload workload,
+      Replay.Setup setup,
+      Function<CoordinatorHost, AnswerListener> clients) {
     this.world = world;
     this.zones = workload.zones(Zone.DEFAULT_LEAST_SOURCES);
     this.servers = new ReplayedServer[workload.fleet().size()];

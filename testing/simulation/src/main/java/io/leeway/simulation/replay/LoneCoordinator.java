@@ -1,41 +1,41 @@
 package io.leeway.simulation.replay;
 
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import java.util.HashMap;
-import io.leeway.model.query.Query;
-import java.util.Map;
-import io.leeway.catalog.state.TimeChange;
-import io.leeway.model.membership.Pins;
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.Settings;
+import io.leeway.catalog.state.TimeChange;
+import io.leeway.coordinator.CoordinatorConfig;
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Timeline;
-import io.leeway.simulation.world.Writes;
-import java.util.OptionalLong;
-import io.leeway.catalog.state.Settings;
-import io.leeway.coordinator.allocation.Allocator;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.HashSet;
-import io.leeway.protocol.time.Timetable;
-import io.leeway.coordinator.answer.Notice;
-import java.util.stream.Stream;
-import io.leeway.coordinator.answer.AnswerListener;
-import io.leeway.coordinator.CoordinatorConfig;
-import java.util.function.Consumer;
-import io.leeway.coordinator.answer.Answer;
-import java.util.List;
-import java.util.Set;
 import io.leeway.simulation.world.World;
-import io.leeway.model.metric.Metric;
-import static java.util.Objects.requireNonNull;
-import io.leeway.catalog.state.Command;
-import io.leeway.model.metric.Metric;
+import io.leeway.simulation.world.Writes;
 import io.leeway.workload.Fleet;
 import io.leeway.workload.Operation;
 import io.leeway.workload.Server;
 import io.leeway.workload.Workload;
 import io.leeway.workload.Zone;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Times one coordinator of a cluster that is too large to replay. It, its relays and its agents are
@@ -45,7 +45,7 @@ public final class LoneCoordinator {
   private static final long CLOCK_ERROR_US = 1_000;
   private static final long BEAT_US = Timetable.DEFAULT.beatUs();
   private static final int BEATS_TO_START = 2;
-private static final float SILENT_SHARE = 0.8f;
+  private static final float SILENT_SHARE = 0.8f;
 
   private final World world = new World(1);
   private final Workload own;
@@ -67,9 +67,16 @@ private static final float SILENT_SHARE = 0.8f;
       cut--;
     }
     this.own =
-        new Workload(workload.outline(), part(fleet, 0, cut), workload.values(), List.of(), List.of(), Optional.empty());
+        new Workload(
+            workload.outline(),
+            part(fleet, 0, cut),
+            workload.values(),
+            List.of(),
+            List.of(),
+            Optional.empty());
     Replay.Setup setup =
-        new Replay.Setup(Allocator.PRICED, CLOCK_ERROR_US, OptionalLong.empty(), Settings.DEFAULT, 0, 1);
+        new Replay.Setup(
+            Allocator.PRICED, CLOCK_ERROR_US, OptionalLong.empty(), Settings.DEFAULT, 0, 1);
     this.deployment = new Deployment(world, own, setup, host -> new Watchers());
     this.changes = new Changes(world, own, deployment, new Writes(world));
     this.rest = new RestOfFleet(world, workload, part(fleet, cut, fleet.size()));
@@ -89,7 +96,17 @@ private static final float SILENT_SHARE = 0.8f;
     Timeline timeline = world.timeline();
     long startUs = timeline.nowUs();
     BeatCosts.start(world, BEAT_US, costs -> lines.accept(costs + "; " + takeAnswers()));
-    timeline.after(calmBeats * BEAT_US, () -> rest.silence(peers.ids().subList(0, Math.min(peers.ids().size(), Math.round((peers.ids().size() + 1) * SILENT_SHARE)))));
+    timeline.after(
+        calmBeats * BEAT_US,
+        () ->
+            rest.silence(
+                peers
+                    .ids()
+                    .subList(
+                        0,
+                        Math.min(
+                            peers.ids().size(),
+                            Math.round((peers.ids().size() + 1) * SILENT_SHARE)))));
     for (int step = 0; step * stepUs <= (calmBeats + silentBeats) * BEAT_US; step++) {
       rest.onStep(step, own.fleet().size());
       for (int source : deployment.sourcesByPhase()) {
@@ -126,7 +143,9 @@ private static final float SILENT_SHARE = 0.8f;
   /** A new zone goes to the coordinator with the least load, so the real one's are opened first. */
   private void fillRoster() {
     for (var gauge : own.gauges()) {
-      rest.commit(new Command.DeclareMetric(new Metric(gauge.name(), "", gauge.min(), gauge.max(), gauge.resolution())));
+      rest.commit(
+          new Command.DeclareMetric(
+              new Metric(gauge.name(), "", gauge.min(), gauge.max(), gauge.resolution())));
     }
     activate(world.coordinators().get(0).config());
     for (Zone zone : deployment.zones()) {
@@ -135,9 +154,9 @@ private static final float SILENT_SHARE = 0.8f;
     }
     peers.configs().forEach(this::activate);
     String real = world.coordinators().get(0).config().id();
-rest.commit(new Command.Drain(real, true));
-rest.enrol();
-rest.commit(new Command.Drain(real, false));
+    rest.commit(new Command.Drain(real, true));
+    rest.enrol();
+    rest.commit(new Command.Drain(real, false));
     List<Command.Measure.Distance> distances =
         rest.catalog().rosters().latest().zones().stream()
             .map(zone -> new Command.Measure.Distance(zone.number(), 0))
@@ -168,7 +187,11 @@ rest.commit(new Command.Drain(real, false));
   /** Counts the watched queries by their latest answers. */
   private String takeAnswers() {
     Map<String, String> verdicts = new HashMap<>();
-    answers.forEach(answer -> verdicts.put(answer.query(), answer.mayBeActedOn() ? "usable" : String.valueOf(answer.reason())));
+    answers.forEach(
+        answer ->
+            verdicts.put(
+                answer.query(),
+                answer.mayBeActedOn() ? "usable" : String.valueOf(answer.reason())));
     Map<String, Integer> counts = new TreeMap<>();
     watched.forEach(query -> counts.merge(verdicts.getOrDefault(query, "none"), 1, Integer::sum));
     String line = answers.size() + " answers, of the watched " + counts;
@@ -179,7 +202,8 @@ rest.commit(new Command.Drain(real, false));
   private static Fleet part(Fleet fleet, int from, int until) {
     List<Server> servers = fleet.servers().subList(from, until);
     Set<String> ids = servers.stream().map(Server::id).collect(Collectors.toSet());
-    return new Fleet(servers, fleet.changes().stream().filter(change -> ids.contains(change.id())).toList());
+    return new Fleet(
+        servers, fleet.changes().stream().filter(change -> ids.contains(change.id())).toList());
   }
 
   /** The clients of the real coordinator. */

@@ -1,50 +1,51 @@
 package io.leeway.simulation.replay;
 
-import io.leeway.protocol.datagram.Limits;
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.LogEntry;
+import io.leeway.coordinator.answer.Absence;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.evidence.Partial;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.RunState;
+import io.leeway.model.membership.UndescribedRun;
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.model.keyed.Combination;
-import io.leeway.model.membership.UndescribedRuns;
-import io.leeway.coordinator.answer.Reason;
-import io.leeway.model.roster.Positions;
-import java.util.stream.Stream;
-import java.util.SortedMap;
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.TreeMap;
-import io.leeway.model.membership.Pins;
-import io.leeway.catalog.state.FleetChange;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import io.leeway.model.membership.RunClaim;
-import io.leeway.model.membership.UndescribedRun;
-import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.coordinator.answer.TermSummary;
-import io.leeway.model.query.Term;
-import io.leeway.coordinator.evidence.Partial;
-import java.util.BitSet;
-import io.leeway.model.roster.Roster;
-import io.leeway.catalog.state.Catalog;
-import io.leeway.coordinator.answer.Absence;
-import java.util.List;
-import java.util.Set;
-import io.leeway.model.roster.Member;
-import java.util.Map;
-import io.leeway.catalog.state.CatalogReplica;
-import io.leeway.model.roster.MemberMetrics;
-import io.leeway.workload.Workload;
 import io.leeway.simulation.world.World;
-import static java.util.Objects.requireNonNull;
-import io.leeway.catalog.state.Command;
-import io.leeway.catalog.state.LogEntry;
-import io.leeway.model.roster.Zone;
 import io.leeway.workload.Change;
 import io.leeway.workload.Fleet;
 import io.leeway.workload.Metric;
 import io.leeway.workload.Server;
+import io.leeway.workload.Workload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The servers of the {@link StandInPeers}. They have no agents, so their changes are written
@@ -80,7 +81,9 @@ final class RestOfFleet {
     this.fleet = fleet;
     this.metrics = MemberMetrics.of(workload.gauges().stream().map(Metric::name).toList());
     this.replica =
-        world.log().witness(
+        world
+            .log()
+            .witness(
                 new CatalogReplica.Observer() {
                   @Override
                   public void onApplied(Command command) {}
@@ -105,20 +108,27 @@ final class RestOfFleet {
 
   private void commit(List<Command> commands) {
     world.log().commit(LogEntry.encode(world.timeline().nowUs(), commands));
-}
+  }
 
-List<Member> originalsOf(io.leeway.workload.Zone zone, Fleet servers) {
-    return zone.sources().stream().filter(servers::isOriginal).map(source -> describe(servers.server(source))).toList();
+  List<Member> originalsOf(io.leeway.workload.Zone zone, Fleet servers) {
+    return zone.sources().stream()
+        .filter(servers::isOriginal)
+        .map(source -> describe(servers.server(source)))
+        .toList();
   }
 
   void enrol() {
-    for (var zone : io.leeway.workload.Zone.group(fleet, io.leeway.workload.Zone.DEFAULT_LEAST_SOURCES)) {
+    for (var zone :
+        io.leeway.workload.Zone.group(fleet, io.leeway.workload.Zone.DEFAULT_LEAST_SOURCES)) {
       int number = catalog().rosters().latest().zones().size();
       zone.sources().stream()
           .filter(source -> !fleet.changesOf(source).isEmpty())
           .map(fleet::server)
           .forEach(server -> runs.put(server.id(), new Run(describe(server), number, 1)));
-      List<RunClaim> claims = originalsOf(zone, fleet).stream().map(member -> claimOf(new Run(member, number, 1), false)).toList();
+      List<RunClaim> claims =
+          originalsOf(zone, fleet).stream()
+              .map(member -> claimOf(new Run(member, number, 1), false))
+              .toList();
       commit(
           List.of(
               new Command.Enrol(zone.name(), List.of()),
@@ -146,7 +156,9 @@ List<Member> originalsOf(io.leeway.workload.Zone zone, Fleet servers) {
         Zone zone = catalog().rosters().latest().zones().get(run.zone());
         byOwner
             .computeIfAbsent(catalog().placement().of(zone).owner(), first -> new ArrayList<>())
-            .add(new FleetChange.RecordRuns(zone.name(), List.of(claimOf(run, change.kind() == Change.Kind.LEAVE))));
+            .add(
+                new FleetChange.RecordRuns(
+                    zone.name(), List.of(claimOf(run, change.kind() == Change.Kind.LEAVE))));
       }
     }
     byOwner.keySet().removeAll(silenced);
@@ -156,7 +168,11 @@ List<Member> originalsOf(io.leeway.workload.Zone zone, Fleet servers) {
   void sample(int step, int realServers) {
     for (int index = 0; index < workload.gauges().size(); index++) {
       int metric = index;
-      double[] values = IntStream.range(0, realServers).mapToDouble(source -> workload.values().get(step, source, metric)).sorted().toArray();
+      double[] values =
+          IntStream.range(0, realServers)
+              .mapToDouble(source -> workload.values().get(step, source, metric))
+              .sorted()
+              .toArray();
       sortedValues.put(workload.gauges().get(metric).name(), values);
       means.put(workload.gauges().get(metric).name(), Arrays.stream(values).average().orElse(0));
     }
@@ -170,7 +186,10 @@ List<Member> originalsOf(io.leeway.workload.Zone zone, Fleet servers) {
     Stream.concat(joining.stream(), crashed.stream())
         .filter(run -> recordOf(run, roster) != null)
         .forEach(run -> absent.put(run.member().id(), run));
-    absentees = Zone.ofUndescribed(roster, absent.values().stream().map(run -> requireNonNull(recordOf(run, roster))).toList());
+    absentees =
+        Zone.ofUndescribed(
+            roster,
+            absent.values().stream().map(run -> requireNonNull(recordOf(run, roster))).toList());
     absences.clear();
     absent.forEach(
         (id, run) ->
@@ -184,21 +203,43 @@ List<Member> originalsOf(io.leeway.workload.Zone zone, Fleet servers) {
 
   List<Partial.Covered> describe(BitSet zones) {
     Map<Integer, List<UndescribedRun>> lists = new HashMap<>();
-    joining.stream().filter(run -> zones.get(run.zone())).forEach(run -> lists.computeIfAbsent(run.zone(), first -> new ArrayList<>()).add(listed(run)));
+    joining.stream()
+        .filter(run -> zones.get(run.zone()))
+        .forEach(
+            run -> lists.computeIfAbsent(run.zone(), first -> new ArrayList<>()).add(listed(run)));
     Map<Integer, BitSet> silent = new HashMap<>();
-    absences.forEach(absence -> absence.sources().addTo(silent.computeIfAbsent(absence.zone(), first -> new BitSet())));
+    absences.forEach(
+        absence ->
+            absence.sources().addTo(silent.computeIfAbsent(absence.zone(), first -> new BitSet())));
     return zones.stream()
-        .mapToObj(zone -> new Partial.Covered(zone, silent.getOrDefault(zone, new BitSet()), new BitSet(), List.of(), UndescribedRuns.of(lists.getOrDefault(zone, List.of()))))
+        .mapToObj(
+            zone ->
+                new Partial.Covered(
+                    zone,
+                    silent.getOrDefault(zone, new BitSet()),
+                    new BitSet(),
+                    List.of(),
+                    UndescribedRuns.of(lists.getOrDefault(zone, List.of()))))
         .toList();
   }
 
   /** Returns a likely summary of a term, which has so many members in these zones. */
   TermSummary summarise(Term term, int members, BitSet zones) {
-    List<Absence> absent = absentees.findMembers(term).stream().mapToObj(absences::get).filter(absence -> zones.get(absence.zone())).toList();
+    List<Absence> absent =
+        absentees.findMembers(term).stream()
+            .mapToObj(absences::get)
+            .filter(absence -> zones.get(absence.zone()))
+            .toList();
     int reporting = members - absent.size();
     return reporting == 0
         ? TermSummary.ofAbsent(absent)
-        : new TermSummary(reporting, term.reduction().combination(), valuesOf(term, reporting), Double.NaN, true, absent);
+        : new TermSummary(
+            reporting,
+            term.reduction().combination(),
+            valuesOf(term, reporting),
+            Double.NaN,
+            true,
+            absent);
   }
 
   private KeyedSummary valuesOf(Term term, int members) {
@@ -245,12 +286,21 @@ List<Member> originalsOf(io.leeway.workload.Zone zone, Fleet servers) {
 
   private UndescribedRun listed(Run run) {
     UndescribedRun listed = new UndescribedRun(run.member(), RunState.JOINING);
-    catalog().rosters().latest().metrics().forEach(metric -> listed.noteCompared(metric, false, false));
+    catalog()
+        .rosters()
+        .latest()
+        .metrics()
+        .forEach(metric -> listed.noteCompared(metric, false, false));
     return listed;
   }
 
   private RunClaim claimOf(Run run, boolean leaving) {
-    return new RunClaim(run.member(), run.number(), Math.max(1, run.number() - 1), world.timeline().nowUs(), leaving);
+    return new RunClaim(
+        run.member(),
+        run.number(),
+        Math.max(1, run.number() - 1),
+        world.timeline().nowUs(),
+        leaving);
   }
 
   private Member describe(Server server) {

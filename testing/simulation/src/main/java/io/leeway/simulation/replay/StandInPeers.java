@@ -1,47 +1,48 @@
 package io.leeway.simulation.replay;
 
-import io.leeway.coordinator.answer.TermSummary;
-import io.leeway.protocol.time.SharingTimes;
-import io.leeway.coordinator.terms.TermStatistics;
-import io.leeway.model.keyed.Combination;
-import io.leeway.model.roster.MemberSet;
-import io.leeway.protocol.time.PlanningTimes;
-import io.leeway.coordinator.frame.ListOfRuns;
-import java.util.stream.Stream;
-import io.leeway.coordinator.frame.Feedback;
-import io.leeway.protocol.time.Echo;
-import io.leeway.link.Heartbeat;
-import io.leeway.link.RelayHeartbeat;
-import io.leeway.coordinator.frame.PeerHeartbeat;
-import io.leeway.link.PeerHello;
-import io.leeway.protocol.time.TimeFix;
-import java.util.HashSet;
-import io.leeway.protocol.time.Timetable;
-import io.leeway.model.query.Term;
-import java.util.LinkedHashSet;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import io.leeway.coordinator.frame.PeerMoves;
-import io.leeway.link.Frame;
-import io.leeway.link.Link;
-import io.leeway.coordinator.evidence.Summaries;
-import io.leeway.protocol.time.WallClock;
-import io.leeway.coordinator.evidence.Partial;
-import java.util.BitSet;
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorConfig;
-import io.leeway.simulation.world.World;
-import io.leeway.model.roster.Roster;
-import java.util.SplittableRandom;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import io.leeway.simulation.world.Timeline;
-import static java.util.Objects.requireNonNull;
-import io.leeway.coordinator.frame.Subscription;
+import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.cluster.Peers;
+import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.ResolvedTerm;
+import io.leeway.coordinator.evidence.Summaries;
+import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.ListOfRuns;
+import io.leeway.coordinator.frame.PeerHeartbeat;
+import io.leeway.coordinator.frame.PeerMoves;
+import io.leeway.coordinator.frame.Subscription;
+import io.leeway.coordinator.terms.TermStatistics;
+import io.leeway.link.Frame;
+import io.leeway.link.Heartbeat;
+import io.leeway.link.Link;
+import io.leeway.link.PeerHello;
+import io.leeway.link.RelayHeartbeat;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.PlanningTimes;
+import io.leeway.protocol.time.SharingTimes;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.time.WallClock;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Timeline;
+import io.leeway.simulation.world.World;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * The peers of a {@link LoneCoordinator}. Each sends it a partial, feedback or moves whenever it is
@@ -50,7 +51,7 @@ import io.leeway.simulation.world.CoordinatorHost;
 final class StandInPeers {
   private final RestOfFleet rest;
   private final Timeline timeline;
-private final String real;
+  private final String real;
   private final List<StandIn> standIns = new ArrayList<>();
   private final Map<Long, ResolvedTerm> terms = new LinkedHashMap<>();
   private final Set<Long> subscribed = new LinkedHashSet<>();
@@ -60,7 +61,7 @@ private final String real;
 
   StandInPeers(World world, RestOfFleet rest, int count, long clockErrorUs) {
     this.rest = rest;
-this.timeline = world.timeline();
+    this.timeline = world.timeline();
     this.real = world.coordinators().get(0).config().id();
     for (int index = 0; index < count; index++) {
       standIns.add(new StandIn(world, index, clockErrorUs));
@@ -78,7 +79,9 @@ this.timeline = world.timeline();
   /** Takes a query, and the index of the peer at which it is watched, or else -1. */
   void add(StandingQuery query, int watchedAt) {
     for (Term term : query.query().expression().terms()) {
-      terms.computeIfAbsent(term.key(), key -> new ResolvedTerm(term, rest.replica().scanner().retain(term.selector())));
+      terms.computeIfAbsent(
+          term.key(),
+          key -> new ResolvedTerm(term, rest.replica().scanner().retain(term.selector())));
       StandIn home = standIns.get(Math.floorMod(term.key(), standIns.size()));
       home.atHome.add(terms.get(term.key()));
       home.wanted.add(term.key());
@@ -94,14 +97,20 @@ this.timeline = world.timeline();
 
   private BitSet zonesOf(String owner) {
     BitSet zones = new BitSet();
-    roster.zones().forEach(zone -> zones.set(zone.number(), rest.catalog().placement().owns(owner, zone.number())));
+    roster
+        .zones()
+        .forEach(
+            zone ->
+                zones.set(zone.number(), rest.catalog().placement().owns(owner, zone.number())));
     return zones;
   }
 
   /** Returns whether a partial is of the latest beat, to which it may be the first to turn. */
   private boolean turnTo(Partial partial) {
     Roster ofInstant = rest.catalog().rosters().at(partial.instantUs());
-    if (partial.instantUs() > beatUs && Timetable.DEFAULT.isBeat(partial.instantUs()) && ofInstant != null) {
+    if (partial.instantUs() > beatUs
+        && Timetable.DEFAULT.isBeat(partial.instantUs())
+        && ofInstant != null) {
       beatUs = partial.instantUs();
       roster = ofInstant;
       rest.onBeat(roster);
@@ -137,7 +146,14 @@ this.timeline = world.timeline();
       if (peers.ids().isEmpty()) {
         peers.sync(rest.catalog().placement(), now.monotonicUs());
       }
-      return peers.poll(now, true, peer -> peer.equals(real) ? List.of(new Subscription(Subscription.Kind.ONLY, List.copyOf(wanted), List.of())) : List.of());
+      return peers.poll(
+          now,
+          true,
+          peer ->
+              peer.equals(real)
+                  ? List.of(
+                      new Subscription(Subscription.Kind.ONLY, List.copyOf(wanted), List.of()))
+                  : List.of());
     }
 
     @Override
@@ -154,10 +170,18 @@ this.timeline = world.timeline();
         subscription.removed().forEach(subscribed::remove);
       } else if (frame instanceof Partial partial && turnTo(partial)) {
         mirror(partial);
-      } else if (frame instanceof Feedback feedback && !rest.isSilenced(id) && !feedback.passes().isEmpty()) {
-        peers.send(real, new Feedback(feedback.instantUs(), feedback.rosterVersion(), List.of(), feedback.passes()));
+      } else if (frame instanceof Feedback feedback
+          && !rest.isSilenced(id)
+          && !feedback.passes().isEmpty()) {
+        peers.send(
+            real,
+            new Feedback(
+                feedback.instantUs(), feedback.rosterVersion(), List.of(), feedback.passes()));
       } else if (frame instanceof PeerMoves moves && !rest.isSilenced(id) && summaries.size() > 0) {
-        peers.send(real, new PeerMoves(List.of(), Stream.generate(this::drawMove).limit(moves.parts().size()).toList()));
+        peers.send(
+            real,
+            new PeerMoves(
+                List.of(), Stream.generate(this::drawMove).limit(moves.parts().size()).toList()));
       }
     }
 
@@ -174,18 +198,31 @@ this.timeline = world.timeline();
         if (isFirst) {
           rest.describe(owned).stream()
               .filter(zone -> !zone.undescribed().isEmpty())
-              .forEach(zone -> peers.send(real, new ListOfRuns(beatUs, zone.zone(), zone.undescribed())));
+              .forEach(
+                  zone ->
+                      peers.send(real, new ListOfRuns(beatUs, zone.zone(), zone.undescribed())));
         }
         return;
       } else if (isFirst) {
         covered.clear();
       }
       BitSet added = new BitSet();
-      owned.stream().limit((long) owned.cardinality() * partial.zonesInAll() / zonesOf(real).cardinality()).forEach(added::set);
+      owned.stream()
+          .limit((long) owned.cardinality() * partial.zonesInAll() / zonesOf(real).cardinality())
+          .forEach(added::set);
       added.andNot(covered);
       covered.or(added);
-      Summaries news = added.isEmpty() && !isFirst ? repeat(partial.summaries().size()) : summariseCovered();
-      peers.send(real, new Partial(beatUs, roster.version(), isFirst, covered.cardinality(), rest.describe(added), news));
+      Summaries news =
+          added.isEmpty() && !isFirst ? repeat(partial.summaries().size()) : summariseCovered();
+      peers.send(
+          real,
+          new Partial(
+              beatUs,
+              roster.version(),
+              isFirst,
+              covered.cardinality(),
+              rest.describe(added),
+              news));
       if (!added.isEmpty() && covered.equals(owned)) {
         sendResults();
       }
@@ -217,15 +254,26 @@ this.timeline = world.timeline();
       BitSet realZones = zonesOf(real);
       BitSet all = new BitSet();
       all.set(0, roster.zones().size());
-      boolean areSumsDue = PlanningTimes.isFullyPlanned(beatUs + Timetable.DEFAULT.beatUs(), Timetable.DEFAULT);
+      boolean areSumsDue =
+          PlanningTimes.isFullyPlanned(beatUs + Timetable.DEFAULT.beatUs(), Timetable.DEFAULT);
       List<Feedback.Merged> results = new ArrayList<>();
       for (ResolvedTerm term : atHome) {
         MemberSet members = term.resolveMembers(roster);
         int there = members.membersIn(realZones);
-        boolean isDue = term.combination() == Combination.SUM ? areSumsDue : random.nextInt(BEATS_PER_NEWS) == 0;
+        boolean isDue =
+            term.combination() == Combination.SUM
+                ? areSumsDue
+                : random.nextInt(BEATS_PER_NEWS) == 0;
         if (there > 0 && there < members.members() && (told.add(term) || isDue)) {
           results.add(
-              new Feedback.Merged(term.key(), rest.summarise(term.term(), members.members(), all), Float.NaN, true, 1, new TermStatistics.Untold(0, 0, List.of()), List.of()));
+              new Feedback.Merged(
+                  term.key(),
+                  rest.summarise(term.term(), members.members(), all),
+                  Float.NaN,
+                  true,
+                  1,
+                  new TermStatistics.Untold(0, 0, List.of()),
+                  List.of()));
         }
       }
       Feedback feedback = new Feedback(beatUs, roster.version(), results, List.of());
@@ -239,7 +287,8 @@ this.timeline = world.timeline();
       double change = value * random.nextDouble(-0.02, 0.02);
       return summary.combination().adds()
           ? new PeerMoves.Part(summaries.term(row), beatUs, change)
-          : new PeerMoves.Part(summaries.term(row), 0, summary.combination().direction() * (value + change));
+          : new PeerMoves.Part(
+              summaries.term(row), 0, summary.combination().direction() * (value + change));
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.leeway.simulation.world;
 
-import io.leeway.link.Link;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.Coordinator;
@@ -8,6 +7,7 @@ import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.link.Link;
 import io.leeway.protocol.time.StateMachine;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -23,7 +23,7 @@ public final class CoordinatorHost extends Host {
   private final CoordinatorConfig config;
   private final Function<CoordinatorHost, AnswerListener> answerListenerOfEachLife;
   private @Nullable Coordinator coordinator;
-private @Nullable StandIn standIn;
+  private @Nullable StandIn standIn;
 
   CoordinatorHost(
       World world,

@@ -68,7 +68,7 @@ public final class SimulatedLog {
   }
 
   /** Appends an entry at once. */
-public void commit(byte[] entry) {
+  public void commit(byte[] entry) {
     entries.add(entry);
     witnesses.forEach(witness -> witness.onEntry(entries.size(), entry));
     sessions.forEach(Session::announce);

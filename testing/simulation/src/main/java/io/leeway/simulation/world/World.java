@@ -73,7 +73,8 @@ public final class World {
       long spreadUs,
       Allocator allocator,
       Function<CoordinatorHost, AnswerListener> answerListener) {
-    CoordinatorConfig config = configure("c" + (coordinators.size() + 1), clockErrorUs, spreadUs, allocator);
+    CoordinatorConfig config =
+        configure("c" + (coordinators.size() + 1), clockErrorUs, spreadUs, allocator);
     CoordinatorHost host = new CoordinatorHost(this, config, answerListener);
     coordinators.add(host);
     return host;
@@ -82,22 +83,28 @@ public final class World {
   /** Adds a host that can be dialled as a coordinator, and is not among {@link #coordinators}. */
   public CoordinatorHost addStandIn(String id, long clockErrorUs, CoordinatorHost.StandIn standIn) {
     CoordinatorHost host =
-        new CoordinatorHost(this, configure(id, clockErrorUs, ReportTimes.SPREAD_US, Allocator.PRICED), unused -> { throw new IllegalStateException("a stand-in gives no answers"); });
+        new CoordinatorHost(
+            this,
+            configure(id, clockErrorUs, ReportTimes.SPREAD_US, Allocator.PRICED),
+            unused -> {
+              throw new IllegalStateException("a stand-in gives no answers");
+            });
     host.replaceBy(standIn);
     return host;
   }
 
-  private static CoordinatorConfig configure(String id, long clockErrorUs, long spreadUs, Allocator allocator) {
+  private static CoordinatorConfig configure(
+      String id, long clockErrorUs, long spreadUs, Allocator allocator) {
     return new CoordinatorConfig(
-            id,
-            id + ":" + COORDINATOR_PORT,
-            id + ":" + HTTP_PORT,
-            new ClockError.Declared(clockErrorUs),
-            spreadUs,
-            allocator,
-            Answering.SHARE,
-            COORDINATOR_HEAP_BYTES,
-            List::of);
+        id,
+        id + ":" + COORDINATOR_PORT,
+        id + ":" + HTTP_PORT,
+        new ClockError.Declared(clockErrorUs),
+        spreadUs,
+        allocator,
+        Answering.SHARE,
+        COORDINATOR_HEAP_BYTES,
+        List::of);
   }
 
   /** The relay is told of the coordinators that have been added so far. */
