@@ -19,6 +19,7 @@ import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.AnswerTimes;
@@ -39,6 +40,8 @@ import java.util.function.Consumer;
  * with what there is, and may be improved afterwards.
  */
 public final class QueryEvaluator {
+  private static final int FEW_UNHEARD = 20;
+
   private final long instantUs;
   private final RoundQueries queries;
   private final Certifier certifier;
@@ -124,13 +127,33 @@ public final class QueryEvaluator {
     }
     LiveTerm term = context.answered().needs(key) ? registry.withKey(key) : null;
     if (term != null && isWorthDrafting(term)) {
-      term.groups().forEach(group -> reconsider(group.query()));
+      for (LiveGroup group : term.groups()) {
+        if (!staysUseless(group.query(), term)) {
+          reconsider(group.query());
+        }
+      }
       if (term.existsIn(roster)) {
         merged.add(term);
       }
     } else if (term != null && members.areAsManyInAsLastTime(term, roster)) {
       earlyProbes.onMerged(term);
     }
+  }
+
+  /**
+   * Returns whether a query has been answered, and still lacks far too many of a term's members. To
+   * answer it again for each late partial would keep a late cluster late.
+   */
+  private boolean staysUseless(LiveQuery query, LiveTerm term) {
+    if (!queue.isSettled(query.number()) || !term.existsIn(roster)) {
+      return false;
+    }
+    Query asked = query.standing().query();
+    int all = term.resolveMembers(roster).members();
+    int unheard = members.countUnheard(term, roster);
+    return unheard > Math.max(FEW_UNHEARD, all / 4)
+        && asked.alert() == null
+        && !asked.tolerance().allows(unheard, all);
   }
 
   /** This coordinator has made a partial, and has no other zone to wait for. */

@@ -10,6 +10,8 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -54,11 +56,12 @@ public final class OutlierRegistry {
   record Scope(Roster roster, Roster next, boolean ofSeries) {}
 
   /** By zone number. */
-  private final Map<Integer, Entry> entries = new HashMap<>();
+  private final Int2ObjectMap<Entry> entries = new Int2ObjectOpenHashMap<>();
 
   private final Set<Metric> logged = new HashSet<>();
 
   private final @Nullable RecordedOutliers recorded;
+  private long changes;
 
   /** Remembers only in memory. */
   public OutlierRegistry() {
@@ -150,11 +153,17 @@ public final class OutlierRegistry {
         outliers == null ? ranges.get(source) : outliers.widen(source, ranges.get(source));
   }
 
+  /** Returns a count that grows whenever anything else may be assumed of a version of a zone. */
+  long changes() {
+    return changes + (recorded == null ? 0 : recorded.changes());
+  }
+
   /** The range in which every source of a zone is taken to be; null if they differ. */
   @Nullable Range assumeOfAll(Zone zone, Metric metric, Scope scope) {
     boolean isPlain =
         doubted(zone, metric, scope) == null
-            && rangesOf(zone, metric, scope.next()).equals(zone.assumedRanges(metric));
+            && (keepsLimits(zone, scope.next())
+                || rangesOf(zone, metric, scope.next()).equals(zone.assumedRanges(metric)));
     return isPlain ? zone.commonAssumedRange(metric) : null;
   }
 
@@ -163,10 +172,10 @@ public final class OutlierRegistry {
    * tells of values above the old one, so the new one is allowed for.
    */
   private static List<Range> rangesOf(Zone zone, Metric metric, Roster next) {
-    Zone later = next.zone(zone.number());
-    if (later == null || later.version() == zone.version()) {
+    if (keepsLimits(zone, next)) {
       return zone.assumedRanges(metric);
     }
+    Zone later = next.versionOf(zone);
     List<Range> ranges = new ArrayList<>(zone.assumedRanges(metric));
     for (int source : zone.occupied().stream().toArray()) {
       Member member = zone.member(source);
@@ -176,6 +185,13 @@ public final class OutlierRegistry {
       }
     }
     return ranges;
+  }
+
+  private static boolean keepsLimits(Zone zone, Roster next) {
+    Zone later = next.zone(zone.number());
+    return later == null
+        || later.version() == zone.version()
+        || !(zone.hasLimits() || later.hasLimits());
   }
 
   /** Returns the known outliers and those that nobody has checked, or null if there are none. */
@@ -279,6 +295,7 @@ public final class OutlierRegistry {
   /** A partial that may have been made before some of the known outliers were heard only adds. */
   private void learn(Zone zone, long instantUs, Map<Metric, Outliers> told) {
     Entry known = entries.get(zone.number());
+    changes += told.isEmpty() && (known == null || known.byMetric().isEmpty()) ? 0 : 1;
     if (known == null
         || instantUs > known.instantUs()
         || (instantUs == known.instantUs() && !known.hasLateNews())) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Catalog;
+import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
@@ -40,7 +41,11 @@ final class Deployment {
   private final int[] byPhase;
   private final Optional<Regions> regions;
 
-  Deployment(World world, Workload workload, Replay.Setup setup, Clients clients) {
+  Deployment(
+      World world,
+      Workload workload,
+      Replay.Setup setup,
+      Function<CoordinatorHost, AnswerListener> clients) {
     this.world = world;
     this.zones = workload.zones(Zone.DEFAULT_LEAST_SOURCES);
     this.servers = new ReplayedServer[workload.fleet().size()];
@@ -54,7 +59,7 @@ final class Deployment {
     int coordinators =
         workload.network().map(n -> n.coordinators().size()).orElse(setup.coordinators());
     for (int i = 0; i < coordinators; i++) {
-      world.addCoordinator(clockErrorUs, setup.allocator(), clients::answerListenerOf);
+      world.addCoordinator(clockErrorUs, setup.allocator(), clients);
     }
     this.regions = workload.network().map(network -> new Regions(world, network));
     OptionalLong declaredUs =
