@@ -1,9 +1,9 @@
 package io.leeway.protocol.expression;
 
-import java.util.ArrayDeque;
+
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,18 +36,18 @@ public final class Regex {
     END
   }
 
-  private record Attempt(int step, int position, int[] saved) {}
+  
 
   /** A meter is told as the steps are taken, so that it can end a long match by throwing. */
   private static final int STEPS_PER_READING = 600;
 
   private static final String SPECIAL = "\\.+*?()|[]{}^$";
 
-  private final List<Instruction> program;
+  private final Instruction[] program;
   private final int groups;
 
   Regex(List<Instruction> program, int groups) {
-    this.program = List.copyOf(program);
+    this.program = program.toArray(Instruction[]::new);
     this.groups = groups;
   }
 
@@ -94,7 +94,7 @@ public final class Regex {
 
   /** The length of its program, which the work of compiling it grows with. */
   public int size() {
-    return program.size();
+    return program.length;
   }
 
   public boolean matches(String text) {
@@ -108,49 +108,95 @@ public final class Regex {
 
   /** Matches the text, and tells the meter of all the steps that it takes. */
   public @Nullable List<String> groups(String text, IntConsumer meter) {
-    int[] unset = new int[2 * groups];
-    BitSet tried = new BitSet();
-    Deque<Attempt> attempts = new ArrayDeque<>();
-    attempts.push(new Attempt(0, 0, unset));
+    Search search = new Search(text);
     int steps = 0;
-    while (!attempts.isEmpty()) {
-      Attempt attempt = attempts.pop();
-      int state = attempt.position() * (program.size() + 1) + attempt.step();
-      if (attempt.step() == program.size()) {
-        if (attempt.position() == text.length()) {
-          meter.accept(steps % STEPS_PER_READING);
-          return captured(text, attempt.saved());
-        }
-      } else if (!tried.get(state)) {
-        tried.set(state);
-        advance(attempt, text, attempts);
-        if (++steps % STEPS_PER_READING == 0) {
-          meter.accept(STEPS_PER_READING);
-        }
+    for (boolean goesOn = true; goesOn || search.backtrack(); ) {
+      if (search.hasMatched()) {
+        meter.accept(steps % STEPS_PER_READING);
+        return captured(text, search.saved);
       }
+      goesOn = search.isNewHere();
+      if (goesOn && ++steps % STEPS_PER_READING == 0) {
+        meter.accept(STEPS_PER_READING);
+      }
+      goesOn = goesOn && search.advance();
     }
     meter.accept(steps % STEPS_PER_READING);
     return null;
   }
 
-  private void advance(Attempt attempt, String text, Deque<Attempt> attempts) {
-    int step = attempt.step();
-    int position = attempt.position();
-    int[] saved = attempt.saved();
-    Instruction instruction = program.get(step);
-    if (instruction instanceof Take take) {
-      if (position < text.length() && take.set().test(text.codePointAt(position))) {
-        attempts.push(new Attempt(step + 1, text.offsetByCodePoints(position, 1), saved));
+  /** One match under way, whose steps allocate nothing. */
+  private final class Search {
+    final String text;
+    final int[] saved = new int[2 * groups];
+    final BitSet tried = new BitSet();
+    int step;
+    int position;
+
+    /** Each pair is a step and a position to try, or a slot's complement and its earlier value. */
+    int[] stack = new int[16];
+
+    int depth;
+
+    Search(String text) {
+      this.text = text;
+    }
+
+    boolean hasMatched() {
+      return step == program.length && position == text.length();
+    }
+
+    /** Returns whether there is an instruction here that it has not tried at this position. */
+    boolean isNewHere() {
+      int state = position * (program.length + 1) + step;
+      if (step == program.length || tried.get(state)) {
+        return false;
       }
-    } else if (instruction instanceof Split split) {
-      attempts.push(new Attempt(step + split.second(), position, saved));
-      attempts.push(new Attempt(step + split.first(), position, saved));
-    } else if (instruction instanceof Save save) {
-      int[] changed = saved.clone();
-      changed[save.slot()] = position;
-      attempts.push(new Attempt(step + 1, position, changed));
-    } else if (position == (instruction == Anchor.START ? 0 : text.length())) {
-      attempts.push(new Attempt(step + 1, position, saved));
+      tried.set(state);
+      return true;
+    }
+
+    /** Carries out one instruction, and returns false if that fails. */
+    boolean advance() {
+      Instruction instruction = program[step];
+      if (instruction instanceof Split split) {
+        push(step + split.second(), position);
+        step += split.first();
+        return true;
+      }
+      step++;
+      if (instruction instanceof Take take) {
+        return position < text.length() && take.set().test(takeCodePoint());
+      } else if (instruction instanceof Save save) {
+        push(~save.slot(), saved[save.slot()]);
+        saved[save.slot()] = position;
+        return true;
+      }
+      return position == (instruction == Anchor.START ? 0 : text.length());
+    }
+
+    /** Goes back to the last choice that is left, and returns false if there is none. */
+    boolean backtrack() {
+      for (depth -= 2; depth >= 0 && stack[depth] < 0; depth -= 2) {
+        saved[~stack[depth]] = stack[depth + 1];
+      }
+      if (depth >= 0) {
+        step = stack[depth];
+        position = stack[depth + 1];
+      }
+      return depth >= 0;
+    }
+
+    private int takeCodePoint() {
+      int next = text.codePointAt(position);
+      position += Character.charCount(next);
+      return next;
+    }
+
+    private void push(int first, int second) {
+      stack = depth < stack.length ? stack : Arrays.copyOf(stack, 2 * depth);
+      stack[depth++] = first;
+      stack[depth++] = second;
     }
   }
 

@@ -53,7 +53,10 @@ public final class SimulatedFleet implements AutoCloseable {
   /** A player takes so many neighbours in time, so that it need not sleep before each of them. */
   private static final int SERVERS_PER_TURN = 64;
 
-  private final Workload workload;
+  /** A rehearsal ends at least this long before the first step. */
+ private static final long CALM_US = 2_000_000;
+
+ private final Workload workload;
   private final Timeline timeline;
   private final List<AgentLoop> loops = new ArrayList<>();
   private final Joins joins = new Joins();
@@ -86,6 +89,9 @@ public final class SimulatedFleet implements AutoCloseable {
   /** Hands over so many steps, each value at its time. After its last step a workload repeats. */
   public void play(int steps, Witness witness) throws IOException, InterruptedException {
     List<Background<?>> threads = new ArrayList<>();
+    if (workload.exporters().isPresent()) {
+      Rehearsal.run(workload, () -> Timeline.nowUs() < timeline.startUs() - CALM_US);
+    }
     try {
       for (int player = 0; player < players; player++) {
         int turn = player;
@@ -133,6 +139,8 @@ public final class SimulatedFleet implements AutoCloseable {
     joins.close();
     loops.forEach(AgentLoop::close);
   }
+
+  
 
   private void play(List<SimulatedServer> inPhaseOrder, int steps, Witness witness)
       throws InterruptedException {
