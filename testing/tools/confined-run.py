@@ -107,7 +107,8 @@ def seconds_until_usable(record: Path, from_us: int) -> float:
     for at_us in range(from_us, end_us, LOOK_EVERY_US):
         while answers and answers[-1]["received_us"] <= at_us:
             answer = answers.pop()
-            is_usable = answer["status"] == "bounded" or answer.get("headcount", {}).get("act_on")
+            headcount = answer.get("details", answer).get("headcount", {})
+            is_usable = answer["status"] == "bounded" or headcount.get("act_on")
             if answer["query"] in standing:
                 watcher = answer["client"], answer["query"]
                 usable_until[watcher] = answer["timestamp_us"] + LIFETIME_US if is_usable else 0
