@@ -164,6 +164,11 @@ public final class Feed implements AutoCloseable {
     return scrapes;
   }
 
+  long prefetch() {
+    Recording kept = recording;
+    return kept == null ? 0 : kept.prefetch();
+  }
+
   void onRead(Scrape scrape, ScrapeContext context, long nowUs) {
     Recording kept = recording;
     if (kept == null) {
@@ -214,6 +219,13 @@ public final class Feed implements AutoCloseable {
 
   void forgetRecording() {
     recording = null;
+  }
+
+  /** Returns the list of a metric's series that was last published, if it is equal to this one. */
+  List<Labels> sharedCopy(String metric, List<Labels> series) {
+    Recording kept = recording;
+    List<Labels> published = kept == null ? series : kept.seriesOf(metric);
+    return published.equals(series) ? published : series;
   }
 
   /** Returns its recent scrapes, or null if it has none. */

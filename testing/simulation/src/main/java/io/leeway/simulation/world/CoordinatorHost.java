@@ -7,6 +7,7 @@ import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.link.Link;
 import io.leeway.protocol.time.StateMachine;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -16,9 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a coordinator. It keeps nothing on disk, so every restart is one with an empty disk. */
 public final class CoordinatorHost extends Host {
+  /** What a host runs in place of a coordinator. */
+  public interface StandIn extends StateMachine, Link.Listener {}
+
   private final CoordinatorConfig config;
   private final Function<CoordinatorHost, AnswerListener> answerListenerOfEachLife;
   private @Nullable Coordinator coordinator;
+  private @Nullable StandIn standIn;
 
   CoordinatorHost(
       World world,
@@ -54,8 +59,24 @@ public final class CoordinatorHost extends Host {
     program().handle(() -> request.accept(coordinatorApi()));
   }
 
+  /** Opens a link for its present life. */
+  public Link dial(String address) {
+    return world.network().dialer(program(), this::listener).dial(address);
+  }
+
+  void replaceBy(StandIn other) {
+    standIn = other;
+  }
+
+  Link.Listener listener() {
+    return standIn == null ? coordinator() : standIn;
+  }
+
   @Override
   StateMachine boot(SimulatedProcess life, RandomGenerator random) {
+    if (standIn != null) {
+      return standIn;
+    }
     coordinator =
         new Coordinator(
             config,
