@@ -7,7 +7,6 @@ import io.leeway.model.roster.Progress;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.WallClock;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Sends heartbeats from the middle of long work, so that a coordinator that is only busy keeps its
@@ -23,7 +22,7 @@ final class BusyHeartbeats implements Progress {
   private final Peers peers;
   private final Health health;
   private final RelayManager relayManager;
-  private final AtomicLong steps = new AtomicLong();
+  private volatile long workedAtUs;
   private long silentAtUs = Long.MIN_VALUE;
 
   BusyHeartbeats(
@@ -35,9 +34,9 @@ final class BusyHeartbeats implements Progress {
     this.relayManager = relayManager;
   }
 
-  /** Returns a count that rises while heartbeats may be sent. Any thread may call. */
-  long steps() {
-    return steps.getOpaque();
+  /** Returns the monotonic time of the last step that could send one. Any thread may call. */
+  long workedAtUs() {
+    return workedAtUs;
   }
 
   void onPoll(long nowUs) {
@@ -50,7 +49,7 @@ final class BusyHeartbeats implements Progress {
     if (nowUs >= silentAtUs) {
       return;
     }
-    steps.setOpaque(steps.getPlain() + 1);
+    workedAtUs = nowUs;
     if (peers.areHeartbeatsLate(nowUs)) {
       peers.sendHeartbeats(wallClock.read(), health.mayKeepZones(nowUs));
     }

@@ -119,10 +119,10 @@ public final class CoordinatorApi {
   }
 
   /**
-   * Returns a count that rises while the coordinator is busy, and not stuck. Any thread may call.
+   * Returns a time that moves on while the coordinator is busy, and not stuck. Any thread may call.
    */
-  public long stepsOfWork() {
-    return busyHeartbeats.steps();
+  public long workedAtUs() {
+    return busyHeartbeats.workedAtUs();
   }
 
   public String id() {

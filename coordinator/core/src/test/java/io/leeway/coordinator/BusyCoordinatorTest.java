@@ -99,11 +99,11 @@ class BusyCoordinatorTest {
   void showsOtherThreadsThatItIsAtWorkButNotForEver() {
     CoordinatorApi api = rig.coordinator.coordinatorApi();
     submitQueries(500);
-    long before = api.stepsOfWork();
+    long beganAtUs = rig.monotonicUs();
 
     assertThat(rig.commitSlowly(20 * MS)).isGreaterThan(10_000 * MS);
 
-    assertThat(api.stepsOfWork() - before).isBetween(10L, 3_000L / 20);
+    assertThat(api.workedAtUs() - beganAtUs).isBetween(2_500 * MS, 3_100 * MS);
   }
 
   @Test

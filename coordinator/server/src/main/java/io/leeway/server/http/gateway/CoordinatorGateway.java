@@ -120,9 +120,9 @@ public final class CoordinatorGateway {
                 askCostly(request, coordinatorApi -> question.apply(coordinatorApi.catalog())));
   }
 
-  /** Returns {@link CoordinatorApi#stepsOfWork}, without waiting for the coordinator's thread. */
-  public long stepsOfWork() {
-    return frontCoordinatorApi.stepsOfWork();
+  /** Returns {@link CoordinatorApi#workedAtUs}, without waiting for the coordinator's thread. */
+  public long workedAtUs() {
+    return frontCoordinatorApi.workedAtUs();
   }
 
   public Future<ClusterOverview> overview() {

@@ -26,7 +26,7 @@ public final class Heartbeats {
   private final ApiClock clock;
   private @Nullable String loggedProblem = "it is starting";
   private boolean awaitingStatus;
-  private long stepsSeen;
+  private long lastWorkedAtUs;
   private int repeats;
 
   public Heartbeats(CoordinatorGateway gateway, WatchStreams streams, ApiClock clock) {
@@ -36,7 +36,7 @@ public final class Heartbeats {
   }
 
   public void beat() {
-    long steps = gateway.stepsOfWork();
+    long workedAtUs = gateway.workedAtUs();
     if (!awaitingStatus) {
       awaitingStatus = true;
       repeats = 0;
@@ -46,10 +46,10 @@ public final class Heartbeats {
                   new Status(coordinatorApi.problem(), coordinatorApi.catalog().queries().size()))
           .andThen(done -> awaitingStatus = false)
           .onSuccess(this::handleStatus);
-    } else if (steps != stepsSeen && repeats++ < MOST_REPEATS) {
+    } else if (workedAtUs != lastWorkedAtUs && repeats++ < MOST_REPEATS) {
       streams.onHeartbeat(Event.heartbeat(clock.nowUs(), loggedProblem == null));
     }
-    stepsSeen = steps;
+    lastWorkedAtUs = workedAtUs;
   }
 
   private void handleStatus(Status status) {
