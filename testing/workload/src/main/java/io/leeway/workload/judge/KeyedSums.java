@@ -9,6 +9,8 @@ import java.util.Arrays;
 final class KeyedSums {
   static final int NO_KEY = -1;
 
+  private static final int CELL = 3;
+
   /** Gives the value of one of a server's series at a step. */
   interface Reading {
     double at(int step, int series);
@@ -25,57 +27,65 @@ final class KeyedSums {
     }
   }
 
-  private final int[] keyByLabelSet;
-  private final double[] certain;
   private final Extremes ofTheSure;
   private final Extremes ofThePossible;
 
   /** The most that any one of the possible servers adds. */
   private final double[] largest;
 
-  // These are zero between servers.
-  private final Extremes ofServer;
-  private final double[] ofStep;
-
-  KeyedSums(int keys, int[] keyByLabelSet) {
-    this.keyByLabelSet = keyByLabelSet;
-    this.certain = new double[keys];
+  KeyedSums(int keys) {
     this.ofTheSure = new Extremes(keys);
     this.ofThePossible = new Extremes(keys);
     this.largest = new double[keys];
-    this.ofServer = new Extremes(keys);
-    this.ofStep = new double[keys];
   }
 
-  /** Adds a server whose series have these labels, and which holds one of a run of steps. */
-  void add(int[] labelSets, Reading reading, int oldest, int newest, boolean isSure) {
-    if (isSure && oldest == newest) {
-      read(labelSets, reading, oldest, certain);
-      return;
-    }
-    int[] keys =
-        Arrays.stream(labelSets)
-            .map(set -> keyByLabelSet[set])
-            .filter(key -> key != NO_KEY)
-            .toArray();
-    for (int step = oldest; step <= newest; step++) {
-      read(labelSets, reading, step, ofStep);
-      for (int key : keys) {
-        ofServer.least[key] =
-            step == oldest ? ofStep[key] : Math.min(ofServer.least[key], ofStep[key]);
-        ofServer.most[key] = Math.max(ofServer.most[key], ofStep[key]);
-      }
-      for (int key : keys) {
-        ofStep[key] = 0;
+  /**
+   * Returns the cells of a server whose series have these keys, and which holds one of a run of
+   * steps. A cell is three numbers: a key, and the least and the most that its series add up to.
+   */
+  static double[] cellsOf(int[] keyBySeries, Reading reading, int oldest, int newest) {
+    long[] byKey = new long[keyBySeries.length];
+    int selected = 0;
+    for (int series = 0; series < keyBySeries.length && oldest <= newest; series++) {
+      if (keyBySeries[series] != NO_KEY) {
+        byKey[selected++] = (long) keyBySeries[series] << Integer.SIZE | series;
       }
     }
+    Arrays.sort(byKey, 0, selected);
+    double[] cells = new double[CELL * selected];
+    int filled = 0;
+    for (int from = 0, until = 0; from < selected; from = until) {
+      int key = keyBySeries[(int) byKey[from]];
+      while (until < selected && keyBySeries[(int) byKey[until]] == key) {
+        until++;
+      }
+      double least = Double.POSITIVE_INFINITY;
+      double most = 0;
+      for (int step = oldest; step <= newest; step++) {
+        double sum = 0;
+        for (int index = from; index < until; index++) {
+          sum += reading.at(step, (int) byKey[index]);
+        }
+        least = Math.min(least, sum);
+        most = Math.max(most, sum);
+      }
+      cells[filled++] = key;
+      cells[filled++] = least;
+      cells[filled++] = most;
+    }
+    return Arrays.copyOf(cells, filled);
+  }
+
+  /** Adds the {@linkplain #cellsOf cells} of a server. */
+  void add(double[] cells, boolean isSure) {
     Extremes sums = isSure ? ofTheSure : ofThePossible;
-    for (int key : keys) {
-      sums.least[key] += ofServer.least[key];
-      sums.most[key] += ofServer.most[key];
-      largest[key] = Math.max(largest[key], isSure ? 0 : ofServer.most[key]);
-      ofServer.least[key] = 0;
-      ofServer.most[key] = 0;
+    for (int at = 0; at < cells.length; at += CELL) {
+      int key = (int) cells[at];
+      sums.least[key] += cells[at + 1];
+      sums.most[key] += cells[at + 2];
+      if (!isSure) {
+        largest[key] = Math.max(largest[key], cells[at + 2]);
+      }
     }
   }
 
@@ -85,16 +95,7 @@ final class KeyedSums {
     double least = Math.max(0, ofThePossible.least[key] - mostLeftOut * largest[key]);
     double most = Math.min(ofThePossible.most[key], members.most * largest[key]);
     return new Range(
-            certain[key] + ofTheSure.least[key] + least, certain[key] + ofTheSure.most[key] + most)
+            ofTheSure.least[key] + least, ofTheSure.most[key] + most)
         .allowingForRounding();
-  }
-
-  private void read(int[] labelSets, Reading reading, int step, double[] sums) {
-    for (int series = 0; series < labelSets.length; series++) {
-      int key = keyByLabelSet[labelSets[series]];
-      if (key != NO_KEY) {
-        sums[key] += reading.at(step, series);
-      }
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.workload.judge;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import io.leeway.workload.Workload;
 import io.leeway.workload.series.Exporters;
 import io.leeway.workload.series.LabelSet;
@@ -39,6 +40,11 @@ final class SeriesTruth {
   private final List<LabelSet> labelSets;
   private final Map<Selection, Keys> keys = new ConcurrentHashMap<>();
   private final Map<Sum, Map<String, Range>> sumsOfTheInstant = new ConcurrentHashMap<>();
+
+  /** By what is added up, each server's cells. Hundreds of sums have the same server. */
+  private final Map<List<?>, AtomicReferenceArray<double[]>> cellsOfTheInstant =
+      new ConcurrentHashMap<>();
+
   private final int[] oldestSteps;
   private final int[] newestSteps;
 
@@ -60,6 +66,7 @@ final class SeriesTruth {
   /** Instants must not go back. */
   void moveTo(long instantUs) {
     sumsOfTheInstant.clear();
+    cellsOfTheInstant.clear();
     IntStream.range(0, servers.size())
         .parallel()
         .forEach(
@@ -79,8 +86,16 @@ final class SeriesTruth {
    */
   boolean isDefined(Choice members, long windowUs) {
     int steps = stepsIn(windowUs);
-    return IntStream.concat(Arrays.stream(members.sure), Arrays.stream(members.possible))
-        .allMatch(source -> newestSteps[source] >= steps);
+    return haveRead(members.sure, steps) && haveRead(members.possible, steps);
+  }
+
+  private boolean haveRead(int[] sources, int steps) {
+    for (int source : sources) {
+      if (newestSteps[source] < steps) {
+        return false;
+      }
+    }
+    return true;
   }
 
   Range sum(Rate rate, Choice members) {
@@ -103,7 +118,7 @@ final class SeriesTruth {
           return (step, series) ->
               free.get(step, series) / size.get(step, series) < threshold ? 1 : 0;
         };
-    return total(MetricName.FILESYSTEM_AVAILABLE, keysOf(List.of(matcher), ""), members, 0, isFull)
+    return total(List.of(matcher, threshold), MetricName.FILESYSTEM_AVAILABLE, keysOf(List.of(matcher), ""), members, 0, isFull)
         .getOrDefault("", new Range(0, 0));
   }
 
@@ -142,7 +157,7 @@ final class SeriesTruth {
     int steps = stepsIn(rate.seconds() * 1_000_000L);
     double seconds = steps * stepUs / 1e6;
     return total(
-        rate.metric(),
+        List.of(sum.label(), rate), rate.metric(),
         keysOf(rate.matchers(), sum.label()),
         sum.members(),
         steps,
@@ -154,21 +169,29 @@ final class SeriesTruth {
   }
 
   private Map<String, Range> total(
-      MetricName metric,
+      List<?> summand, MetricName metric,
       Keys selected,
       Choice members,
       int firstStep,
       Function<SeriesHistory, KeyedSums.Reading> reading) {
-    KeyedSums sums = new KeyedSums(selected.names().size(), selected.byLabelSet());
+    AtomicReferenceArray<double[]> known =
+        cellsOfTheInstant.computeIfAbsent(
+            summand, first -> new AtomicReferenceArray<>(servers.size()));
+    KeyedSums sums = new KeyedSums(selected.names().size());
     int[] sources = Choice.join(members.sure, members.possible);
     for (int i = 0; i < sources.length; i++) {
-      SeriesHistory server = servers.get(sources[i]);
-      sums.add(
-          server.of(metric).labelSets,
-          reading.apply(server),
-          Math.max(firstStep, oldestSteps[sources[i]]),
-          newestSteps[sources[i]],
-          i < members.sure.length);
+      int source = sources[i];
+      double[] cells = known.get(source);
+      if (cells == null) {
+        SeriesHistory server = servers.get(source);
+        int[] labelSets = server.of(metric).labelSets;
+        int[] keyBySeries = new int[labelSets.length];
+        Arrays.setAll(keyBySeries, series -> selected.byLabelSet()[labelSets[series]]);
+        int oldest = Math.max(firstStep, oldestSteps[source]);
+        cells = KeyedSums.cellsOf(keyBySeries, reading.apply(server), oldest, newestSteps[source]);
+        known.lazySet(source, cells);
+      }
+      sums.add(cells, i < members.sure.length);
     }
     Map<String, Range> byName = new HashMap<>();
     for (int key = 0; key < selected.names().size(); key++) {

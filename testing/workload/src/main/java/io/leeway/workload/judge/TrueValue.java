@@ -1,5 +1,6 @@
 package io.leeway.workload.judge;
 
+import java.util.PriorityQueue;
 import io.leeway.workload.record.AnswerDetails.Leader;
 import io.leeway.workload.series.ClassicBucket;
 import io.leeway.workload.series.Customers;
@@ -152,24 +153,30 @@ sealed interface TrueValue {
   }
 
   /** The k highest of some values. A name that is not among them has zero. */
-  record Ranking(int k, Map<String, Range> values) implements TrueValue {
+  final class Ranking implements TrueValue {
+    private final int k;
+    private final Map<String, Range> values;
+    private final double[] lows;
+    private final double[] highs;
+
+    Ranking(int k, Map<String, Range> values) {
+      this.k = k;
+      this.values = values;
+      this.lows = values.values().stream().mapToDouble(Range::lo).toArray();
+      this.highs = values.values().stream().mapToDouble(Range::hi).toArray();
+    }
+
     /** The interval of a ranking holds its k-th value. */
     @Override
     public boolean allows(Range interval) {
-      return values.size() < k || interval.overlaps(new Range(kth(Range::lo), kth(Range::hi)));
+      return values.size() < k || interval.overlaps(new Range(kth(lows), kth(highs)));
     }
 
     /** Whether its value is in its interval, and its rank among those that it claims. */
     boolean allows(Leader leader) {
       Range own = values.getOrDefault(leader.name(), new Range(0, 0));
-      int surelyAhead = 0;
-      int perhapsAhead = 0;
-      for (Map.Entry<String, Range> other : values.entrySet()) {
-        if (!other.getKey().equals(leader.name())) {
-          surelyAhead += other.getValue().lo() > own.hi() ? 1 : 0;
-          perhapsAhead += other.getValue().hi() > own.lo() ? 1 : 0;
-        }
-      }
+      int surelyAhead = countAbove(own.hi(), lows);
+      int perhapsAhead = countAbove(own.lo(), highs) - (own.hi() > own.lo() ? 1 : 0);
       return own.overlaps(new Range(leader.lo(), leader.hi()))
           && leader.bestRank() <= perhapsAhead + 1
           && surelyAhead < leader.worstRank();
@@ -204,8 +211,25 @@ sealed interface TrueValue {
           .allMatch(it -> listed.contains(it.getKey()) || it.getValue().lo() <= cutOff.hi());
     }
 
-    private double kth(ToDoubleFunction<Range> end) {
-      return values.values().stream().mapToDouble(end).sorted().toArray()[values.size() - k];
+    private static int countAbove(double level, double[] ends) {
+      int count = 0;
+      for (double end : ends) {
+        count += end > level ? 1 : 0;
+      }
+      return count;
+    }
+
+    private double kth(double[] ends) {
+      PriorityQueue<Double> highest = new PriorityQueue<>();
+      for (double end : ends) {
+        if (highest.size() < k) {
+          highest.add(end);
+        } else if (end > highest.element()) {
+          highest.remove();
+          highest.add(end);
+        }
+      }
+      return highest.element();
     }
 
     @Override
