@@ -227,6 +227,7 @@ These explain today's design.
 | [what-a-release-contains](what-a-release-contains.md) | Testing commands are an extension, which a release leaves out. |
 | [packages-and-reloading](packages-and-reloading.md) | Two Debian packages share one command, and a changed config replaces the service inside its process. |
 | [newcomer-read](newcomer-read.md) | Twice a fresh review followed three questions from the README into the code, and what misled was mended. |
+| [the-manual](the-manual.md) | The manual is arranged by reader and gives rules in plain words. A walk through it on a fresh clone found three faults in the product. |
 | [reviewing-cells](reviewing-cells.md) | A second reading of the cell pipeline found six faults, and a zone's digests now have a budget of work. |
 | [ci-side-by-side](ci-side-by-side.md) | CI builds once, and runs shards of the tests and the real programs side by side, in namespaces. |
 

@@ -13,7 +13,7 @@ public enum Exit {
   UNAVAILABLE(
       5,
       "No coordinator or relay could serve the request. A change may or may not have been made."),
-  NOT_BOUNDED(6, "The answer is widened or unavailable."),
+  NOT_BOUNDED(6, "The answer is neither bounded nor usable within its tolerance."),
   DENIED(7, "The token or key is missing or unknown, or does not allow this."),
   BUG(70, "A bug in Leeway. Please report it, with the stack trace.");
 

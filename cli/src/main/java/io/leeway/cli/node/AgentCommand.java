@@ -34,8 +34,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "agent",
-    description =
-        "Report this server's numbers: from /proc, nginx, Prometheus endpoints or StatsD.",
+    description = "Report this server's numbers: from exporters, OTLP, StatsD, nginx or /proc.",
     footer = {
       "",
       "The least that a config can say (docs/agent.md has the rest):",

@@ -102,7 +102,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Option(
       names = "--answer-all",
       description =
-          "Answer every query even in a cluster of more than five, so as to have each one's history.")
+          "Answer every query even with over five coordinators or 500 queries, so as to have each one's history.")
   boolean answerAll;
 
   // equal gains only a baseline that shows what reallocation saves. It is off by default because it

@@ -42,7 +42,8 @@ final class Cursor {
     while (position < text.length()) {
       char next = text.charAt(position);
       inComment = next == '#' || (inComment && next != '\n');
-      if (!inComment && !Character.isWhitespace(next)) {
+      // A query that is pasted from a web page may have no-break spaces.
+      if (!inComment && !Character.isWhitespace(next) && !Character.isSpaceChar(next)) {
         break;
       }
       position++;

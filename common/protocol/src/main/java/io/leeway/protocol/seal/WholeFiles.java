@@ -1,12 +1,16 @@
 package io.leeway.protocol.seal;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileOwnerAttributeView;
+import java.nio.file.attribute.UserPrincipal;
 
 /**
  * Writes files that their owner alone can read, and of which a reader sees all or nothing. Each is
@@ -40,12 +44,30 @@ public final class WholeFiles {
     Path draft = Files.createTempFile(folderOf(file), ".leeway-", ".tmp");
     try {
       Files.writeString(draft, text);
+      keepOwner(file, draft);
       if (durably) {
         sync(draft);
       }
       Files.move(draft, file, ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);
+    }
+  }
+
+  /**
+   * Keeps a service's file readable by that service when root replaces it, as when a token is
+   * revoked. The owner must own the folder too, so that a file planted in a shared one gains
+   * nothing.
+   */
+  private static void keepOwner(Path file, Path draft) throws IOException {
+    try {
+      UserPrincipal owner = Files.getOwner(file, NOFOLLOW_LINKS);
+      if (owner.equals(Files.getOwner(draft.getParent()))) {
+        Files.getFileAttributeView(draft, FileOwnerAttributeView.class, NOFOLLOW_LINKS)
+            .setOwner(owner);
+      }
+    } catch (FileSystemException e) {
+      // The file is new, or this user may not give files away, so the draft stays this user's.
     }
   }
 

@@ -3,6 +3,7 @@ package io.leeway.server.http.request;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -59,7 +60,15 @@ public final class Json {
           .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .readValue(text);
     } catch (JsonProcessingException e) {
-      throw ApiException.badRequest("the body is damaged: " + e.getOriginalMessage());
+      String place =
+          e.getProcessor() instanceof JsonParser parser
+              ? parser.getParsingContext().pathAsPointer().toString()
+              : "";
+      throw ApiException.badRequest(
+          "the body is damaged"
+              + (place.isEmpty() ? "" : " at " + place)
+              + ": "
+              + e.getOriginalMessage());
     }
   }
 
