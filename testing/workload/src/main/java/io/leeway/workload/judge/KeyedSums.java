@@ -94,8 +94,7 @@ final class KeyedSums {
     int mostLeftOut = members.possible.length - members.fewest;
     double least = Math.max(0, ofThePossible.least[key] - mostLeftOut * largest[key]);
     double most = Math.min(ofThePossible.most[key], members.most * largest[key]);
-    return new Range(
-            ofTheSure.least[key] + least, ofTheSure.most[key] + most)
+    return new Range(ofTheSure.least[key] + least, ofTheSure.most[key] + most)
         .allowingForRounding();
   }
 }

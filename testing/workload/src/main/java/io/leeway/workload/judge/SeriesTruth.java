@@ -1,6 +1,5 @@
 package io.leeway.workload.judge;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import io.leeway.workload.Workload;
 import io.leeway.workload.series.Exporters;
 import io.leeway.workload.series.LabelSet;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -118,7 +118,13 @@ final class SeriesTruth {
           return (step, series) ->
               free.get(step, series) / size.get(step, series) < threshold ? 1 : 0;
         };
-    return total(List.of(matcher, threshold), MetricName.FILESYSTEM_AVAILABLE, keysOf(List.of(matcher), ""), members, 0, isFull)
+    return total(
+            List.of(matcher, threshold),
+            MetricName.FILESYSTEM_AVAILABLE,
+            keysOf(List.of(matcher), ""),
+            members,
+            0,
+            isFull)
         .getOrDefault("", new Range(0, 0));
   }
 
@@ -157,7 +163,8 @@ final class SeriesTruth {
     int steps = stepsIn(rate.seconds() * 1_000_000L);
     double seconds = steps * stepUs / 1e6;
     return total(
-        List.of(sum.label(), rate), rate.metric(),
+        List.of(sum.label(), rate),
+        rate.metric(),
         keysOf(rate.matchers(), sum.label()),
         sum.members(),
         steps,
@@ -169,7 +176,8 @@ final class SeriesTruth {
   }
 
   private Map<String, Range> total(
-      List<?> summand, MetricName metric,
+      List<?> summand,
+      MetricName metric,
       Keys selected,
       Choice members,
       int firstStep,

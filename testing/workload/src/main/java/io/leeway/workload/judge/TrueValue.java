@@ -1,6 +1,5 @@
 package io.leeway.workload.judge;
 
-import java.util.PriorityQueue;
 import io.leeway.workload.record.AnswerDetails.Leader;
 import io.leeway.workload.series.ClassicBucket;
 import io.leeway.workload.series.Customers;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
