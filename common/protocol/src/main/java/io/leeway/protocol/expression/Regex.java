@@ -1,9 +1,7 @@
 package io.leeway.protocol.expression;
 
-
 import java.util.Arrays;
 import java.util.BitSet;
-
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,8 +33,6 @@ public final class Regex {
     START,
     END
   }
-
-  
 
   /** A meter is told as the steps are taken, so that it can end a long match by throwing. */
   private static final int STEPS_PER_READING = 600;

@@ -37,9 +37,9 @@ final class Rehearsal implements Clock {
 
   static void run(Workload workload, BooleanSupplier hasTime) {
     if (!hasTime.getAsBoolean()) {
-return;
-}
-Exporters exporters = workload.exporters().orElseThrow();
+      return;
+    }
+    Exporters exporters = workload.exporters().orElseThrow();
     List<ServerExpression> expressions = expressionsOf(workload);
     for (int i = 0; i < Math.min(SERVERS, workload.fleet().size()) && hasTime.getAsBoolean(); i++) {
       ExporterInput input =

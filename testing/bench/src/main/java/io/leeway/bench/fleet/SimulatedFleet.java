@@ -54,9 +54,9 @@ public final class SimulatedFleet implements AutoCloseable {
   private static final int SERVERS_PER_TURN = 64;
 
   /** A rehearsal ends at least this long before the first step. */
- private static final long CALM_US = 2_000_000;
+  private static final long CALM_US = 2_000_000;
 
- private final Workload workload;
+  private final Workload workload;
   private final Timeline timeline;
   private final List<AgentLoop> loops = new ArrayList<>();
   private final Joins joins = new Joins();
@@ -139,8 +139,6 @@ public final class SimulatedFleet implements AutoCloseable {
     joins.close();
     loops.forEach(AgentLoop::close);
   }
-
-  
 
   private void play(List<SimulatedServer> inPhaseOrder, int steps, Witness witness)
       throws InterruptedException {

@@ -36,14 +36,22 @@ record JvmOptions(int cores, boolean hasSeries) {
 
   /**
    * Agents with series hold too many objects for ZGC to mark again and again. A small young
-   * generation keeps each of G1's pauses short. It scans changed cards only once, in the pause, and small promotion buffers let it find a card's first object quickly. Later JDKs lack some of these options. See journal/agents-from-the-first-second.md.
+   * generation keeps each of G1's pauses short. It scans changed cards only once, in the pause, and
+   * small promotion buffers let it find a card's first object quickly. Later JDKs lack some of
+   * these options. See journal/agents-from-the-first-second.md.
    */
   private static final List<String> OF_A_FLEET_WITH_SERIES =
       List.of(
           "-XX:+UseG1GC",
           "-Xmn96m",
           "-XX:G1HeapRegionSize=8m",
-          "-XX:MaxTenuringThreshold=0", "-XX:+IgnoreUnrecognizedVMOptions", "-XX:-G1UseAdaptiveConcRefinement", "-XX:G1ConcRefinementGreenZone=100000000", "-XX:G1ConcRefinementThreads=0", "-XX:-ResizePLAB", "-XX:OldPLABSize=512",
+          "-XX:MaxTenuringThreshold=0",
+          "-XX:+IgnoreUnrecognizedVMOptions",
+          "-XX:-G1UseAdaptiveConcRefinement",
+          "-XX:G1ConcRefinementGreenZone=100000000",
+          "-XX:G1ConcRefinementThreads=0",
+          "-XX:-ResizePLAB",
+          "-XX:OldPLABSize=512",
           "-XX:MetaspaceSize=128m",
           "-XX:-G1UseAdaptiveIHOP",
           "-XX:InitiatingHeapOccupancyPercent=75");
