@@ -329,7 +329,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
     planner.onBeatClosed(beatUs);
-    sharing.onBeatClosed(beatUs, now);
+    sharing.onBeatClosed(beatUs, replica.catalog(), now);
     silenceRetirer.observe(rounds.silentSources(), now.monotonicUs());
 
     if (now.time().earliestUs() - beatUs > PlanningTimes.LAST_MOVE_US) {

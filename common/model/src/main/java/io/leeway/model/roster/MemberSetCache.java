@@ -26,6 +26,9 @@ public final class MemberSetCache {
     }
   }
 
+  /** They serve the last beat, this one and the next, whose rosters may each have changed late. */
+  private static final int EDITIONS_KEPT = 5;
+
   private final Selector selector;
   private final RosterScanner scanner;
   private final List<Matcher> patterns;
@@ -97,8 +100,10 @@ public final class MemberSetCache {
 
   /** Takes the changes of a step that pass all its matchers but the regular expressions. */
   void onChanges(long step, Roster roster, List<SlotChange> changes) {
-    // Three editions serve the last beat, this one and the next.
-    Edition oldest = requireNonNull(newest).earlier;
+    Edition oldest = requireNonNull(newest);
+    for (int kept = 2; kept < EDITIONS_KEPT && oldest != null; kept++) {
+      oldest = oldest.earlier;
+    }
     if (oldest != null) {
       oldest.census = censusOf(oldest);
       oldest.earlier = null;

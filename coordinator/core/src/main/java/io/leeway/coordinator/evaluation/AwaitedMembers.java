@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.model.query.Tolerance;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -13,7 +14,9 @@ import java.util.BitSet;
  * awaited. It decides only when to answer, and never what the answer says.
  */
 final class AwaitedMembers {
-  private final PartialMerger merger;
+  private static final int FEW_UNHEARD = 20;
+
+private final PartialMerger merger;
   private final BitSet darkZones = new BitSet();
 
   /** By a term's key, at least how many more members must come before it is worth a look. */
@@ -33,8 +36,14 @@ final class AwaitedMembers {
     return countUnheard(term, roster) <= 0;
   }
 
-  /** Returns for how many members no partial has spoken. */
-  int countUnheard(LiveTerm term, Roster roster) {
+  /** Returns whether over a quarter of a term's members are unheard, and more than are tolerated. */
+  boolean areFarTooFewIn(LiveTerm term, Roster roster, Tolerance tolerance) {
+    int all = term.resolveMembers(roster).members();
+    int unheard = countUnheard(term, roster);
+    return unheard > Math.max(FEW_UNHEARD, all / 4) && !tolerance.allows(unheard, all);
+  }
+
+  private int countUnheard(LiveTerm term, Roster roster) {
     return term.resolveMembers(roster).members() - merger.accountsFor(term);
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.model.query.Tolerance;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.answer.AlertState;
@@ -40,7 +41,7 @@ import java.util.function.Consumer;
  * with what there is, and may be improved afterwards.
  */
 public final class QueryEvaluator {
-  private static final int FEW_UNHEARD = 20;
+  
 
   private final long instantUs;
   private final RoundQueries queries;
@@ -135,7 +136,7 @@ public final class QueryEvaluator {
       if (term.existsIn(roster)) {
         merged.add(term);
       }
-    } else if (term != null && members.areAsManyInAsLastTime(term, roster)) {
+    } else if (term != null && members.areAsManyInAsLastTime(term, roster) && (term.hasAlerts() || !members.areFarTooFewIn(term, roster, Tolerance.NONE))) {
       earlyProbes.onMerged(term);
     }
   }
@@ -149,14 +150,10 @@ public final class QueryEvaluator {
       return false;
     }
     Query asked = query.standing().query();
-    int all = term.resolveMembers(roster).members();
-    int unheard = members.countUnheard(term, roster);
-    return unheard > Math.max(FEW_UNHEARD, all / 4)
-        && asked.alert() == null
-        && !asked.tolerance().allows(unheard, all);
+    return asked.alert() == null && members.areFarTooFewIn(term, roster, asked.tolerance());
   }
 
-  /** This coordinator has made a partial, and has no other zone to wait for. */
+/** This coordinator has made a partial, and has no other zone to wait for. */
   public void onOwnPartial(Partial partial) {
     for (int row = 0; row < partial.summaries().size(); row++) {
       LiveTerm term = registry.withKey(partial.summaries().term(row));

@@ -140,9 +140,10 @@ final class TermTuner {
     boolean isKnown =
         own != null && own.instantUs() == queries.instantUs() && !term.statistics().isOnlyTold();
     TermResult result = isKnown ? own : batch.resultOf(term, merged.summary());
-    if (result == null) {
-      return;
-    }
+    if (result == null && term.statistics().needsPlan()) {
+      // A term without a plan has every group reported, which would keep a late cluster late.
+      result = batch.guessAt(term, merged.summary());
+    } else if (result == null) { return; }
     term.statistics().onUntold(queries.instantUs(), merged.untold());
     term.remember(result);
     term.statistics().onToldByHome(context.answered().needs(term.key()));

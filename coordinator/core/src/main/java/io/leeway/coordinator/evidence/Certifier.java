@@ -388,6 +388,11 @@ public final class Certifier {
       return results.of(term, merged);
     }
 
+    /** Returns a guess at that result, whatever zones it is of. It serves only for a plan. */
+    public TermResult guessAt(ResolvedTerm term, TermSummary merged) {
+      return results.guess(term, merged);
+    }
+
     /** Returns null if that would be more work than an answer may take unplanned. */
     private @Nullable Collection<? extends Group> withGroupsOfRuns(
         Expression expression, List<? extends Group> groups) {

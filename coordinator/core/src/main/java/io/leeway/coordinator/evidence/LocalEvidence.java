@@ -202,7 +202,7 @@ public final class LocalEvidence {
 
   /** Shows each of a term's tallies, by its number in its zone's evidence. */
   public void forEachTally(ResolvedTerm term, ObjIntConsumer<ZoneEvidence> action) {
-    forEachPart(term, (zone, number, members) -> action.accept(zone, number), absent -> {});
+    forEachPart(term, /* onlyLoose= */ false, (zone, number, members) -> action.accept(zone, number), absent -> {});
   }
 
   /** Summarises some terms anew. Returns what has changed since the last call, or null. */
@@ -318,11 +318,9 @@ public final class LocalEvidence {
       sharpened.clear(term.number);
     }
     summariser.begin(term.combination());
-    if (!isFolded(term) || !requireNonNull(parts).addTotal(term.number, summariser)) {
-      forEachPart(
-          term, (zone, number, members) -> add(term, zone, number, members), summariser::addAbsent);
-    }
-    if (isOverLimit()) {
+    boolean hasTotal = isFolded(term) && requireNonNull(parts).addTotal(term.number, summariser);
+    forEachPart(term, hasTotal, (zone, number, members) -> add(term, zone, number, members), summariser::addAbsent);
+if (isOverLimit()) {
       giveUp(term, Reason.OVER_LIMIT, into);
       return;
     }
@@ -346,14 +344,14 @@ public final class LocalEvidence {
   }
 
   /** Shows each of a term's tallies, and its members in the heard zones that are in no tally. */
-  private void forEachPart(ResolvedTerm term, PartReader reader, Consumer<List<Absence>> others) {
+  private void forEachPart(ResolvedTerm term, boolean onlyLoose, PartReader reader, Consumer<List<Absence>> others) {
     if (parts == null || !isFolded(term)) {
       term.resolveMembers(roster)
           .slicesIn(heardZones)
           .forEach(slice -> search(term, slice, reader, others));
       return;
     }
-    for (int part = parts.first(term.number); part != TermParts.END; part = parts.next(part)) {
+    for (int part = parts.first(term.number, onlyLoose); part != TermParts.END; part = parts.next(part, onlyLoose)) {
       ZoneEvidence zone = byZone[parts.zone(part)];
       if (zone == null) {
         continue;

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.keyed.Distribution;
+import io.leeway.protocol.number.Range;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.evidence.Summaries.Remarks;
 import io.leeway.link.evidence.Tallies;
@@ -25,7 +27,9 @@ public final class Summariser {
   /** It serves no more beats than this, so that one beat's crowd of keys is not kept for ever. */
   private static final int MOST_BEATS = 100;
 
-  private final KeyTable keys = new KeyTable();
+  private static final int FEW_BINS = 100;
+
+private final KeyTable keys = new KeyTable();
   private final Combiner combiner = new Combiner();
   private final List<Absence> absences = new ArrayList<>();
   private Combination combination = Combination.SUM;
@@ -124,8 +128,8 @@ public final class Summariser {
     if (term.reduction() instanceof HistogramSum sum) {
       fitHistograms(sum, listing);
       combiner.write(Listing.ALL, KeyedSummary.MAX_WEIGHT, values, row);
-    } else {
-      combiner.write(listing, KeyedSummary.MAX_WEIGHT, values, row);
+    } else { fitBins(listing.window());
+combiner.write(listing, KeyedSummary.MAX_WEIGHT, values, row);
     }
     // A sharp width is not worth sending if it is under a quarter of the whole width.
     boolean isWorthSending =
@@ -148,6 +152,19 @@ public final class Summariser {
     cellsAdded += values.size(row);
     double sharp = isPartSharp && combination.adds() ? widthOf(values, row) : sharpPart;
     count(members, isPartSharp, sharp, partPeak);
+  }
+
+  /**
+   * Quantiles that share a subject are counted finely in all their windows and between them. Each
+   * needs only the bins in and near its own.
+   */
+  private void fitBins(Range window) {
+    if (combination == Combination.DISTRIBUTION && combiner.size() > FEW_BINS && !window.isOpen()) {
+      Range kept = new Range(window.lo() - window.width(), window.hi() + window.width());
+      KeyedSummary fewer = Distribution.coarsenedOutside(kept, combiner.uncut());
+      combiner.begin(keys, combination, Listing.ALL);
+      combiner.add(fewer);
+    }
   }
 
   /** The keys that a listing wants of histograms are their windows. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.Combination;
@@ -16,7 +17,7 @@ import java.util.BitSet;
  *
  * <p>A zone is folded as its first digest arrives, while its tallies are in the processor's cache.
  * Most tallies are {@linkplain ZoneEvidence#isPlain plain}, and are added to their term's running
- * total then. A term's chain is read only if one of its parts was not plain, or has changed since.
+ * total then. The other parts are <i>loose</i>, and have a second chain. The whole chain is read only if a part that is in the total has changed since.
  */
 final class TermParts {
   /** Ends every chain. */
@@ -28,7 +29,8 @@ final class TermParts {
   private static final int ZONE = 2;
   private static final int TALLY = 3;
   private static final int MEMBERS = 4;
-  private static final int PART_FIELDS = 5;
+  private static final int NEXT_LOOSE = 5;
+private static final int PART_FIELDS = 6;
 
   /* These are the fields of a term, which fill one line of the cache. */
   private static final int FIRST = 0;
@@ -48,14 +50,16 @@ final class TermParts {
 
   private final int[] ends;
 
-  /** The terms whose running totals do not stand for all their parts. */
+  /** The terms whose running totals are out of date. */
   private final BitSet untotalled = new BitSet();
 
   /** The zones that have had another digest since they were folded. */
   private final BitSet amendedZones = new BitSet();
 
   private final BitSet blunt = new BitSet();
-  private double[] terms = {};
+  private final BitSet loose = new BitSet();
+private int[] firstLoose = {};
+private double[] terms = {};
   private int[] parts = {};
   private Subject[] subjects = {};
   private int size = END + 1;
@@ -86,7 +90,9 @@ final class TermParts {
       if (how != null && tally >= 0 && evidence.isPlain(tally)) {
         addToTotal(term, how, evidence.tallies(), tally, ofZone.members(entry));
       } else {
-        untotalled.set(term);
+        loose.set(size - 1);
+        parts[PART_FIELDS * (size - 1) + NEXT_LOOSE] = firstLoose[term];
+        firstLoose[term] = size - 1;
       }
     }
     ends[zone] = size;
@@ -113,9 +119,9 @@ final class TermParts {
     }
   }
 
-  /** Adds a term's running total to a summary if it stands for all its parts, and says whether. */
+  /** Adds a term's running total to a summary if it stands for all but its loose parts, and says whether. */
   boolean addTotal(int term, Summariser sum) {
-    if (untotalled.get(term) || first(term) == END) {
+    if (untotalled.get(term) || first(term) == END || terms[TERM_FIELDS * term + REPORTING] == 0) {
       return false;
     }
     int at = TERM_FIELDS * term;
@@ -125,12 +131,13 @@ final class TermParts {
     return true;
   }
 
-  int first(int term) {
+  int first(int term, boolean onlyLoose) { return onlyLoose ? firstLoose[term] : first(term); }
+
+private int first(int term) {
     return TERM_FIELDS * term < terms.length ? (int) terms[TERM_FIELDS * term + FIRST] : END;
   }
 
-  int next(int part) {
-    return parts[PART_FIELDS * part + NEXT];
+  int next(int part, boolean onlyLoose) { return parts[PART_FIELDS * part + (onlyLoose ? NEXT_LOOSE : NEXT)];
   }
 
   int zone(int part) {
@@ -156,7 +163,7 @@ final class TermParts {
   }
 
   private void onChanged(int part, BitSet changed) {
-    untotalled.set(parts[PART_FIELDS * part + TERM]);
+    if (!loose.get(part)) { untotalled.set(parts[PART_FIELDS * part + TERM]); }
     changed.set(parts[PART_FIELDS * part + TERM]);
   }
 
@@ -197,7 +204,8 @@ final class TermParts {
 
   private void makeRoom(int needed) {
     terms = DoubleArrays.grow(terms, TERM_FIELDS * index.size());
-    if (needed > subjects.length) {
+    firstLoose = IntArrays.grow(firstLoose, index.size());
+if (needed > subjects.length) {
       int room = Math.max(needed + needed / 2, index.lastParts + index.lastParts / 16);
       parts = Arrays.copyOf(parts, PART_FIELDS * room);
       subjects = Arrays.copyOf(subjects, room);

@@ -117,6 +117,18 @@ final class TermResults {
     return fits ? complete(term, merged, MissingMembers.NONE) : null;
   }
 
+  /** Completes such a summary whoever it lacks, as if all of them were in their usual range. */
+  TermResult guess(ResolvedTerm term, TermSummary merged) {
+    int members = term.resolveMembers(roster).members() - merged.withNone();
+    MissingMembers missing = new MissingMembers(Math.max(0, members - merged.reporting()), List.of());
+    MissingValues values = new MissingValues(term, merger.summariser());
+    KeyedSummary overReported = values.with(merged.values());
+    if (missing.count() > 0) {
+      values.add(term.usualRange(roster), missing.count());
+    }
+    return new TermResult(instantUs, members, merged, missing, true, values.with(merged.values()), overReported, values.countsWith(merged));
+  }
+
   /**
    * Adds the members that the summary lists as absent, those in zones that it does not cover, the
    * undescribed runs and the guests.

@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 /** The instants that a coordinator is working on: each beat, and those that queries ask for. */
 public final class Rounds {
   private static final int LIMIT = 128;
+private static final int LARGE_FLEET = 10_000;
+private static final long USUAL_COMMIT_US = 50_000;
 
   private final RoundContext context;
   private final TermRegistry registry;
@@ -173,11 +175,15 @@ public final class Rounds {
   public Roster rosterInFocus(TimeFix now) {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
     Round round = rounds.get(beatUs);
-    if (round != null && !round.isClosed()) {
-      return round.roster();
-    }
+    if (round != null && (!round.isClosed() || isNextRosterInFlux(round, now))) { return round.roster(); }
     RosterHistory rosters = context.catalog().rosters();
     return Objects.requireNonNullElse(rosters.at(timetable().beatAfter(beatUs)), rosters.latest());
+  }
+
+  /** A large fleet changes many times while it may, and each version would have to be followed. */
+  private boolean isNextRosterInFlux(Round beat, TimeFix now) {
+    long lastChangeUs = timetable().beatAfter(beat.instantUs()) - CatalogTimes.ROSTER_NOTICE_US;
+    return beat.roster().sources() >= LARGE_FLEET && now.time().earliestUs() < lastChangeUs + USUAL_COMMIT_US;
   }
 
   /** Who was silent at the last beat that has passed its deadline; everyone, if none has. */

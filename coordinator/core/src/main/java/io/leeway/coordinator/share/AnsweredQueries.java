@@ -144,7 +144,8 @@ public final class AnsweredQueries {
   }
 
   /** Queries that are no longer wanted are dropped once a beat. */
-  void onBeatClosed() {
+  void onBeatClosed(long beat, Roster roster) {
+homes.onBeatClosed(beat, roster);
     reviewDue = true;
   }
 
@@ -154,7 +155,7 @@ public final class AnsweredQueries {
         placement.coordinators().size() <= LARGEST_SMALL_CLUSTER
             && registry.queries().size() <= FEW_QUERIES;
     registry.setShared(!isSmall);
-    if (nowUs >= mayReviewAtUs && areHomesStale(roster)) {
+    if (homes.isTurnDue() || (nowUs >= mayReviewAtUs && areHomesStale(roster))) {
       mayReviewAtUs = nowUs + SharingTimes.reviewGapUs(registry.queries().size());
       if (placementChanged) {
         // The whole catalog may have been replaced, and its pages with it.

@@ -30,8 +30,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An alert is also answered by that zone's successor, so that it misses no beat when its home
  * fails. If the zone has no successor, every coordinator stands in for one.
+ *
+ * <p>Among many queries, only an alert follows each roster. The others take turns, at the same beats
+ * and by the same rosters at every coordinator.
  */
 final class Homes {
+  private static final int QUERIES_PER_TURN = 2_500;
+  private static final int MOST_TURNS = 10;
   /** The zone whose owner is a query's home. */
   private static final class Anchor {
     final LiveQuery query;
@@ -45,6 +50,9 @@ final class Homes {
 
     /** A hash of the keys that it picks from shared terms. */
     final int picks;
+
+    /** Its turn comes at the beats that leave the same remainder as this. */
+    final long lot;
 
     /** The edition of that term's members from which the zone was chosen, if it was. */
     @Nullable Object edition;
@@ -60,7 +68,8 @@ final class Homes {
               .sum();
       this.followsRoster = query.followsRoster();
       this.least = terms.stream().min(Comparator.comparingLong(LiveTerm::key)).orElse(null);
-      this.isAlert = query.standing().query().alert() != null;
+      this.lot = least == null ? 0 : least.key() >> 1;
+this.isAlert = query.standing().query().alert() != null;
     }
 
     void moveTo(Roster roster) {
@@ -84,6 +93,11 @@ final class Homes {
 
   private long registryVersion = -1;
 
+  /* These are the number and the roster of the last closed beat, and the last whose turn was taken. */
+  private long closedBeat;
+  private Roster closedRoster = Roster.EMPTY;
+  private long followedBeat;
+
   Homes(String self, TermRegistry registry) {
     this.self = self;
     this.registry = registry;
@@ -104,6 +118,19 @@ final class Homes {
     return terms.contains(term.key());
   }
 
+  void onBeatClosed(long beat, Roster roster) {
+    closedBeat = beat;
+    closedRoster = roster;
+  }
+
+  boolean isTurnDue() {
+    return turns() > 1 && followedBeat != closedBeat;
+  }
+
+  private int turns() {
+    return Math.min(MOST_TURNS, 1 + registry.queries().size() / QUERIES_PER_TURN);
+  }
+
   /** Returns the numbers of the queries that are new since the last call. */
   BitSet update(Roster roster, Placement placement) {
     queries.clear();
@@ -120,24 +147,23 @@ final class Homes {
       succeeded.set(zone, successor.equals(self) || !placement.isActive(successor));
     }
     BitSet added = registry.version() == registryVersion ? new BitSet() : followQueries();
+int turns = turns();
     for (int number = 0; number < anchors.length; number++) {
       Anchor anchor = anchors[number];
       if (anchor != null && anchor.followsRoster && anchor.terms != anchor.query.terms()) {
         anchor = new Anchor(anchor.query);
         anchors[number] = anchor;
       }
-      if (anchor != null) {
-        anchor.moveTo(roster);
-      }
+      if (anchor != null && (turns == 1 || anchor.isAlert || anchor.edition == null)) { anchor.moveTo(roster); }
+ else if (anchor != null && Math.floorMod(closedBeat - anchor.lot, turns) < closedBeat - followedBeat) { anchor.moveTo(closedRoster); }
       if (anchor != null && owned.get(anchor.zone)) {
         queries.add(anchor.query);
         numbers.set(number);
         anchor.terms.forEach(term -> terms.add(term.key()));
       } else if (anchor != null && anchor.isAlert && succeeded.get(anchor.zone)) {
-        numbers.set(number);
-      }
-    }
-    return added;
+        numbers.set(number); } }
+followedBeat = closedBeat;
+return added;
   }
 
   private BitSet followQueries() {

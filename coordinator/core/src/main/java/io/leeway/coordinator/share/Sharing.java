@@ -1,5 +1,6 @@
 package io.leeway.coordinator.share;
 
+import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -95,9 +96,9 @@ public final class Sharing {
     reads.await(queries, now, done);
   }
 
-  public void onBeatClosed(long beatUs, TimeFix now) {
+  public void onBeatClosed(long beatUs, Catalog catalog, TimeFix now) {
     reads.onBeatClosed(beatUs);
-    answered.onBeatClosed();
+    answered.onBeatClosed(beatUs / catalog.settings().timetable().beatUs(), Objects.requireNonNullElse(catalog.rosters().at(beatUs), catalog.rosters().latest()));
     counts.onBeatClosed(now);
   }
 

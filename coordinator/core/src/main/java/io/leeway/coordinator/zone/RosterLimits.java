@@ -1,5 +1,7 @@
 package io.leeway.coordinator.zone;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
@@ -26,8 +28,11 @@ final class RosterLimits {
   /** The roster is crowded once it takes one part in so many of the smallest coordinator's heap. */
   private static final int PARTS_OF_THE_HEAP = 6;
 
-  private final Map<Roster, Long> bytesByRoster = new WeakHashMap<>();
   private final Supplier<Catalog> catalog;
+
+  /* These are the version of each zone that was last measured, and what it takes. */
+  private @Nullable Zone[] measured = {};
+  private long[] bytesByZone = {};
 
   RosterLimits(Supplier<Catalog> catalog) {
     this.catalog = catalog;
@@ -64,12 +69,21 @@ final class RosterLimits {
 
   /** The largest zone is left out, so that no one zone can make the roster crowded. */
   private long bytesOf(Roster roster) {
-    return bytesByRoster.computeIfAbsent(
-        roster,
-        first -> {
-          LongSummaryStatistics zones =
-              roster.zones().stream().mapToLong(Zone::heapBytes).summaryStatistics();
-          return zones.getSum() - zones.getMax();
-        });
+    int count = roster.zones().size();
+    if (measured.length != count) {
+      measured = Arrays.copyOf(measured, count);
+      bytesByZone = Arrays.copyOf(bytesByZone, count);
+    }
+    long all = 0;
+    long largest = 0;
+    for (int number = 0; number < count; number++) {
+      if (measured[number] != roster.zone(number)) {
+        measured[number] = roster.zone(number);
+        bytesByZone[number] = roster.zones().get(number).heapBytes();
+      }
+      all += bytesByZone[number];
+      largest = Math.max(largest, bytesByZone[number]);
+    }
+    return all - largest;
   }
 }

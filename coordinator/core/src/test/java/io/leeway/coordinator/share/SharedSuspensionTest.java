@@ -61,7 +61,7 @@ class SharedSuspensionTest implements AnswerListener, AnsweredQueries.Pages {
   }
 
   private void closeBeat(long nowUs) {
-    answered.onBeatClosed();
+    answered.onBeatClosed(0, Roster.EMPTY);
     answered.update(Roster.EMPTY, placement, nowUs);
     registry.admit(Roster.EMPTY);
     registry.keepOnly(List.of(Roster.EMPTY));
