@@ -72,6 +72,7 @@ These explain today's design.
 | [agent-memory](agent-memory.md) | Exact arithmetic cost the fleet its time through the collector, so series share their server's labels and exact values keep one end. |
 | [split-collections](split-collections.md) | An OTLP collection is used once its requests have stopped, and a series that it leaves out is awaited. *Superseded by otlp-without-guesses.* |
 | [flat-programs](flat-programs.md) | While its series stay the same, an agent runs its expressions as a flat program. Those whose metrics it lacks sleep. |
+| [agents-from-the-first-second](agents-from-the-first-second.md) | Programs run while windows fill, an order changes only what it names, and an agent prefetches its state. |
 | [agents-remember](agents-remember.md) | An agent records its scrapes without loss and plays them to a new window. A checkpoint is that recording, and a restart is a gap in it. |
 | [flat-agent](flat-agent.md) | An agent's results go to the wire as rows, and a window with matchers borrows from the one over its whole metric. What is left is cache misses. |
 | [agent-budgets](agent-budgets.md) | An agent suspends the expression that takes too much memory or work, and not the selector that it shares. |
@@ -220,6 +221,7 @@ These explain today's design.
 | [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
 | [far-machines](far-machines.md) | Long, lossy links, power failures and cut regions, on two dozen separate machines. |
 | [a-million-living-servers](a-million-living-servers.md) | Four runs of a million servers on separate machines. They now enrol, but changes and queries still sink the coordinators. |
+| [busy-coordinators](busy-coordinators.md) | What set off the collapses at scale, and what fed them: lazy indexes, far coordinators that shared nothing, and standing down while busy. |
 | [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. *Replaced by one-version.* |
 | [one-version](one-version.md) | Coordinators and relays speak one version, and one converter opens old catalogs and backups. |
 | [what-a-release-contains](what-a-release-contains.md) | Testing commands are an extension, which a release leaves out. |

@@ -3,6 +3,7 @@ package io.leeway.protocol.datagram;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -33,6 +34,8 @@ public record Fragment(
   /** Leaves room for the longest id and the other fields. */
   private static final int BYTES = MAX_BYTES - Names.MAX_LENGTH - 30 - Dating.MAX_BYTES;
 
+  private static final ThreadLocal<WireWriter> SCRATCH = ThreadLocal.withInitial(WireWriter::new);
+
   public Fragment {
     if (count > MAX_COUNT || index >= count) {
       throw new IllegalArgumentException("no report has piece " + index + " of " + count);
@@ -46,12 +49,10 @@ public record Fragment(
 
   /** The report itself if it fits one datagram, or else its pieces. */
   public static List<Datagram> split(Report report, long serial) {
-    // Gauges alone always fit.
-    byte[] whole =
-        report.expressions() == null ? new byte[0] : WIRE.encode(report.withDating(null));
-    if (whole.length + Dating.MAX_BYTES <= MAX_BYTES) {
+    if (fitsOneDatagram(report)) {
       return List.of(report);
     }
+    byte[] whole = WIRE.encode(report.withDating(null));
     int count = (whole.length + BYTES - 1) / BYTES;
     List<Datagram> pieces = new ArrayList<>();
     for (int index = 0; index < count; index++) {
@@ -62,6 +63,16 @@ public record Fragment(
               report.source(), report.incarnation(), serial, index, count, piece, report.dating()));
     }
     return pieces;
+  }
+
+  /** Gauges alone always fit. */
+  private static boolean fitsOneDatagram(Report report) {
+    if (report.expressions() == null) {
+      return true;
+    }
+    WireWriter fields = SCRATCH.get().clear();
+    report.withDating(null).write(fields);
+    return MessageCodec.HEADER_BYTES + fields.size() + Dating.MAX_BYTES <= MAX_BYTES;
   }
 
   @Override
