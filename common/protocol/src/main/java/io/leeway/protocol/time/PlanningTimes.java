@@ -18,6 +18,12 @@ public final class PlanningTimes {
   /** No move is proposed later than this after a beat, as by a coordinator that has stalled. */
   public static final long LAST_MOVE_US = Timetable.PREVIOUS_EXPIRY_US;
 
+  /** Over short links, the last changes of a beat's roster are in the log this long before it. */
+  public static final long ROSTER_KNOWN_US = CatalogTimes.ROSTER_NOTICE_US - 50_000;
+
+  /** Over any links, they nearly always are this long before it. */
+  public static final long ROSTER_CERTAIN_US = CatalogTimes.ROSTER_NOTICE_US - 2 * LONGEST_ROUND_TRIP_US;
+
   /** While queries keep changing, relays are told of their new subjects this often. */
   public static final long LAYOUT_CHANGE_US = 100_000;
 

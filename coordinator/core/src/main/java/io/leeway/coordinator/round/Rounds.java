@@ -1,5 +1,6 @@
 package io.leeway.coordinator.round;
 
+import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class Rounds {
   private static final int LIMIT = 128;
 private static final int LARGE_FLEET = 10_000;
-private static final long USUAL_COMMIT_US = 50_000;
+
 
   private final RoundContext context;
   private final TermRegistry registry;
@@ -47,7 +48,8 @@ private static final long USUAL_COMMIT_US = 50_000;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
   private Summariser summariser = new Summariser();
   private long scheduledUntilUs = Long.MIN_VALUE;
-  private Timetable knownTimetable = Timetable.DEFAULT;
+  private long admittedBeatUs;
+private Timetable knownTimetable = Timetable.DEFAULT;
   private @Nullable SilentSources beforeLeaseChange;
 
   /** By then the relays have heard of the last change of the lease. */
@@ -182,11 +184,22 @@ private static final long USUAL_COMMIT_US = 50_000;
 
   /** A large fleet changes many times while it may, and each version would have to be followed. */
   private boolean isNextRosterInFlux(Round beat, TimeFix now) {
-    long lastChangeUs = timetable().beatAfter(beat.instantUs()) - CatalogTimes.ROSTER_NOTICE_US;
-    return beat.roster().sources() >= LARGE_FLEET && now.time().earliestUs() < lastChangeUs + USUAL_COMMIT_US;
+    long untilNextUs = timetable().beatAfter(beat.instantUs()) - now.time().earliestUs();
+    return beat.roster().sources() >= LARGE_FLEET && untilNextUs > PlanningTimes.ROSTER_KNOWN_US;
   }
 
-  /** Who was silent at the last beat that has passed its deadline; everyone, if none has. */
+  /** Finds the groups and the prices of a large fleet's next roster before its beat waits for that. */
+  private void admitNextRoster(long nextBeatUs, TimeFix now) {
+    if (admittedBeatUs != nextBeatUs && nextBeatUs - now.time().earliestUs() <= PlanningTimes.ROSTER_CERTAIN_US) {
+      admittedBeatUs = nextBeatUs;
+      Roster next = context.catalog().rosters().at(nextBeatUs);
+      if (next != null && next.sources() >= LARGE_FLEET) {
+        registry.admit(next);
+      }
+    }
+  }
+
+/** Who was silent at the last beat that has passed its deadline; everyone, if none has. */
   public SilentSources silentSources() {
     for (Round round : rounds.descendingMap().values()) {
       if (round.isClosed()) {
@@ -234,6 +247,7 @@ private static final long USUAL_COMMIT_US = 50_000;
       nextUs = Math.min(nextUs, waits ? now.monotonicUs() + 1 : round.advance(now));
     }
     latestAnswers.flush(now);
+admitNextRoster(timetable().beatAfter(beatUs), now);
     return beat != null && startRetries(beat.roster(), now) ? now.monotonicUs() + 1 : nextUs;
   }
 

@@ -25,7 +25,7 @@ class LatePartialsTest {
     scene.world.relaysOf("a").forEach(Host::kill);
     scene.runPastBeat(2 * BEAT_US - 10_000);
     Host late = scene.ownerOf("b");
-    scene.world.network().impair((from, to) -> from instanceof CoordinatorHost && to == late, Conditions.delayed(700_000, 0));
+    scene.world.network().impair((from, to) -> from instanceof CoordinatorHost && to == late, Conditions.delayed(1_150_000, 0));
 
     List<Told> told = scene.run(BEAT_US).stream().filter(one -> one.by() == late).toList();
 
