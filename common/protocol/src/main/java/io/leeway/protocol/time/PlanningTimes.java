@@ -22,7 +22,8 @@ public final class PlanningTimes {
   public static final long ROSTER_KNOWN_US = CatalogTimes.ROSTER_NOTICE_US - 50_000;
 
   /** Over any links, they nearly always are this long before it. */
-  public static final long ROSTER_CERTAIN_US = CatalogTimes.ROSTER_NOTICE_US - 2 * LONGEST_ROUND_TRIP_US;
+  public static final long ROSTER_CERTAIN_US =
+      CatalogTimes.ROSTER_NOTICE_US - 2 * LONGEST_ROUND_TRIP_US;
 
   /** While queries keep changing, relays are told of their new subjects this often. */
   public static final long LAYOUT_CHANGE_US = 100_000;

@@ -1,10 +1,10 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.model.query.Tolerance;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Roster;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
@@ -16,7 +16,7 @@ import java.util.BitSet;
 final class AwaitedMembers {
   private static final int FEW_UNHEARD = 20;
 
-private final PartialMerger merger;
+  private final PartialMerger merger;
   private final BitSet darkZones = new BitSet();
 
   /** By a term's key, at least how many more members must come before it is worth a look. */
@@ -36,7 +36,9 @@ private final PartialMerger merger;
     return countUnheard(term, roster) <= 0;
   }
 
-  /** Returns whether over a quarter of a term's members are unheard, and more than are tolerated. */
+  /**
+   * Returns whether over a quarter of a term's members are unheard, and more than are tolerated.
+   */
   boolean areFarTooFewIn(LiveTerm term, Roster roster, Tolerance tolerance) {
     int all = term.resolveMembers(roster).members();
     int unheard = countUnheard(term, roster);

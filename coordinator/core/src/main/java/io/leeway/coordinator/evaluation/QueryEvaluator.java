@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.model.query.Tolerance;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.answer.AlertState;
@@ -21,6 +20,7 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.AnswerTimes;
@@ -41,7 +41,6 @@ import java.util.function.Consumer;
  * with what there is, and may be improved afterwards.
  */
 public final class QueryEvaluator {
-  
 
   private final long instantUs;
   private final RoundQueries queries;
@@ -136,7 +135,9 @@ public final class QueryEvaluator {
       if (term.existsIn(roster)) {
         merged.add(term);
       }
-    } else if (term != null && members.areAsManyInAsLastTime(term, roster) && (term.hasAlerts() || !members.areFarTooFewIn(term, roster, Tolerance.NONE))) {
+    } else if (term != null
+        && members.areAsManyInAsLastTime(term, roster)
+        && (term.hasAlerts() || !members.areFarTooFewIn(term, roster, Tolerance.NONE))) {
       earlyProbes.onMerged(term);
     }
   }
@@ -153,7 +154,7 @@ public final class QueryEvaluator {
     return asked.alert() == null && members.areFarTooFewIn(term, roster, asked.tolerance());
   }
 
-/** This coordinator has made a partial, and has no other zone to wait for. */
+  /** This coordinator has made a partial, and has no other zone to wait for. */
   public void onOwnPartial(Partial partial) {
     for (int row = 0; row < partial.summaries().size(); row++) {
       LiveTerm term = registry.withKey(partial.summaries().term(row));

@@ -143,7 +143,9 @@ final class TermTuner {
     if (result == null && term.statistics().needsPlan()) {
       // A term without a plan has every group reported, which would keep a late cluster late.
       result = batch.guessAt(term, merged.summary());
-    } else if (result == null) { return; }
+    } else if (result == null) {
+      return;
+    }
     term.statistics().onUntold(queries.instantUs(), merged.untold());
     term.remember(result);
     term.statistics().onToldByHome(context.answered().needs(term.key()));

@@ -202,7 +202,11 @@ public final class LocalEvidence {
 
   /** Shows each of a term's tallies, by its number in its zone's evidence. */
   public void forEachTally(ResolvedTerm term, ObjIntConsumer<ZoneEvidence> action) {
-    forEachPart(term, /* onlyLoose= */ false, (zone, number, members) -> action.accept(zone, number), absent -> {});
+    forEachPart(
+        term,
+        /* onlyLoose= */ false,
+        (zone, number, members) -> action.accept(zone, number),
+        absent -> {});
   }
 
   /** Summarises some terms anew. Returns what has changed since the last call, or null. */
@@ -319,8 +323,12 @@ public final class LocalEvidence {
     }
     summariser.begin(term.combination());
     boolean hasTotal = isFolded(term) && requireNonNull(parts).addTotal(term.number, summariser);
-    forEachPart(term, hasTotal, (zone, number, members) -> add(term, zone, number, members), summariser::addAbsent);
-if (isOverLimit()) {
+    forEachPart(
+        term,
+        hasTotal,
+        (zone, number, members) -> add(term, zone, number, members),
+        summariser::addAbsent);
+    if (isOverLimit()) {
       giveUp(term, Reason.OVER_LIMIT, into);
       return;
     }
@@ -344,14 +352,17 @@ if (isOverLimit()) {
   }
 
   /** Shows each of a term's tallies, and its members in the heard zones that are in no tally. */
-  private void forEachPart(ResolvedTerm term, boolean onlyLoose, PartReader reader, Consumer<List<Absence>> others) {
+  private void forEachPart(
+      ResolvedTerm term, boolean onlyLoose, PartReader reader, Consumer<List<Absence>> others) {
     if (parts == null || !isFolded(term)) {
       term.resolveMembers(roster)
           .slicesIn(heardZones)
           .forEach(slice -> search(term, slice, reader, others));
       return;
     }
-    for (int part = parts.first(term.number, onlyLoose); part != TermParts.END; part = parts.next(part, onlyLoose)) {
+    for (int part = parts.first(term.number, onlyLoose);
+        part != TermParts.END;
+        part = parts.next(part, onlyLoose)) {
       ZoneEvidence zone = byZone[parts.zone(part)];
       if (zone == null) {
         continue;

@@ -1,18 +1,18 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.keyed.Distribution;
-import io.leeway.protocol.number.Range;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.evidence.Summaries.Remarks;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
+import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,7 +29,7 @@ public final class Summariser {
 
   private static final int FEW_BINS = 100;
 
-private final KeyTable keys = new KeyTable();
+  private final KeyTable keys = new KeyTable();
   private final Combiner combiner = new Combiner();
   private final List<Absence> absences = new ArrayList<>();
   private Combination combination = Combination.SUM;
@@ -128,8 +128,9 @@ private final KeyTable keys = new KeyTable();
     if (term.reduction() instanceof HistogramSum sum) {
       fitHistograms(sum, listing);
       combiner.write(Listing.ALL, KeyedSummary.MAX_WEIGHT, values, row);
-    } else { fitBins(listing.window());
-combiner.write(listing, KeyedSummary.MAX_WEIGHT, values, row);
+    } else {
+      fitBins(listing.window());
+      combiner.write(listing, KeyedSummary.MAX_WEIGHT, values, row);
     }
     // A sharp width is not worth sending if it is under a quarter of the whole width.
     boolean isWorthSending =

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.Combination;
@@ -8,6 +7,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -17,7 +17,8 @@ import java.util.BitSet;
  *
  * <p>A zone is folded as its first digest arrives, while its tallies are in the processor's cache.
  * Most tallies are {@linkplain ZoneEvidence#isPlain plain}, and are added to their term's running
- * total then. The other parts are <i>loose</i>, and have a second chain. The whole chain is read only if a part that is in the total has changed since.
+ * total then. The other parts are <i>loose</i>, and have a second chain. The whole chain is read
+ * only if a part that is in the total has changed since.
  */
 final class TermParts {
   /** Ends every chain. */
@@ -30,7 +31,7 @@ final class TermParts {
   private static final int TALLY = 3;
   private static final int MEMBERS = 4;
   private static final int NEXT_LOOSE = 5;
-private static final int PART_FIELDS = 6;
+  private static final int PART_FIELDS = 6;
 
   /* These are the fields of a term, which fill one line of the cache. */
   private static final int FIRST = 0;
@@ -58,8 +59,8 @@ private static final int PART_FIELDS = 6;
 
   private final BitSet blunt = new BitSet();
   private final BitSet loose = new BitSet();
-private int[] firstLoose = {};
-private double[] terms = {};
+  private int[] firstLoose = {};
+  private double[] terms = {};
   private int[] parts = {};
   private Subject[] subjects = {};
   private int size = END + 1;
@@ -119,7 +120,10 @@ private double[] terms = {};
     }
   }
 
-  /** Adds a term's running total to a summary if it stands for all but its loose parts, and says whether. */
+  /**
+   * Adds a term's running total to a summary if it stands for all but its loose parts, and says
+   * whether.
+   */
   boolean addTotal(int term, Summariser sum) {
     if (untotalled.get(term) || first(term) == END || terms[TERM_FIELDS * term + REPORTING] == 0) {
       return false;
@@ -131,13 +135,16 @@ private double[] terms = {};
     return true;
   }
 
-  int first(int term, boolean onlyLoose) { return onlyLoose ? firstLoose[term] : first(term); }
+  int first(int term, boolean onlyLoose) {
+    return onlyLoose ? firstLoose[term] : first(term);
+  }
 
-private int first(int term) {
+  private int first(int term) {
     return TERM_FIELDS * term < terms.length ? (int) terms[TERM_FIELDS * term + FIRST] : END;
   }
 
-  int next(int part, boolean onlyLoose) { return parts[PART_FIELDS * part + (onlyLoose ? NEXT_LOOSE : NEXT)];
+  int next(int part, boolean onlyLoose) {
+    return parts[PART_FIELDS * part + (onlyLoose ? NEXT_LOOSE : NEXT)];
   }
 
   int zone(int part) {
@@ -163,7 +170,9 @@ private int first(int term) {
   }
 
   private void onChanged(int part, BitSet changed) {
-    if (!loose.get(part)) { untotalled.set(parts[PART_FIELDS * part + TERM]); }
+    if (!loose.get(part)) {
+      untotalled.set(parts[PART_FIELDS * part + TERM]);
+    }
     changed.set(parts[PART_FIELDS * part + TERM]);
   }
 
@@ -205,7 +214,7 @@ private int first(int term) {
   private void makeRoom(int needed) {
     terms = DoubleArrays.grow(terms, TERM_FIELDS * index.size());
     firstLoose = IntArrays.grow(firstLoose, index.size());
-if (needed > subjects.length) {
+    if (needed > subjects.length) {
       int room = Math.max(needed + needed / 2, index.lastParts + index.lastParts / 16);
       parts = Arrays.copyOf(parts, PART_FIELDS * room);
       subjects = Arrays.copyOf(subjects, room);

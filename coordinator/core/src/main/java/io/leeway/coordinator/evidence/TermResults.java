@@ -120,13 +120,22 @@ final class TermResults {
   /** Completes such a summary whoever it lacks, as if all of them were in their usual range. */
   TermResult guess(ResolvedTerm term, TermSummary merged) {
     int members = term.resolveMembers(roster).members() - merged.withNone();
-    MissingMembers missing = new MissingMembers(Math.max(0, members - merged.reporting()), List.of());
+    MissingMembers missing =
+        new MissingMembers(Math.max(0, members - merged.reporting()), List.of());
     MissingValues values = new MissingValues(term, merger.summariser());
     KeyedSummary overReported = values.with(merged.values());
     if (missing.count() > 0) {
       values.add(term.usualRange(roster), missing.count());
     }
-    return new TermResult(instantUs, members, merged, missing, true, values.with(merged.values()), overReported, values.countsWith(merged));
+    return new TermResult(
+        instantUs,
+        members,
+        merged,
+        missing,
+        true,
+        values.with(merged.values()),
+        overReported,
+        values.countsWith(merged));
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.round;
 
-import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -23,6 +22,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.ClockTimes;
+import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
@@ -39,8 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** The instants that a coordinator is working on: each beat, and those that queries ask for. */
 public final class Rounds {
   private static final int LIMIT = 128;
-private static final int LARGE_FLEET = 10_000;
-
+  private static final int LARGE_FLEET = 10_000;
 
   private final RoundContext context;
   private final TermRegistry registry;
@@ -49,7 +48,7 @@ private static final int LARGE_FLEET = 10_000;
   private Summariser summariser = new Summariser();
   private long scheduledUntilUs = Long.MIN_VALUE;
   private long admittedBeatUs;
-private Timetable knownTimetable = Timetable.DEFAULT;
+  private Timetable knownTimetable = Timetable.DEFAULT;
   private @Nullable SilentSources beforeLeaseChange;
 
   /** By then the relays have heard of the last change of the lease. */
@@ -177,7 +176,9 @@ private Timetable knownTimetable = Timetable.DEFAULT;
   public Roster rosterInFocus(TimeFix now) {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
     Round round = rounds.get(beatUs);
-    if (round != null && (!round.isClosed() || isNextRosterInFlux(round, now))) { return round.roster(); }
+    if (round != null && (!round.isClosed() || isNextRosterInFlux(round, now))) {
+      return round.roster();
+    }
     RosterHistory rosters = context.catalog().rosters();
     return Objects.requireNonNullElse(rosters.at(timetable().beatAfter(beatUs)), rosters.latest());
   }
@@ -188,9 +189,12 @@ private Timetable knownTimetable = Timetable.DEFAULT;
     return beat.roster().sources() >= LARGE_FLEET && untilNextUs > PlanningTimes.ROSTER_KNOWN_US;
   }
 
-  /** Finds the groups and the prices of a large fleet's next roster before its beat waits for that. */
+  /**
+   * Finds the groups and the prices of a large fleet's next roster before its beat waits for that.
+   */
   private void admitNextRoster(long nextBeatUs, TimeFix now) {
-    if (admittedBeatUs != nextBeatUs && nextBeatUs - now.time().earliestUs() <= PlanningTimes.ROSTER_CERTAIN_US) {
+    if (admittedBeatUs != nextBeatUs
+        && nextBeatUs - now.time().earliestUs() <= PlanningTimes.ROSTER_CERTAIN_US) {
       admittedBeatUs = nextBeatUs;
       Roster next = context.catalog().rosters().at(nextBeatUs);
       if (next != null && next.sources() >= LARGE_FLEET) {
@@ -199,7 +203,7 @@ private Timetable knownTimetable = Timetable.DEFAULT;
     }
   }
 
-/** Who was silent at the last beat that has passed its deadline; everyone, if none has. */
+  /** Who was silent at the last beat that has passed its deadline; everyone, if none has. */
   public SilentSources silentSources() {
     for (Round round : rounds.descendingMap().values()) {
       if (round.isClosed()) {
@@ -247,7 +251,7 @@ private Timetable knownTimetable = Timetable.DEFAULT;
       nextUs = Math.min(nextUs, waits ? now.monotonicUs() + 1 : round.advance(now));
     }
     latestAnswers.flush(now);
-admitNextRoster(timetable().beatAfter(beatUs), now);
+    admitNextRoster(timetable().beatAfter(beatUs), now);
     return beat != null && startRetries(beat.roster(), now) ? now.monotonicUs() + 1 : nextUs;
   }
 

@@ -145,7 +145,7 @@ public final class AnsweredQueries {
 
   /** Queries that are no longer wanted are dropped once a beat. */
   void onBeatClosed(long beat, Roster roster) {
-homes.onBeatClosed(beat, roster);
+    homes.onBeatClosed(beat, roster);
     reviewDue = true;
   }
 

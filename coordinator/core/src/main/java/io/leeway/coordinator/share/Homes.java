@@ -31,12 +31,13 @@ import org.jspecify.annotations.Nullable;
  * <p>An alert is also answered by that zone's successor, so that it misses no beat when its home
  * fails. If the zone has no successor, every coordinator stands in for one.
  *
- * <p>Among many queries, only an alert follows each roster. The others take turns, at the same beats
- * and by the same rosters at every coordinator.
+ * <p>Among many queries, only an alert follows each roster. The others take turns, at the same
+ * beats and by the same rosters at every coordinator.
  */
 final class Homes {
   private static final int QUERIES_PER_TURN = 2_500;
   private static final int MOST_TURNS = 10;
+
   /** The zone whose owner is a query's home. */
   private static final class Anchor {
     final LiveQuery query;
@@ -69,7 +70,7 @@ final class Homes {
       this.followsRoster = query.followsRoster();
       this.least = terms.stream().min(Comparator.comparingLong(LiveTerm::key)).orElse(null);
       this.lot = least == null ? 0 : least.key() >> 1;
-this.isAlert = query.standing().query().alert() != null;
+      this.isAlert = query.standing().query().alert() != null;
     }
 
     void moveTo(Roster roster) {
@@ -147,23 +148,29 @@ this.isAlert = query.standing().query().alert() != null;
       succeeded.set(zone, successor.equals(self) || !placement.isActive(successor));
     }
     BitSet added = registry.version() == registryVersion ? new BitSet() : followQueries();
-int turns = turns();
+    int turns = turns();
     for (int number = 0; number < anchors.length; number++) {
       Anchor anchor = anchors[number];
       if (anchor != null && anchor.followsRoster && anchor.terms != anchor.query.terms()) {
         anchor = new Anchor(anchor.query);
         anchors[number] = anchor;
       }
-      if (anchor != null && (turns == 1 || anchor.isAlert || anchor.edition == null)) { anchor.moveTo(roster); }
- else if (anchor != null && Math.floorMod(closedBeat - anchor.lot, turns) < closedBeat - followedBeat) { anchor.moveTo(closedRoster); }
+      if (anchor != null && (turns == 1 || anchor.isAlert || anchor.edition == null)) {
+        anchor.moveTo(roster);
+      } else if (anchor != null
+          && Math.floorMod(closedBeat - anchor.lot, turns) < closedBeat - followedBeat) {
+        anchor.moveTo(closedRoster);
+      }
       if (anchor != null && owned.get(anchor.zone)) {
         queries.add(anchor.query);
         numbers.set(number);
         anchor.terms.forEach(term -> terms.add(term.key()));
       } else if (anchor != null && anchor.isAlert && succeeded.get(anchor.zone)) {
-        numbers.set(number); } }
-followedBeat = closedBeat;
-return added;
+        numbers.set(number);
+      }
+    }
+    followedBeat = closedBeat;
+    return added;
   }
 
   private BitSet followQueries() {

@@ -98,7 +98,9 @@ public final class Sharing {
 
   public void onBeatClosed(long beatUs, Catalog catalog, TimeFix now) {
     reads.onBeatClosed(beatUs);
-    answered.onBeatClosed(beatUs / catalog.settings().timetable().beatUs(), Objects.requireNonNullElse(catalog.rosters().at(beatUs), catalog.rosters().latest()));
+    answered.onBeatClosed(
+        beatUs / catalog.settings().timetable().beatUs(),
+        Objects.requireNonNullElse(catalog.rosters().at(beatUs), catalog.rosters().latest()));
     counts.onBeatClosed(now);
   }
 

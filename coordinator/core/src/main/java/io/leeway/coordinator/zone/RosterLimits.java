@@ -1,17 +1,14 @@
 package io.leeway.coordinator.zone;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
-import java.util.WeakHashMap;
+import java.util.Arrays;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the heap that relays can take at every coordinator by enrolling sources, in one zone and

@@ -1,23 +1,23 @@
 package io.leeway.coordinator.share;
 
-import io.leeway.catalog.state.StandingQuery;
-import io.leeway.model.query.Query;
-import io.leeway.coordinator.Fixtures;
-import io.leeway.coordinator.terms.TermRegistry;
-import java.util.TreeMap;
-import java.util.List;
-import io.leeway.model.roster.Member;
-import io.leeway.catalog.state.Catalog;
-import io.leeway.catalog.state.LogEntry;
-import io.leeway.catalog.state.Command;
-import io.leeway.protocol.time.Clock;
-import io.leeway.catalog.state.LoneReplica;
-import io.leeway.catalog.state.CatalogReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.LogEntry;
+import io.leeway.catalog.state.LoneReplica;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.Fixtures;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
+import io.leeway.protocol.time.Clock;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +37,11 @@ class HomesTest {
     CatalogReplica replica = new LoneReplica(Clock.SYSTEM).replica;
     List<String> ids = List.of("a", "b");
     for (String id : ids) {
-      apply(replica, new Command.Announce(id, id + ":1", id + ":2"), new Command.Activate(id), new Command.Enrol("of-" + id, List.of()));
+      apply(
+          replica,
+          new Command.Announce(id, id + ":1", id + ":2"),
+          new Command.Activate(id),
+          new Command.Enrol("of-" + id, List.of()));
     }
     apply(replica, new Command.Enrol("of-a", List.of(new Member("old", new TreeMap<>()))));
     TermRegistry registry = Fixtures.registry();
@@ -48,7 +52,10 @@ class HomesTest {
     List<Homes> homes = ids.stream().map(id -> new Homes(id, registry)).toList();
     assertThat(countAfter(1, homes, replica.catalog())).containsExactly(2_500, 0);
 
-    apply(replica, new Command.Retire(List.of("old")), new Command.Enrol("of-b", List.of(new Member("new", new TreeMap<>()))));
+    apply(
+        replica,
+        new Command.Retire(List.of("old")),
+        new Command.Enrol("of-b", List.of(new Member("new", new TreeMap<>()))));
 
     List<Integer> halfWay = countAfter(2, homes, replica.catalog());
     assertThat(halfWay.get(0)).isBetween(1_000, 1_500).isEqualTo(2_500 - halfWay.get(1));

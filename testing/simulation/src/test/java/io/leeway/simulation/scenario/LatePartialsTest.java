@@ -25,11 +25,19 @@ class LatePartialsTest {
     scene.world.relaysOf("a").forEach(Host::kill);
     scene.runPastBeat(2 * BEAT_US - 10_000);
     Host late = scene.ownerOf("b");
-    scene.world.network().impair((from, to) -> from instanceof CoordinatorHost && to == late, Conditions.delayed(1_150_000, 0));
+    scene
+        .world
+        .network()
+        .impair(
+            (from, to) -> from instanceof CoordinatorHost && to == late,
+            Conditions.delayed(1_150_000, 0));
 
     List<Told> told = scene.run(BEAT_US).stream().filter(one -> one.by() == late).toList();
 
-    assertThat(answersTo("tolerant", told)).hasSizeGreaterThan(1).last().matches(Answer::mayBeActedOn);
+    assertThat(answersTo("tolerant", told))
+        .hasSizeGreaterThan(1)
+        .last()
+        .matches(Answer::mayBeActedOn);
     assertThat(answersTo("all", told)).singleElement().matches(answer -> answer.missing() > 32);
   }
 }
