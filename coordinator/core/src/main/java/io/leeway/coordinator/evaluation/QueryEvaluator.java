@@ -20,6 +20,7 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.AnswerTimes;
@@ -40,7 +41,6 @@ import java.util.function.Consumer;
  * with what there is, and may be improved afterwards.
  */
 public final class QueryEvaluator {
-  private static final int FEW_UNHEARD = 20;
 
   private final long instantUs;
   private final RoundQueries queries;
@@ -135,7 +135,9 @@ public final class QueryEvaluator {
       if (term.existsIn(roster)) {
         merged.add(term);
       }
-    } else if (term != null && members.areAsManyInAsLastTime(term, roster)) {
+    } else if (term != null
+        && members.areAsManyInAsLastTime(term, roster)
+        && (term.hasAlerts() || !members.areFarTooFewIn(term, roster, Tolerance.NONE))) {
       earlyProbes.onMerged(term);
     }
   }
@@ -149,11 +151,7 @@ public final class QueryEvaluator {
       return false;
     }
     Query asked = query.standing().query();
-    int all = term.resolveMembers(roster).members();
-    int unheard = members.countUnheard(term, roster);
-    return unheard > Math.max(FEW_UNHEARD, all / 4)
-        && asked.alert() == null
-        && !asked.tolerance().allows(unheard, all);
+    return asked.alert() == null && members.areFarTooFewIn(term, roster, asked.tolerance());
   }
 
   /** This coordinator has made a partial, and has no other zone to wait for. */
