@@ -18,13 +18,16 @@ import io.leeway.client.SourcePage;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.network.TrafficMeter.Counter;
 import io.leeway.server.Http.Reply;
+import io.leeway.server.http.HttpApi;
 import io.vertx.core.Vertx;
 import io.vertx.core.json.JsonObject;
 import io.vertx.json.schema.OutputUnit;
 import io.vertx.json.schema.SchemaRepository;
 import io.vertx.openapi.contract.OpenAPIVersion;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -75,6 +78,23 @@ class ApiTest {
   @AfterAll
   void stop() throws Exception {
     cluster.close();
+  }
+
+  @Test
+  void aCoordinatorThatIsStartingSaysSoAsItWouldAnyError() throws Exception {
+    try (HttpApi starting = new HttpApi(registry -> {})) {
+      int port = starting.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
+
+      Reply reply = new Http(URI.create("http://127.0.0.1:" + port)).get("/v1/queries/q/answer");
+
+      assertThat(reply.status()).isEqualTo(503);
+      assertThat(reply.json().at("/error/code").asText()).isEqualTo("unavailable");
+    }
+  }
+
+  @Test
+  void readinessIsToldToAHeadRequest() throws Exception {
+    assertThat(http.send("HEAD", "/readyz", "").status()).isEqualTo(200);
   }
 
   @Test

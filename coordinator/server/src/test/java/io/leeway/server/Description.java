@@ -48,7 +48,9 @@ final class Description {
 
   static void check(HttpResponse<String> response) {
     JsonNode described = described(response);
-    if (described.has("$ref")) {
+    if (response.request().method().equals("HEAD")) {
+      return;
+    } else if (described.has("$ref")) {
       described = DOCUMENT.at(described.get("$ref").asText().substring(1));
     }
     String type = response.headers().firstValue("Content-Type").orElseThrow().split(";", -1)[0];

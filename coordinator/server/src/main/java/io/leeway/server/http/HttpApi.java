@@ -244,7 +244,7 @@ public final class HttpApi implements AutoCloseable {
   private void handle(HttpServerRequest request) {
     Routes table = routes;
     if (table == null) {
-      request.response().setStatusCode(ApiException.Code.UNAVAILABLE.httpStatus()).end();
+      Routes.refuseWhileStarting(request);
     } else {
       table.handle(request);
     }

@@ -173,6 +173,17 @@ public final class Routes {
             });
   }
 
+  /** Answers a request that comes before the coordinator has any routes. */
+  public static void refuseWhileStarting(HttpServerRequest request) {
+    Refusal.Detail detail = explain(ApiException.unavailable("this coordinator is starting"));
+    Reply reply = Reply.json(detail.code().httpStatus(), new Refusal(detail));
+    request
+        .response()
+        .setStatusCode(reply.status())
+        .putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType())
+        .end(Buffer.buffer(reply.body()));
+  }
+
   private void refuseWith(Code code, String message) {
     router.errorHandler(
         code.httpStatus(), context -> refuse(context, new ApiException(code, message)));
