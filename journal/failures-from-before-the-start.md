@@ -15,7 +15,11 @@ And a flag may be about one device, whose series alone are missing. An exporter 
 
 A federated page's `up{job="db"} 0` is both at once: the target may have had any name, but only with its labels. A gauge that the config adds up from such series is unknown by the same test.
 
-The price is that a query on `node_zfs_*` is no longer bounded over hosts without ZFS, unless that collector is turned off there or the query's labels leave them out.
+The price was that a query on `node_zfs_*` was no longer bounded over hosts without ZFS. Of 32 public rules for hosts, seven were unknown on a healthy virtual machine, which pages.
+
+The page cannot tell the two cases apart, but the agent runs on the same host, and its kernel can. A kernel without `/proc/mdstat` has no arrays, whatever the collector did.
+So `ExportersKernel` looks for the subsystem of 18 collectors, if the exporter has a local address and the host's own time of boot. That left one of the seven.
+The last is of `systemd`, whose collector truly fails on that machine. Looking for `/run/systemd` was rejected, since an agent in a container does not see the host's.
 
 **`connections` (1045)** took the sockets in `CLOSE_WAIT` of an old listing from the kernel's fresh count, and so was neither figure. Linux has no count of `ESTABLISHED` alone,
 and [a listing is dear and is not of one instant](bugs/bug-1045-closed-connections.md). The gauge is now the kernel's count, as in SNMP and the node exporter, and the listing is deleted.
