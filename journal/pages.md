@@ -96,3 +96,20 @@ A rule at the relay, that only a question older than the server can say "nothing
 
 With 16,000 living servers, a tenth of a coordinator's thread went on building each paging alert's map of missing servers anew at every beat, mostly in lookups by id.
 It now touches only the lists of those zones whose missing members have changed. The gain has not been measured.
+
+## A revived page that nobody ended
+
+In an audit over lossy links, a page ended and came back 0.9 s later with its old start. Every coordinator was restarted 6 s after that, and the page stayed for the 97 s that were left. It would have stayed for a day.
+A start that is on its way can always overtake an end. The fault was that only its sender's memory knew to end it again, while the catalog said that the end had been delivered.
+
+| option | outcome |
+| --- | --- |
+| Repeat every end each 15 s for 16 minutes, much as Prometheus does. | A page that starts while an end is being posted gets a number, which breaks its silences. That would be 64 times as likely, with two writes each time. |
+| Have a coordinator that starts send the recent ends. | It does not help if the sender never returns, and after a long outage no end is recent. |
+| Record each post of a start in the catalog. | It costs two writes every 15 s for each coordinator, and delays every page. |
+| **Post each end once more after 15 s, and record that too.** | A sender gives up on a start within 13 s. The record is one more name among the end's receivers, so no stored format changes. |
+
+A start that a proxy holds for longer, and whose sender has stopped, can still revive a page until it lapses.
+
+The race was also more likely than it had to be. A page that has relapsed is posted every 2 s, and any page is posted when its servers change, as they do when its trouble ends.
+A page that is closing is now posted only to renew it. That gain was argued and not measured.

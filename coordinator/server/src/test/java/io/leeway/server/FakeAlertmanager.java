@@ -87,7 +87,8 @@ final class FakeAlertmanager implements AutoCloseable {
     return !isActive(alert) && !alert.at("/labels/alertname").asText().startsWith("Leeway");
   }
 
-  private synchronized void take(JsonNode alert) {
+  /** Takes an alert as if a post of it had just arrived. */
+  synchronized void take(JsonNode alert) {
     byLabels.put(alert.get("labels"), alert);
     posted.add(alert);
   }

@@ -38,8 +38,8 @@ class PageDeliveryTest {
     cluster = new Cluster(dir.resolve("production"), options(Map.of()));
   }
 
-  /** A cluster's client, and its server that is at fault. */
-  private record Incident(LeewayClient client, Agent hot) {
+  /** A cluster's coordinator and client, and its server that is at fault. */
+  private record Incident(CoordinatorHost host, LeewayClient client, Agent hot) {
     void setLoad(double load, Alert expected) throws Exception {
       hot.gauge(Cluster.LOAD.name()).set(load);
       await(() -> client.answer(HOT).alert(), expected::equals);
@@ -141,7 +141,7 @@ class PageDeliveryTest {
   @Test
   void aPostThatStallsStartsNoPageFromAnAnswerThatHasExpired() throws Exception {
     Incident incident = fire(cluster);
-    // A page is rightly posted again when its servers are named, even while it is closing.
+    // A page is rightly posted again when its servers are named.
     await(
         () -> alertmanager.active(HOT),
         active -> active.stream().anyMatch(page -> page.get("annotations").has("servers")));
@@ -163,7 +163,7 @@ class PageDeliveryTest {
     LeewayClient client = cluster.client(host);
     client.putMetric(Cluster.LOAD);
     Agent hot = cluster.agent("hot", cluster.relay("ams", host).address(), 100);
-    Incident incident = new Incident(client, hot);
+    Incident incident = new Incident(host, client, hot);
     client.putQuery(HOT, "max(load) > 900 every 200ms");
     incident.setLoad(100, Alert.CLEAR);
     alertmanager.postsResume = new CompletableFuture<>();
@@ -176,6 +176,23 @@ class PageDeliveryTest {
 
     await(() -> alertmanager.active("Other"), active -> !active.isEmpty());
     await(() -> alertmanager.starts(HOT), starts -> starts > 0);
+    await(() -> alertmanager.active(HOT), List::isEmpty);
+  }
+
+  @Test
+  void aPageThatALateStartRevivesEndsThoughEveryCoordinatorHasRestarted() throws Exception {
+    Incident incident = fire(cluster);
+    JsonNode start = await(() -> alertmanager.active(HOT), active -> !active.isEmpty()).get(0);
+    incident.setLoad(100, Alert.CLEAR);
+    await(() -> alertmanager.active(HOT), List::isEmpty);
+    // One thread sends both, so the catalog knows of the end's delivery before this page is sent.
+    incident.client().putQuery("Other", "max(load) > 1");
+    await(() -> alertmanager.active("Other"), active -> !active.isEmpty());
+
+    incident.host().close();
+    alertmanager.take(start);
+    cluster.coordinator("c1");
+
     await(() -> alertmanager.active(HOT), List::isEmpty);
   }
 
@@ -267,7 +284,7 @@ class PageDeliveryTest {
     Agent hot = in.agent("hot", relay.address(), 950);
     client.putQuery(HOT, TOLERANT);
     await(() -> client.answer(HOT), now -> now.members() == 2 && now.alert() == Alert.FIRING);
-    return new Incident(client, hot);
+    return new Incident(host, client, hot);
   }
 
   private AlertingOptions options(Map<String, String> labels) {

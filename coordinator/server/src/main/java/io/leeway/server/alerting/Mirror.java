@@ -2,6 +2,7 @@ package io.leeway.server.alerting;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.protocol.time.CatalogTimes;
@@ -12,7 +13,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,6 +55,7 @@ final class Mirror {
   }
 
   private final String receiver;
+  private final String receiverOfRepeats;
   private final AlertMessages messages;
   private final OwnAlerts ownAlerts;
   private final Map<Map<String, String>, Posted> posted = LabelOrder.newMap();
@@ -59,10 +63,14 @@ final class Mirror {
   /** Until when a copy of each end that was posted may arrive, by its labels. */
   private final Map<Map<String, String>, Instant> mayEndUntil = LabelOrder.newMap();
 
+  /** When each end that has yet to be repeated was first seen here, by its version. */
+  private Map<Long, Instant> endsSeenAt = Map.of();
+
   private Instant startedAt = Instant.MAX;
 
   Mirror(String receiver, AlertingOptions options, Supplier<String> consoleUrl) {
     this.receiver = receiver;
+    this.receiverOfRepeats = receiver + " again";
     this.messages = new AlertMessages(options.labels(), consoleUrl);
     this.ownAlerts = new OwnAlerts(messages, options.unknownAfter());
   }
@@ -82,14 +90,15 @@ final class Mirror {
     mayEndUntil.values().removeIf(now::isAfter);
     Map<Map<String, String>, AlertmanagerAlert> wanted = LabelOrder.newMap();
     ownAlerts.after(snapshot).forEach(alert -> wanted.put(alert.labels(), alert));
+    Set<Map<String, String>> closing = Collections.newSetFromMap(LabelOrder.newMap());
     if (isConfirmed) {
       snapshot.alerts().values().stream()
           .filter(alert -> !alert.pages().isEmpty())
-          .flatMap(alert -> pagesOf(alert, snapshot))
+          .flatMap(alert -> pagesOf(alert, snapshot, closing))
           .forEach(page -> wanted.put(page.labels(), page));
     }
     List<AlertmanagerAlert> due = new ArrayList<>(wanted.values());
-    due.removeIf(alert -> isUpToDate(alert, now));
+    due.removeIf(alert -> isUpToDate(alert, closing.contains(alert.labels()), now));
     if (isConfirmed
         && snapshot.problem() == null
         && !wanted.keySet().containsAll(posted.keySet())) {
@@ -136,6 +145,32 @@ final class Mirror {
   }
 
   /**
+   * Returns the ends that are due a second time. A start that was on its way may have undone the
+   * first, and its sender may have stopped since. No such start is still being sent after the
+   * interval, and the catalog records the repetition, so any coordinator can make it.
+   */
+  List<PageEnds.End> endsToRepeat(AlertSnapshot snapshot) {
+    Map<Long, Instant> seenAt = new HashMap<>();
+    List<PageEnds.End> due = new ArrayList<>();
+    for (PageEnds.End end : snapshot.ends()) {
+      if (end.receivers().contains(receiver) && !end.receivers().contains(receiverOfRepeats)) {
+        Instant at = endsSeenAt.getOrDefault(end.page().version(), snapshot.now());
+        seenAt.put(end.page().version(), at);
+        if (isOld(at, snapshot.now())) {
+          due.add(end);
+        }
+      }
+    }
+    endsSeenAt = seenAt;
+    return due;
+  }
+
+  /** Returns the name under which the catalog records that an end has been taken again. */
+  String receiverOfRepeats() {
+    return receiverOfRepeats;
+  }
+
+  /**
    * Returns the starts of those pages that came and went before any coordinator could post them.
    */
   List<AlertmanagerAlert> missedStarts(List<PageEnds.End> ends, AlertSnapshot snapshot) {
@@ -170,7 +205,8 @@ final class Mirror {
     }
   }
 
-  private Stream<AlertmanagerAlert> pagesOf(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
+  /** Returns an alert's pages, and notes the labels of those that are closing. */
+  private Stream<AlertmanagerAlert> pagesOf(AlertSnapshot.Entry alert, AlertSnapshot snapshot, Set<Map<String, String>> closing) {
     PageFacts facts = new PageFacts(alert, snapshot);
     StandingQuery query = alert.query();
     // An alert such as vector(1) shows that alerting works, so it must not outlast its senders.
@@ -178,7 +214,11 @@ final class Mirror {
     return alert.pages().stream()
         .map(
             page -> {
-              Posted last = posted.get(messages.labels(query.id(), query.metadata(), page));
+              Map<String, String> labels = messages.labels(query.id(), query.metadata(), page);
+              if (page.phase() == Page.Phase.CLOSING) {
+                closing.add(labels);
+              }
+              Posted last = posted.get(labels);
               Facts before = last == null || last.isEnd() ? Facts.NONE : last.alert.facts();
               return messages.page(
                   query.id(), query.metadata(), page, facts.of(page, before), snapshot);
@@ -186,15 +226,20 @@ final class Mirror {
         .map(page -> isWatchdog ? page.endingAt(snapshot.now().plus(OwnAlerts.VALIDITY)) : page);
   }
 
-  /** Who is at fault must reach Alertmanager at once. A new value can wait for the next resend. */
-  private boolean isUpToDate(AlertmanagerAlert alert, Instant now) {
+  /**
+   * Who is at fault must reach Alertmanager at once. A new value can wait for the next resend, and
+   * so can any news of a page that is closing, since its post could arrive after the end.
+   */
+  private boolean isUpToDate(AlertmanagerAlert alert, boolean isClosing, Instant now) {
     Posted last = posted.get(alert.labels());
-    return last != null
-        && last.wasTaken
-        && !last.isEnd()
-        && !isOld(last.at, now)
-        && (now.isBefore(last.at.plus(GUARD_INTERVAL)) || !mayEndUntil.containsKey(alert.labels()))
-        && namesTheSame(last.alert.facts().annotations(), alert.facts().annotations());
+    if (last == null || !last.wasTaken || last.isEnd() || isOld(last.at, now)) {
+      return false;
+    }
+    boolean needsGuard =
+        mayEndUntil.containsKey(alert.labels()) && !now.isBefore(last.at.plus(GUARD_INTERVAL));
+    return isClosing
+        || (!needsGuard
+            && namesTheSame(last.alert.facts().annotations(), alert.facts().annotations()));
   }
 
   private static boolean namesTheSame(Map<String, String> before, Map<String, String> now) {

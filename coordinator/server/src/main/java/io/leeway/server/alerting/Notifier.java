@@ -93,8 +93,12 @@ final class Notifier implements AutoCloseable {
       triedAt = seen.now();
       isInReach = note(alertmanager.post(List.of(), () -> true)).wasAnswered();
     }
+    List<PageEnds.End> repeats = mirror.endsToRepeat(seen);
     if (settle(coordinator) && isInReach) {
-      sendEnds(mirror.dueEnds(seen), coordinator);
+      sendEnds(mirror.dueEnds(seen), receiver(), coordinator);
+      if (problem == null) {
+ sendEnds(repeats, mirror.receiverOfRepeats(), coordinator);
+}
     }
   }
 
@@ -121,7 +125,7 @@ final class Notifier implements AutoCloseable {
   /**
    * The catalog is told of a post of ends first, so that it can keep the next page apart from it.
    */
-  private void sendEnds(List<PageEnds.End> ends, CoordinatorAccess coordinator)
+  private void sendEnds(List<PageEnds.End> ends, String takenBy, CoordinatorAccess coordinator)
       throws ExecutionException, InterruptedException {
     if (ends.isEmpty()) {
       return;
@@ -139,7 +143,7 @@ final class Notifier implements AutoCloseable {
       }
     }
     if (fate != Fate.IN_DOUBT) {
-      unsettled.add(new PageChange.SettlePost(post, fate == Fate.TAKEN ? receiver() : ""));
+      unsettled.add(new PageChange.SettlePost(post, fate == Fate.TAKEN ? takenBy : ""));
       settle(coordinator);
     }
   }

@@ -102,6 +102,36 @@ class MirrorTest {
   }
 
   @Test
+  void anEndIsRepeatedOnceByAnyCoordinatorSinceAStartMayHaveOvertakenIt() {
+    end("am");
+    assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+    second += 14;
+    assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+    second++;
+    assertThat(mirror.endsToRepeat(snapshot())).isEqualTo(ends);
+
+    ends.get(0).receivers().add(mirror.receiverOfRepeats());
+    assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+  }
+
+  @Test
+  void aPageThatIsClosingIsPostedOnlyToRenewIt() {
+    post(Fate.TAKEN);
+    end("am");
+    post(Fate.TAKEN);
+    ends = List.of();
+    pages = List.of(page(Map.of()));
+    post(Fate.TAKEN);
+
+    pages = List.of(page(Map.of()).moved(Page.Phase.CLOSING, second * 1_000_000L));
+    result = Snapshots.result(AlertDecision.UNKNOWN, List.of(), "b");
+    second += 14;
+    assertThat(post(Fate.TAKEN)).isEmpty();
+    second++;
+    assertThat(post(Fate.TAKEN)).hasSize(1);
+  }
+
+  @Test
   void aPageThatCameAndWentIsStartedBeforeItIsEnded() {
     second = 90;
     pages = List.of();
