@@ -1,5 +1,6 @@
 package io.leeway.model.keyed;
 
+import java.util.Set;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
@@ -11,12 +12,16 @@ import java.util.stream.IntStream;
 /**
  * Sorts values into the bins of a {@link Distribution}. Inside a listing's window the bins are the
  * steps of a {@link FloatGrid}, as in DDSketch (Masson, Rim and Lee, 2019). There is one more on
- * either side of the window, so a value that stays on its side changes no count.
+ * either side of the window and one for each gap in it, so a value that stays on its side changes no count.
  *
  * <p>A bin's key is its two edges, so rows that have different bins can be merged.
  */
 final class Bins {
   private final double[] edges = new double[2];
+
+  /* These are the gaps of the last listing, as it names them and as ranges. */
+  private Set<Key> namedGaps = Set.of();
+  private Range[] gaps = {};
 
   /** Returns the edges that a key names. A relay made the key, so it may be anything. */
   static Range rangeOf(Key bin) {
@@ -34,8 +39,22 @@ final class Bins {
     } else if (lo > window.hi()) {
       return keyOf(window.hi(), limits.hi(), keys);
     }
+    for (Range gap : gapsOf(listing)) {
+      if (gap.lo() < lo && hi < gap.hi()) {
+        return keyOf(gap.lo(), gap.hi(), keys);
+      }
+    }
     FloatGrid grid = FloatGrid.of(listing.bits());
     return keyOf(grid.valueAt(grid.floor(lo)), grid.valueAt(grid.ceiling(hi)), keys);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal set is only read again.
+  private Range[] gapsOf(Listing listing) {
+    if (listing.wanted() != namedGaps && !(listing.wanted().isEmpty() && gaps.length == 0)) {
+      namedGaps = listing.wanted();
+      gaps = namedGaps.stream().map(Bins::rangeOf).toArray(Range[]::new);
+    }
+    return gaps;
   }
 
   /** Counts each two neighbouring bins in one that holds both. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.model.keyed.Combination;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.terms.LiveTerm;
@@ -31,7 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class PlannedSubject {
   private static final Rule EXACT = Rule.exact(Listing.ALL);
 
-  private final ZonePlan zone;
+  /** With fewer, the gaps between quantiles' windows take more to name than they save. */
+private static final int MANY_MEMBERS = 50;
+
+private final ZonePlan zone;
   private final int number;
 
   private final int metric;
@@ -250,11 +254,8 @@ public final class PlannedSubject {
 
   private Rule shape() {
     if (shape == null) {
-      Rule all = rules.length == 0 ? sent : rules[0];
-      for (int index = 1; index < rules.length; index++) {
-        all = all.and(rules[index], firstCentre());
-      }
-      shape = all;
+      Rule all = servingAll();
+shape = all;
       leastWeight = leastWeightOf(all);
       // Noise that was measured against filters of another growth is in another unit.
       if (leastWeight > 0 && growth != all.stretch().growth()) {
@@ -263,6 +264,17 @@ public final class PlannedSubject {
       }
     }
     return shape;
+  }
+
+  private Rule servingAll() {
+    if (rules.length > 1 && members >= MANY_MEMBERS && subject.combination() == Combination.DISTRIBUTION) {
+      return Rule.exact(Listing.ofBinsInAny(Arrays.stream(rules).map(Rule::listing).toList()));
+    }
+    Rule all = rules.length == 0 ? sent : rules[0];
+    for (int index = 1; index < rules.length; index++) {
+      all = all.and(rules[index], firstCentre());
+    }
+    return all;
   }
 
   private Stretch stretch() {
