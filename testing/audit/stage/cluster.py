@@ -239,9 +239,9 @@ class Cluster:
     def _at(self, hosts, port):
         return ",".join(f"{self.network.address[host]}:{port}" for host in hosts)
 
-    def _install(self, repository):
+    def _install(self, repository, name="lib"):
         """Takes a copy of the build, so that another build cannot change it in mid-run."""
-        target, lib = repository / "cli" / "target", self.folder / "lib"
+        target, lib = repository / "cli" / "target", self.folder / name
         shutil.copytree(target / "lib", lib)
         shutil.copy(target / "leeway-cli.jar", lib)
         for bridge in (repository / "agent" / "micrometer" / "target").glob("leeway-*.jar"):

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from . import absences, coincidences, daemons, drills, membership, refusals, relapses, senders
-from . import applications, guests, series, storm, upheavals, workload
+from . import applications, guests, living, moves, series, storm, upheavals, workload
 from .clients import RANDOM_IDS, STEADY_IDS, TOLERANT_IDS, Actor, Load, cast_for
 from .cluster import MEMBERS, AttackedCluster, Cluster, DaemonCluster, RelapseCluster
 from .cluster import SeriesCluster, wait_until
@@ -17,6 +17,8 @@ from .guests import ClockCluster, GuestCluster
 from .hogs import Hogs
 from .incidents import Incidents
 from .intruders import Intruders
+from .lives import LivingCluster
+from .moves import MovingCluster
 from .restarts import RollingRestart
 from .thieves import Thieves
 
@@ -121,13 +123,16 @@ PARTS = {
     "relapses": _with_relapses,
     "applications": partial(_with_guests, GuestCluster, applications),
     "upheavals": partial(_with_guests, ClockCluster, upheavals),
+    "living": partial(_with_guests, LivingCluster, living),
+    "moves": partial(_with_guests, MovingCluster, moves),
 }
 
 
-def perform(repository, folder, seed, links, coordinators):
-    """The folder is named for its part."""
+def perform(repository, old, folder, seed, links, coordinators):
+    """The folder is named for its part. An upgrade starts from the old checkout."""
     for contents in ("record", "logs", "disks"):
         (folder / contents).mkdir(parents=True)
+    (folder / "old").symlink_to(old.resolve())
     PARTS[folder.name](repository, folder, seed, links, coordinators)
 
 

@@ -233,8 +233,15 @@ class GapInTheLog(Upheaval):
 
     # The highest id wins an election among equals.
     _SOUND, _GAPPED, _BEHIND = MEMBERS
+    # A catalog whose members are far apart takes this much longer to give up on its leader.
+    _FAR_ELECTION_S = 9
 
     def run(self):
+        self._election_s = 0
+        if self.cluster.links.one_way_s:
+            # The far member resigns if it is elected, so it takes the part that need never lead.
+            self._BEHIND, self._GAPPED, self._SOUND = MEMBERS
+            self._election_s = self._FAR_ELECTION_S
         cluster, old = self.cluster, self.cluster.disk("old")
         with each([self._BEHIND], cluster.pause, cluster.resume):
             shutil.copytree(cluster.disk(self._BEHIND), old)
@@ -267,7 +274,7 @@ class GapInTheLog(Upheaval):
             at_once(*(partial(flood, coordinator) for coordinator in self.coordinators * 2))
         leader = self.cluster.catalog_leader(others)
         self.cluster.pause(leader)
-        time.sleep(2)
+        time.sleep(2 + self._election_s)
         for member in (self._GAPPED, leader):
             self._rejoin(member, self.cluster.resume)
         self.hold("gap", nullcontext(), [self._GAPPED], BEAT_S)
@@ -279,7 +286,7 @@ class GapInTheLog(Upheaval):
         for _ in range(6):
             if (leader := self.cluster.catalog_leader(running)) != wanted:
                 self.cluster.pause(leader)
-                time.sleep(3)
+                time.sleep(3 + self._election_s)
                 self._rejoin(leader, self.cluster.resume)
 
     def _rejoin(self, member, action):

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 
-from .results import allowed_width, results, results_in
+from .results import Result, allowed_width, results, results_in
 from .truth import BEAT_US, aggregate
 
 ANY_STATUS = ("bounded", "widened", "unavailable")
@@ -163,18 +163,25 @@ def _alert_of(r):
     return r.answer["data"]["query"], str(r.said.get("labels"))
 
 
+def _pages_ended_until_us(told: list[Result], coordinator: str) -> int:
+    """A page ends once its alert has been clear, and is clear again at an instant after that was
+    told. Returns the instant of the latest clear answer that has been so confirmed."""
+    own = (r for r in told if r.answer.get("to") == coordinator)
+    clear = [r for r in own if r.said.get("alert") == "clear"]
+    last_us = max((r.at_us for r in clear), default=0)
+    return max((r.at_us for r in clear if r.answer["at_us"] < last_us), default=0)
+
+
 def _lacks_a_witness(r, told, coordinators):
-    """Whether the alert has fired since its coordinator last found it clear, and a member that
+    """Whether the alert has fired since its coordinator last ended its page, and a member that
     reported then is missing now. The Python client does not say which coordinator it asked."""
     earlier = [each for each in told if each.at_us < r.at_us]
-    clear_us = dict.fromkeys([r.answer["to"]] if "to" in r.answer else coordinators, 0)
-    for each in earlier:
-        if each.said.get("alert") == "clear" and (to := each.answer.get("to")) in clear_us:
-            clear_us[to] = max(clear_us[to], each.at_us)
+    asked = [r.answer["to"]] if "to" in r.answer else coordinators
+    ended_us = min(_pages_ended_until_us(earlier, coordinator) for coordinator in asked)
     firings = [
         each
         for each in earlier
-        if each.at_us > min(clear_us.values())
+        if each.at_us > ended_us
         and each.said.get("alert") == "firing"
         and each.answer["data"]["revision"] == r.answer["data"]["revision"]
     ]

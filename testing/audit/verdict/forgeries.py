@@ -181,7 +181,7 @@ def full_disk_ignored(record):
 def every_server_bounded(record):
     """Whatever became of them, their groups are those of the first bounded answer, and no answer
     has expired by the time that the next comes."""
-    answers = [a for a in record.answers if a["data"]["query"] == "each-server"]
+    answers = [a for a in record.answers if a["data"]["query"].startswith("each-server")]
     groups = first(answers, lambda answer: answer["data"]["status"] == "bounded")["data"]["groups"]
     record.answers = [saying(a, groups=groups, expires_us=math.inf) for a in answers]
 

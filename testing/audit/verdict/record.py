@@ -2,7 +2,9 @@
 
 import json
 from collections import defaultdict
+from pathlib import Path
 
+from .lives import read_lives
 from .pages import read_pages
 from .truth import Truth
 
@@ -162,6 +164,23 @@ class GuestRecord(DaemonRecord):
         self.odd_names, self.survivals = of["odd names"], of["survival"]
         self.timepieces, self.sessions = of["timepiece"], of["session"]
         self.fillings = of["filling"]
+
+
+class LivingRecord(DaemonRecord):
+    """A question counts as a query that was put for its one answer."""
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder)
+        self.lives = read_lives(self.notes)
+        self.questions, self.restores = self.notes["question"], self.notes["restored"]
+        replies = []
+        for number, question in enumerate(q for q in self.questions if q["status"] == 200):
+            self.puts["question", number] = question
+            data = question["reply"]["answer"] | {"query": "question", "revision": number}
+            replies.append(question | {"data": data, "reply": None})
+        self.question_claims = [reply for reply in replies if "text" not in reply["query"]]
+        known = filter(self.put_of, [*self._distinct_claims(), *replies])
+        self.text_claims = [answer for answer in known if "text" in self.put_of(answer)["query"]]
 
 
 def _is_loot(event):

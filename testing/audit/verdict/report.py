@@ -8,7 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 from . import absences, alerts, catalog, daemon_forgeries, endurance, forgeries, inputs, membership
 from . import reasons, restarts, security, security_forgeries, series, series_forgeries, speed
-from . import applications, relapses, timing, upheavals, values
+from . import applications, living, relapses, timing, upheavals, values
 from .forgeries import (
     beside,
     claim,
@@ -17,7 +17,8 @@ from .forgeries import (
     every_answer_says,
     with_status,
 )
-from .record import AttackedRecord, DaemonRecord, GuestRecord, Record, RelapseRecord, SeriesRecord
+from .record import AttackedRecord, DaemonRecord, GuestRecord, LivingRecord, Record
+from .record import RelapseRecord, SeriesRecord
 
 WORKERS = 4
 
@@ -192,8 +193,11 @@ _BESIDE_GUESTS = [
 _GUEST_CHECKS = {check: (CHECKS | DAEMON_CHECKS)[check] for check in _BESIDE_GUESTS}
 APPLICATION_CHECKS = _GUEST_CHECKS | applications.CHECKS
 UPHEAVAL_CHECKS = _GUEST_CHECKS | upheavals.CHECKS
+_BESIDE_LIVES = _GUEST_CHECKS | {endurance.pages_outlast_silence: daemon_forgeries.pages_restarted}
+LIVING_CHECKS = _BESIDE_LIVES | living.CHECKS
+MOVE_CHECKS = _BESIDE_LIVES | living.MOVE_CHECKS
 _FORGERIES = FAR_CHECKS | SERIES_CHECKS | ATTACK_CHECKS | DAEMON_CHECKS | RELAPSE_CHECKS
-_FORGERIES |= APPLICATION_CHECKS | UPHEAVAL_CHECKS
+_FORGERIES |= APPLICATION_CHECKS | UPHEAVAL_CHECKS | LIVING_CHECKS | MOVE_CHECKS
 
 
 def judge(parts):
@@ -229,6 +233,10 @@ def _judge_part(folder):
         record, checks = GuestRecord(folder), APPLICATION_CHECKS
     elif folder.name == "upheavals":
         record, checks = GuestRecord(folder), UPHEAVAL_CHECKS
+    elif folder.name == "living":
+        record, checks = LivingRecord(folder), LIVING_CHECKS
+    elif folder.name == "moves":
+        record, checks = LivingRecord(folder), MOVE_CHECKS
     else:
         record = Record(folder)
         checks = CHECKS if record.begin["links"] == "near" else CHECKS | FAR_CHECKS
