@@ -1,7 +1,6 @@
 """A fleet that keeps changing, with a rule file and questions, in a calm and then in the storm."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from multiprocessing.synchronize import Event
 from pathlib import Path
@@ -18,6 +17,8 @@ from .storm import Storm
 from .thieves import at_once
 
 _RULES = ["PageSilent", "PageTarget", "deepest", "PageDeep", "rates", "heard"]
+# One server stays in the second team, so that no weighing is ever empty.
+*_CHANGING, _DEEP = KEPT
 
 
 def prepare(cluster: LivingCluster) -> None:
@@ -55,7 +56,7 @@ class Living(Lives):
         self.expect_bounded(list(WEIGHINGS), "churn")
         self._restart_from_checkpoints(KEPT[1])
         self.journal.note("calm", from_us=from_us)
-        self._page_through_the_storm(*self.dice.sample(KEPT, len(KEPT)))
+        self._page_through_the_storm(_DEEP, *self.dice.sample(_CHANGING, len(_CHANGING)))
         self.expect_bounded([*WEIGHINGS, "heard"], "the storm")
 
     def _start(self) -> None:
@@ -69,7 +70,7 @@ class Living(Lives):
             reply = self.api.insist(self.dice, "GET", f"/v1/queries/{id}")
             query = {"text": reply["query"], "where": []}
             self.journal.note("write", id=id, query=query, sent_us=sent_us, reply=reply)
-        at_once(*(partial(self.begin, id, TEAMS[0]) for id in KEPT))
+        at_once(*(partial(self.begin, id, TEAMS[id == _DEEP]) for id in KEPT))
 
     def _churn(self, autoscaled: list[str], kept: list[str], rounds: int = 1) -> None:
         at_once(
@@ -120,7 +121,7 @@ class Living(Lives):
         self.begin(id, TEAMS[0])
         self.expect_bounded(["bridged"], "a crash")
 
-    def _page_through_the_storm(self, dead: str, deep: str, *others: str) -> None:
+    def _page_through_the_storm(self, deep: str, dead: str, *others: str) -> None:
         await_pages(self, "Page", 0, 0)
         with self.deep(deep):
             self.crash(dead)
