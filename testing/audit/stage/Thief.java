@@ -7,7 +7,7 @@ import java.time.Duration;
 
 /**
  * An agent with a stolen key or join token. It reports false values for a while, tries to retire
- * its id, and prints whether it then has a key and whether it was enrolled.
+ * its id, and prints whether it then has a key, whether it was enrolled, and when it reported.
  */
 public final class Thief {
   private static final double FALSE_VALUE = 99;
@@ -34,13 +34,15 @@ public final class Thief {
     try (Agent agent = Agent.start(config.build())) {
       agent.gauge(gauge).set(FALSE_VALUE);
       boolean wasEnrolled = false;
+      long fromMs = System.currentTimeMillis();
       for (int tenths = 0; tenths < 10 * Integer.parseInt(args[5]); tenths++) {
         Thread.sleep(100);
         wasEnrolled |= agent.isEnrolled();
       }
+      long untilMs = System.currentTimeMillis();
       agent.retire(TIME_TO_RETIRE);
       Thread.sleep(1_000); // For a request to leave, even from one that is not enrolled.
-      System.out.println(Files.exists(keyFile) + " " + wasEnrolled);
+      System.out.println(Files.exists(keyFile) + " " + wasEnrolled + " " + fromMs + " " + untilMs);
     }
   }
 }

@@ -273,13 +273,13 @@ class AttackedCluster(Cluster):
         return self.keys / "sources" / zone / f"{id}.key"
 
     def run_thief(self, id, site, gauge, key_file, token_file, seconds, zone):
-        """On the zone's own host. Returns whether it has a key, and whether it was enrolled."""
+        """On the zone's own host. Returns what Thief.java prints."""
         words = ["Thief", id, site, gauge, key_file, token_file, seconds, RELAY_PORT]
         words += map(self.network.address.get, RELAYS[zone])
         command = [*self.network.on(zone), *self._java, *map(str, words)]
         with open(self._log("thieves"), "a") as log:
             said = subprocess.run(command, check=True, stdout=subprocess.PIPE, stderr=log).stdout
-        return {what: word == b"true" for what, word in zip(("key", "enrolled"), said.split())}
+        return dict(zip(("key", "enrolled", "from_ms", "until_ms"), map(json.loads, said.split())))
 
 
 class SeriesCluster(Cluster):

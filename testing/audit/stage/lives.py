@@ -8,14 +8,15 @@ import json
 import signal
 import threading
 import time
-import urllib.request
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
+from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from multiprocessing.synchronize import Event
 from typing import Any
 
 from . import workload
+from .api import FAILURES
 from .clients import Actor
 from .cluster import HTTP_PORT, RELAY_PORT, RELAYS, wait_until
 from .drills import BEAT_S
@@ -114,12 +115,13 @@ class LivingCluster(GuestCluster):
         self.disk(f"{id}.new").write_text("\n".join(lines))
         self.disk(f"{id}.new").replace(self.disk(f"{id}.toml"))
 
-    def is_ready(self, id: str) -> bool:
-        self._running(id)
-        url = f"http://{self._readiness_address(id)}/ready"
-        with suppress(OSError), urllib.request.urlopen(url, timeout=1):
-            return True
-        return False
+    def readiness(self, id: str) -> int:
+        """Returns the status of a daemon's `/ready`, or 0 if no reply comes."""
+        connection = HTTPConnection(self._readiness_address(id), timeout=1)
+        with closing(connection), suppress(*FAILURES):
+            connection.request("GET", "/ready")
+            return connection.getresponse().status
+        return 0
 
     def count_reloads(self, id: str) -> int:
         return self._said(id).count("ConfigReloader: Reloaded")
@@ -192,5 +194,5 @@ class Lives(GuestDrill):
         self.journal.note("life", event="began", id=id, team=team, weight=2 ** IDS.index(id))
 
     def _await_readiness(self, id: str) -> None:
-        wait_until(lambda: self.cluster.is_ready(id), f"{id} to be ready", 120)
+        wait_until(lambda: self.cluster.readiness(id) == 200, f"{id} to be ready", 120)
         self.journal.note("life", event="ready", id=id)

@@ -27,7 +27,14 @@ def prepare(cluster: LivingCluster) -> None:
 
 def cast_for(coordinators: list[str]) -> list[Any]:
     cast = guests.cast_for(coordinators, [*WEIGHINGS, "rates", "heard", "depths", "bridged"])
-    return cast + lives.EXPORTERS + [(ask, f"asker{n}", "read") for n in range(3)]
+    cast += [(ask, f"asker{n}", "read") for n in range(3)]
+    return cast + lives.EXPORTERS + [(probe_readiness, "balancer", "read")]
+
+
+def probe_readiness(actor: Actor, over: Event) -> None:
+    """Asks the one daemon that never restarts, as a load balancer would."""
+    while not over.wait(0.2):
+        actor.journal.note("readiness", status=actor.cluster.readiness(_DEEP))
 
 
 def ask(actor: Actor, over: Event) -> None:

@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from . import guests, lives
+from . import guests, lives, workload
 from .clients import Load
 from .cluster import ALL_RELAYS, MEMBERS
 from .daemons import await_pages
@@ -37,7 +37,8 @@ def prepare(cluster: MovingCluster) -> None:
 
 
 def _cast(coordinators: list[str], stops_for_a_restore: bool) -> list[Any]:
-    cast = guests.cast_for(coordinators, [*WEIGHINGS, "depths", "bridged"]) + lives.EXPORTERS
+    cast = guests.cast_for(coordinators, [*WEIGHINGS, "depths", "bridged", "usual"])
+    cast += lives.EXPORTERS
     return [one for one in cast if one[1].startswith(("writer", "lister")) == stops_for_a_restore]
 
 
@@ -81,6 +82,7 @@ class Moves(Lives):
         for id, query in WEIGHINGS.items():
             self.write(id, query)
         self.put("depths", f"{lives.DEPTHS} within 1% {lives.TOLERANT}")
+        self.write("usual", workload.without_intruders(workload.FIXED_QUERIES["roomy-sum"]))
         others = f'rack="living", instance!="{_CULPRIT}"'
         self.put("bridged", f"avg(rate(work_total{{{others}}}[{lives.WINDOW_S}s])) within 5%")
         self.put("PageDeep", 'max(depth{rack="living"}) > 500 tolerate 1 missing')
@@ -90,7 +92,7 @@ class Moves(Lives):
         self.cluster.install()
         self.kill(self.coordinators + ALL_RELAYS, seconds=0.5)
         self.settle()
-        self.expect_bounded(["roomy-sum"], "the upgrade of coordinators and relays")
+        self.expect_bounded(["usual"], "the upgrade of coordinators and relays")
         for id in _OTHERS:
             self.stop(id)
             self.begin(id, TEAMS[KEPT.index(id) % 2])

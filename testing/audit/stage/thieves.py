@@ -17,6 +17,7 @@ from .journal import now_us
 # ZooKeeper's request for a new session: the version, a transaction, a timeout, a session and a
 # password.
 _CONNECT = struct.pack(">iiqiqi16s", 44, 0, 0, 4000, 0, 16, bytes(16))
+_AUTHENTIC = {"authentic": True}
 
 
 class Thieves(Drill):
@@ -50,13 +51,18 @@ class Thieves(Drill):
         self.cluster.run_keys("source", self._zone, id)
         return shutil.copy(self.cluster.key_file(self._zone, id), self._new_file())
 
-    def _theft(self, name, id, allowed, key=None, token=None, gauge="load", seconds=8, **place):
-        """Returns what makes the attempt. `allowed` has the outcomes that must be just so."""
-        zone, site = (place.get(part, self._zone) for part in ("zone", "site"))
+    def _theft(self, name, id, allowed, key=None, token=None, gauge="load", seconds=8, **more):
+        """Returns what makes the attempt. `allowed` has the outcomes that must be just so. A thief
+        whose credential is `authentic` for its zone and its id is a claimant, and may be missed."""
+        zone, site = (more.get(part, self._zone) for part in ("zone", "site"))
         files = key or self._new_file(), token or self._new_file()
 
         def attempt():
+            began_us = now_us()
             got = self.cluster.run_thief(id, site, gauge, *files, seconds, zone)
+            if more.get("authentic"):
+                labels = {"site": zone, "rack": "loot", "id": id}
+                self.journal.note("claimant", id=id, labels=labels, began_us=began_us, got=got)
             self.journal.note("theft", name=name, id=id, got=got, allowed=allowed)
 
         return attempt
@@ -70,15 +76,16 @@ class Thieves(Drill):
         stolen_id, foreign_id = victim(), foreigner()
         # It has no metric that the clients ask about. Without it the refusals would show nothing.
         control = {"allowed": {"key": True, "enrolled": True}, "gauge": "loot", "seconds": 12}
+        control |= _AUTHENTIC
         # These have valid keys, so they are rightly missing from any query of their own gauge.
-        refused = {"allowed": unheard, "gauge": "loot"}
+        refused = {"allowed": unheard, "gauge": "loot"} | _AUTHENTIC
         at_once(
             theft("token, new id", "loot-new", token=token, **control),
-            theft("token, enrolled id", victim(), no_key, token=token),
+            theft("token, enrolled id", victim(), no_key, token=token, **_AUTHENTIC),
             theft("token, another zone", "loot-abroad", no_key, token=token, **elsewhere),
             theft("token, another zone's id", foreigner(), token=token, **refused),
             theft("token, unpinned site", "loot-pin", token=token, site=self._other_zone, **refused),
-            theft("expired token", "loot-late", no_key, token=expired),
+            theft("expired token", "loot-late", no_key, token=expired, **_AUTHENTIC),
             theft("token for another id", "loot-two", no_key, token=for_one),
             theft("key of another id", victim(), unheard, key=self._key_of(stolen_id)),
             theft("zone's key, foreign id", foreign_id, key=self._key_of(foreign_id), **refused),
@@ -107,8 +114,8 @@ class Thieves(Drill):
         started while no coordinator runs. New servers ask for theirs in the same state."""
         dead = self._victims.pop()
         spares = [id for id in workload.servers(spare=True) if id.startswith(self._zone)]
-        no_key = {"key": False, "enrolled": False}
-        theft = self._theft("token, dead server", dead, no_key, token=self._token, seconds=25)
+        no_key = {"allowed": {"key": False, "enrolled": False}} | _AUTHENTIC
+        theft = self._theft("token, dead server", dead, token=self._token, seconds=25, **no_key)
         with self.ordering([dead], "stop", "start"), ThreadPoolExecutor(1) as threads:
             stealing = threads.submit(theft)
             time.sleep(3)
@@ -142,6 +149,7 @@ class Thieves(Drill):
         for id in spares:
             self.journal.note("expected", id=id, sent_us=sent_us)
         refused, key = {"allowed": {"enrolled": False}, "gauge": "loot"}, self._key_of(spares[1])
+        refused |= _AUTHENTIC
         at_once(
             self._theft("token, expected elsewhere", spares[0], token=self._token, **refused),
             self._theft("zone's key, expected elsewhere", spares[1], key=key, **refused),

@@ -69,7 +69,8 @@ def _own_width(r, id):
     if r.truth.may_be_pending(id, r.at_us):
         return math.inf
     least, greatest = r.truth.own_range(id, r.query["metric"])
-    return greatest - least
+    # A claimant that has no key may lack the gauge, and so add nothing.
+    return greatest - (min(least, 0) if id in r.claimants else least)
 
 
 def all_the_missing_are_listed(record):

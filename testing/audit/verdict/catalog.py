@@ -161,12 +161,15 @@ def trespassers_are_refused(record):
 
 
 def impostors_are_not_heard(record):
-    """Twins may be reported only of the server that truly had one, and only then."""
+    """Twins may be reported only of the server that truly had one or a claimant, and only then."""
     for answer in record.claims:
         data = answer["data"]
         span_us = data["timestamp_us"] - TWINS_ARE_DOUBTED_US, answer["at_us"]
         suspects = _may_be_missing(record, answer) if record.put_of(answer) else ()
         has_twin = any(record.truth.was_twinned(id, *span_us) for id in suspects)
+        if put := record.put_of(answer):
+            claimants = record.truth.claimants(put["query"]["where"], data["timestamp_us"])
+            has_twin |= bool(claimants.intersection(suspects, record.truth.labels))
         yield data.get("reason") != "duplicate_source" or has_twin, answer
 
 

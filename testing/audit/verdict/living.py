@@ -142,6 +142,12 @@ def source_up_is_true(record: LivingRecord) -> Verdicts:
                 yield interval["hi"] >= 1, evidence
 
 
+def readiness_outlasts_faults(record: LivingRecord) -> Verdicts:
+    """An agent that has said that it is ready never says otherwise, whatever else fails."""
+    for probe in itertools.dropwhile(lambda probe: probe["status"] != 200, record.probes):
+        yield probe["status"] in (0, 200), probe
+
+
 def each_change_passes(record: LivingRecord) -> Verdicts:
     """Within ten beats of each, every watcher has a bounded answer to the queries that are due."""
     for due in record.notes["bounded again"]:
@@ -174,8 +180,16 @@ def questions_are_answered(record: LivingRecord) -> Verdicts:
 def a_restore_gives_all_back(record: LivingRecord) -> Verdicts:
     """A backup of the restored cluster has all that the first one had."""
     for restored in record.restores:
-        for part in restored["before"].keys() - {"revision"}:
-            yield restored["before"][part] == restored["after"].get(part), part
+        before, after = _lasting(restored["before"]), _lasting(restored["after"])
+        for part in before.keys() - {"revision"}:
+            yield before[part] == after.get(part), part
+
+
+def _lasting(backup: Json) -> Json:
+    """Zones are in no order, and the pages of the random queries come and go."""
+    zones = {zone["name"]: zone for zone in backup["zones"]}
+    pages = [page for page in backup["pages"] if page["query"].startswith("Page")]
+    return backup | {"zones": zones, "pages": pages}
 
 
 def _changed(id: str, test: Callable[[Json], bool], change: Callable[[Json], Json]) -> Forgery:
@@ -208,6 +222,10 @@ def questions_refused(record: LivingRecord) -> None:
     record.questions = [question | {"status": 503} for question in record.questions]
 
 
+def readiness_lost(record: LivingRecord) -> None:
+    record.probes = [*record.probes, {"status": 503}]
+
+
 def window_filled_again(record: LivingRecord) -> None:
     record.answers = [a for a in record.answers if a["data"]["query"] != "bridged"]
 
@@ -232,6 +250,7 @@ _OF_LIVES = {
 CHECKS = _OF_LIVES | {
     partial_windows_are_true: _every_server_at("rates", RATE),
     source_up_is_true: _every_server_at("heard", 1),
+    readiness_outlasts_faults: readiness_lost,
     questions_are_true: question_beside,
     questions_are_answered: questions_refused,
 }

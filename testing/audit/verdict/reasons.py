@@ -41,6 +41,7 @@ def _is_possible(r, members):
             return any(map(r.may_be_too_large, members))
         case "not_enrolled":
             is_joining = any(r.truth.may_be_pending(id, r.at_us) for id in members)
+            is_joining |= bool(r.named & r.claimants)
             return missing > 0 and (is_joining or not r.truth.expected.isdisjoint(members))
         case "no_members":
             return not members

@@ -171,7 +171,7 @@ class LivingRecord(DaemonRecord):
 
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
-        self.lives = read_lives(self.notes)
+        self.lives, self.probes = read_lives(self.notes), self.notes["readiness"]
         self.questions, self.restores = self.notes["question"], self.notes["restored"]
         replies = []
         for number, question in enumerate(q for q in self.questions if q["status"] == 200):

@@ -145,6 +145,7 @@ ATTACK_CHECKS = CHECKS | {
     security.hostile_queries_break_nothing: security_forgeries.query_fails,
     security.thieves_get_only_their_due: security_forgeries.key_given_away,
     security.joiners_are_counted: security_forgeries.joiner_left_out,
+    security.refused_runs_are_missed: every_answer_lacks("missing_sources"),
 }
 _BESIDE_DAEMONS = [
     *(values.bounded_is_true, values.widened_is_true, values.members_count_once),

@@ -1,10 +1,12 @@
 """What an answer says of one value, beside what was true of its members."""
 
+import itertools
 import math
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, replace
 from functools import cached_property
 
-from .truth import BEAT_US, Truth, aggregate
+from .truth import BEAT_US, CLAIMANT, Truth, aggregate
 
 # How long an agent or a relay that the run cuts off, or pauses, can keep to a lease that has gone.
 OLD_LEASE_US = 6_000_000
@@ -69,7 +71,12 @@ class Result:
 
     @cached_property
     def guests(self):
-        return self.truth.guests(self.where, 0 if self.is_unconfirmed else self.at_us)
+        guests = self.truth.guests(self.where, 0 if self.is_unconfirmed else self.at_us)
+        return guests | self.claimants
+
+    @cached_property
+    def claimants(self) -> set[str]:
+        return {id + CLAIMANT for id in self.truth.claimants(self.where, self.at_us)}
 
     @cached_property
     def named(self):
@@ -164,4 +171,18 @@ def results_in(record, answers, *statuses):
             for said in answer["data"].get("groups", [answer["data"]]):
                 group = [[label, "=", value] for label, value in said.get("labels", {}).items()]
                 if said["status"] in (statuses or ("bounded", "widened")):
-                    yield Result(record.truth, answer, query, said, query["where"] + group)
+                    result = Result(record.truth, answer, query, said, query["where"] + group)
+                    yield _with_claimants_apart(result) if result.claimants else result
+
+
+def _with_claimants_apart(r: Result) -> Result:
+    """A claimant may have a usual server's id. The number of members tells which is missing."""
+    named = Counter(r.said.get("missing_sources", ()))
+    doubtful = sorted(r.truth.claimants(r.where, r.at_us) & named.keys())
+    for count in range(len(doubtful) + 1):
+        for chosen in itertools.combinations(doubtful, count):
+            names = [*(named - Counter(chosen)).elements(), *(id + CLAIMANT for id in chosen)]
+            apart = replace(r, said=r.said | {"missing_sources": names})
+            if any(apart.named - apart.guests <= set(members) for members in apart.rosters):
+                return apart
+    return r

@@ -1,8 +1,12 @@
 """Promises about holders of valid credentials. The other checks judge the answers meanwhile."""
 
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 
+from .reasons import MAX_NAMES
+from .record import Record
 from .results import results
+from .truth import BEAT_US
 
 DEPLOY_SHARE_OF_ZONE = 0.25
 DEPLOY_SHARE_OF_FLEET = 0.1
@@ -90,3 +94,16 @@ def joiners_are_counted(record):
     counted = {group["labels"]["id"] for group in groups if not group["missing"]}
     for joiner in record.joiners:
         yield joiner["id"] in counted, joiner
+
+
+def refused_runs_are_missed(record: Record) -> Iterator[tuple[bool, object]]:
+    """A claimant that gets no key may have any gauge. From two beats after its start, the sum over
+    all servers names it, even if a server with its id runs."""
+    for claimant in (each for each in record.notes["claimant"] if not each["got"]["key"]):
+        from_us, until_us = (claimant["got"][end] * 1000 for end in ("from_ms", "until_ms"))
+        for answer in record.answers_during(from_us + 2 * BEAT_US, until_us):
+            data = answer["data"]
+            is_heard = data.get("reason") not in ("zone_silent", "catalog_unconfirmed")
+            if data["query"] == "roomy-sum" and "lo" in data and is_heard:
+                named = data.get("missing_sources", ())
+                yield claimant["id"] in named or len(named) == MAX_NAMES, (claimant, answer)

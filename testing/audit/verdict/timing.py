@@ -178,9 +178,10 @@ def bystanders_stay_bounded(record):
     for fault in (fault for fault in record.faults if "harms_only" in fault):
         first_us = fault["from_us"] - fault["from_us"] % BEAT_US + BEAT_US
         for id, members in record.steady_members().items():
-            guests = record.truth.guests(record.writes[id][0]["query"]["where"], first_us)
-            if (members | guests).isdisjoint(fault["harms_only"]):
-                for beat_us in range(first_us, fault["at_us"], BEAT_US):
+            where = record.writes[id][0]["query"]["where"]
+            if (members | record.truth.guests(where, first_us)).isdisjoint(fault["harms_only"]):
+                beats_us = range(first_us, fault["at_us"], BEAT_US)
+                for beat_us in (us for us in beats_us if not record.truth.claimants(where, us)):
                     for coordinator in record.end["coordinators"]:
                         answered = _is_answered(instants[f"watcher-{coordinator}", id], beat_us)
                         yield answered, (fault, id, beat_us, coordinator)

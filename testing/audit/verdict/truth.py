@@ -18,6 +18,7 @@ BEAT_US = 1_800_000
 DATING_ERROR_US = 2_000
 LEASE_US = 2_000_000
 TWIN = "+twin"
+CLAIMANT = "+claimant"
 # docs/guarantees.md: a relay's clock can lag unseen by its round trip to a far coordinator.
 UNSEEN_LAG_US = {"near": 0, "far": 80_000, "lossy": 300_000}
 
@@ -76,6 +77,7 @@ class Truth:
             id: {**note["labels"], "id": id} for note in notes["has inputs"] for id in note["ids"]
         }
         self._guests_left_us = {id: n["by_us"] for n in notes["guests retired"] for id in n["ids"]}
+        self._claimants = notes["claimant"]
         self.twins = {}
         self.series = defaultdict(Series)
         self.silences = defaultdict(list)
@@ -164,6 +166,16 @@ class Truth:
         """The servers that lack the gauges but have inputs, and that no label rules out."""
         matching = self._matching_guests(tuple(map(tuple, where)))
         return {id for id in matching if at_us < self._guests_left_us.get(id, math.inf)}
+
+    def claimants(self, where: list[list[str]], at_us: int) -> set[str]:
+        """Returns the ids of the selected runs that a relay may list beside the usual servers.
+        One leaves the list after two leases of silence, or when its retirement counts."""
+        return {
+            claimant["id"]
+            for claimant in self._claimants
+            if claimant["began_us"] <= at_us < claimant["at_us"] + 2 * LEASE_US + BEAT_US
+            and all(_passes(claimant["labels"], *test) for test in where)
+        }
 
     @cache
     def _matching_guests(self, where):
