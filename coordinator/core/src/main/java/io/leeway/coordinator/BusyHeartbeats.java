@@ -22,6 +22,7 @@ final class BusyHeartbeats implements Progress {
   private final Peers peers;
   private final Health health;
   private final RelayManager relayManager;
+  private volatile long workedAtUs;
   private long silentAtUs = Long.MIN_VALUE;
 
   BusyHeartbeats(
@@ -33,6 +34,11 @@ final class BusyHeartbeats implements Progress {
     this.relayManager = relayManager;
   }
 
+  /** Returns the monotonic time of the last step that could send one. Any thread may call. */
+  long workedAtUs() {
+    return workedAtUs;
+  }
+
   void onPoll(long nowUs) {
     silentAtUs = nowUs + LivenessTimes.LONGEST_TURN_US;
   }
@@ -40,10 +46,14 @@ final class BusyHeartbeats implements Progress {
   @Override
   public void onStep() {
     long nowUs = clock.monotonicUs();
-    if (nowUs < silentAtUs && peers.areHeartbeatsLate(nowUs)) {
+    if (nowUs >= silentAtUs) {
+      return;
+    }
+    workedAtUs = nowUs;
+    if (peers.areHeartbeatsLate(nowUs)) {
       peers.sendHeartbeats(wallClock.read(), health.mayKeepZones(nowUs));
     }
-    if (nowUs < silentAtUs && relayManager.areHeartbeatsLate(nowUs)) {
+    if (relayManager.areHeartbeatsLate(nowUs)) {
       relayManager.sendHeartbeats(wallClock.read());
     }
   }

@@ -12,7 +12,7 @@ import java.util.List;
  * @param ticket lets the proposer recognise the entry when it comes back
  * @param stampUs the proposer's time
  */
-record LogEntry(long ticket, long stampUs, List<Request> requests) {
+public record LogEntry(long ticket, long stampUs, List<Request> requests) {
   /** A command, with the key that makes a client's retries of it count once and in order. */
   record Request(WriteKey key, Command command) {
 
@@ -30,6 +30,12 @@ record LogEntry(long ticket, long stampUs, List<Request> requests) {
       in.requireVersion(Versions.OLDEST_UNCONVERTED, Versions.STORED);
       return new Request(WriteKey.readCheck(key, in), Command.WIRE.read(in));
     }
+  }
+
+  /** Encodes an entry whose commands have no keys, and for which no proposer waits. */
+  public static byte[] encode(long stampUs, List<Command> commands) {
+    return new LogEntry(0, stampUs, commands.stream().map(one -> new Request("", one)).toList())
+        .encode();
   }
 
   byte[] encode() {

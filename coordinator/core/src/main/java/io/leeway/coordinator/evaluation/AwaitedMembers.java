@@ -4,6 +4,7 @@ import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Roster;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
@@ -13,6 +14,8 @@ import java.util.BitSet;
  * awaited. It decides only when to answer, and never what the answer says.
  */
 final class AwaitedMembers {
+  private static final int FEW_UNHEARD = 20;
+
   private final PartialMerger merger;
   private final BitSet darkZones = new BitSet();
 
@@ -30,7 +33,20 @@ final class AwaitedMembers {
 
   /** Whether each member has either reported or been named as missing by its relay. */
   boolean areAllAccountedFor(LiveTerm term, Roster roster) {
-    return merger.accountsFor(term) >= term.resolveMembers(roster).members();
+    return countUnheard(term, roster) <= 0;
+  }
+
+  /**
+   * Returns whether over a quarter of a term's members are unheard, and more than are tolerated.
+   */
+  boolean areFarTooFewIn(LiveTerm term, Roster roster, Tolerance tolerance) {
+    int all = term.resolveMembers(roster).members();
+    int unheard = countUnheard(term, roster);
+    return unheard > Math.max(FEW_UNHEARD, all / 4) && !tolerance.allows(unheard, all);
+  }
+
+  private int countUnheard(LiveTerm term, Roster roster) {
+    return term.resolveMembers(roster).members() - merger.accountsFor(term);
   }
 
   /** Whether a term awaits no more members than it lacked at the last beat. */
@@ -82,8 +98,8 @@ final class AwaitedMembers {
     if (darkZones.isEmpty()) {
       return false;
     }
-    BitSet stillDark = new BitSet();
-    darkZones.stream().filter(zone -> !merger.covers(zone)).forEach(stillDark::set);
+    BitSet stillDark = (BitSet) darkZones.clone();
+    stillDark.andNot(merger.coveredZones());
     return query.terms().stream().anyMatch(term -> term.resolveMembers(roster).touches(stillDark));
   }
 }

@@ -103,7 +103,7 @@ public final class Certifier {
   private final long instantUs;
   private final PartialMerger merger;
   private final CatalogView view;
-  private final OutlierRegistry outliers;
+  private final CommonRanges commonRanges;
   private final RosterScanner scanner;
 
   /** Null until the catalog has been confirmed. */
@@ -127,7 +127,7 @@ public final class Certifier {
     this.instantUs = instantUs;
     this.merger = merger;
     this.view = view;
-    this.outliers = outliers;
+    this.commonRanges = new CommonRanges(outliers);
     this.timetable = view.catalog().settings().timetable();
   }
 
@@ -227,7 +227,7 @@ public final class Certifier {
               rosterOfSessions(answeredBy),
               undescribed,
               merger,
-              outliers,
+              commonRanges,
               absentZones);
     }
 
@@ -386,6 +386,11 @@ public final class Certifier {
      */
     public @Nullable TermResult resultOf(ResolvedTerm term, TermSummary merged) {
       return results.of(term, merged);
+    }
+
+    /** Returns a guess at that result, whatever zones it is of. It serves only for a plan. */
+    public TermResult guessAt(ResolvedTerm term, TermSummary merged) {
+      return results.guess(term, merged);
     }
 
     /** Returns null if that would be more work than an answer may take unplanned. */

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Assumption;
 import io.leeway.coordinator.answer.MissingMembers;
@@ -40,7 +42,7 @@ final class TermResults {
   private final Roster next;
   private final UndescribedMembers undescribed;
   private final PartialMerger merger;
-  private final OutlierRegistry outliers;
+  private final CommonRanges commonRanges;
   private final AbsentZones absentZones;
   private final Map<ResolvedTerm, TermResult> results = new HashMap<>();
   private final Map<Kind, AssumedRanges> assumedByKind = new HashMap<>();
@@ -51,7 +53,7 @@ final class TermResults {
       Roster next,
       UndescribedMembers undescribed,
       PartialMerger merger,
-      OutlierRegistry outliers,
+      CommonRanges commonRanges,
       AbsentZones absentZones) {
     if (!merger.countsOnly(roster)) {
       throw new IllegalStateException("the partials are those of another roster");
@@ -61,7 +63,7 @@ final class TermResults {
     this.next = next;
     this.undescribed = undescribed;
     this.merger = merger;
-    this.outliers = outliers;
+    this.commonRanges = commonRanges;
     this.absentZones = absentZones;
   }
 
@@ -113,6 +115,27 @@ final class TermResults {
         merged.reporting() == scope.members() && undescribed.missedBy(term.term()).size() == 0;
     boolean fits = lacksNobody || listed == scope.membersIn(merger.coveredZones());
     return fits ? complete(term, merged, MissingMembers.NONE) : null;
+  }
+
+  /** Completes such a summary whoever it lacks, as if all of them were in their usual range. */
+  TermResult guess(ResolvedTerm term, TermSummary merged) {
+    int members = term.resolveMembers(roster).members() - merged.withNone();
+    MissingMembers missing =
+        new MissingMembers(Math.max(0, members - merged.reporting()), List.of());
+    MissingValues values = new MissingValues(term, merger.summariser());
+    KeyedSummary overReported = values.with(merged.values());
+    if (missing.count() > 0) {
+      values.add(term.usualRange(roster), missing.count());
+    }
+    return new TermResult(
+        instantUs,
+        members,
+        merged,
+        missing,
+        true,
+        values.with(merged.values()),
+        overReported,
+        values.countsWith(merged));
   }
 
   /**
@@ -178,7 +201,7 @@ final class TermResults {
         instantUs,
         members,
         summary,
-        all,
+        guests.count() == 0 ? all : all.withRepeats(),
         givenUp == missing,
         values.with(summary.values()),
         overReported,
@@ -187,7 +210,10 @@ final class TermResults {
 
   private AssumedRanges assume(Kind kind) {
     return new AssumedRanges(
-        new OutlierRegistry.Scope(roster, next, kind.ofSeries()), kind.metrics(), merger, outliers);
+        new OutlierRegistry.Scope(roster, next, kind.ofSeries()),
+        kind.metrics(),
+        merger,
+        commonRanges);
   }
 
   /** Adds the term's undescribed runs to the missing values, and returns them. */
@@ -228,13 +254,14 @@ final class TermResults {
   /** Returns where the value of a server that has these runs is taken to be. */
   private Range rangeOf(ResolvedTerm term, List<UndescribedRun> runs) {
     List<Metric> metrics = term.declaredIn(roster);
-    return runs.stream()
-        .map(
-            run ->
-                term.assumedRange(
-                    metrics, metrics.stream().map(run::assumedRange).toList(), run.member()))
-        .reduce(Range::hull)
-        .orElseThrow();
+    Range all = null;
+    for (UndescribedRun run : runs) {
+      List<Range> ranges = new ArrayList<>(metrics.size());
+      metrics.forEach(metric -> ranges.add(run.assumedRange(metric)));
+      Range own = term.assumedRange(metrics, ranges, run.member());
+      all = all == null ? own : all.hull(own);
+    }
+    return requireNonNull(all);
   }
 
   /** Adds the term's members in the silent zones to the missing values, and returns them. */
@@ -257,9 +284,7 @@ final class TermResults {
     }
     return MissingMembers.listedLater(
         members,
-        Reason.ZONE_SILENT,
-        () ->
-            scope.slicesIn(zones).stream().map(slice -> silentPart(term, slice, range, ofSeries)));
+        () -> scope.findSlicesIn(zones).map(slice -> silentPart(term, slice, range, ofSeries)));
   }
 
   private static Part silentPart(ResolvedTerm term, Slice slice, Range usual, Range ofSeries) {

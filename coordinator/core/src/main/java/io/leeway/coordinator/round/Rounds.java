@@ -22,6 +22,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.ClockTimes;
+import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** The instants that a coordinator is working on: each beat, and those that queries ask for. */
 public final class Rounds {
   private static final int LIMIT = 128;
+  private static final int LARGE_FLEET = 10_000;
 
   private final RoundContext context;
   private final TermRegistry registry;
@@ -45,6 +47,7 @@ public final class Rounds {
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
   private Summariser summariser = new Summariser();
   private long scheduledUntilUs = Long.MIN_VALUE;
+  private long admittedBeatUs;
   private Timetable knownTimetable = Timetable.DEFAULT;
   private @Nullable SilentSources beforeLeaseChange;
 
@@ -173,11 +176,31 @@ public final class Rounds {
   public Roster rosterInFocus(TimeFix now) {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
     Round round = rounds.get(beatUs);
-    if (round != null && !round.isClosed()) {
+    if (round != null && (!round.isClosed() || isNextRosterInFlux(round, now))) {
       return round.roster();
     }
     RosterHistory rosters = context.catalog().rosters();
     return Objects.requireNonNullElse(rosters.at(timetable().beatAfter(beatUs)), rosters.latest());
+  }
+
+  /** A large fleet changes many times while it may, and each version would have to be followed. */
+  private boolean isNextRosterInFlux(Round beat, TimeFix now) {
+    long untilNextUs = timetable().beatAfter(beat.instantUs()) - now.time().earliestUs();
+    return beat.roster().sources() >= LARGE_FLEET && untilNextUs > PlanningTimes.ROSTER_KNOWN_US;
+  }
+
+  /**
+   * Finds the groups and the prices of a large fleet's next roster before its beat waits for that.
+   */
+  private void admitNextRoster(long nextBeatUs, TimeFix now) {
+    if (admittedBeatUs != nextBeatUs
+        && nextBeatUs - now.time().earliestUs() <= PlanningTimes.ROSTER_CERTAIN_US) {
+      admittedBeatUs = nextBeatUs;
+      Roster next = context.catalog().rosters().at(nextBeatUs);
+      if (next != null && next.sources() >= LARGE_FLEET) {
+        registry.admit(next);
+      }
+    }
   }
 
   /** Who was silent at the last beat that has passed its deadline; everyone, if none has. */
@@ -228,6 +251,7 @@ public final class Rounds {
       nextUs = Math.min(nextUs, waits ? now.monotonicUs() + 1 : round.advance(now));
     }
     latestAnswers.flush(now);
+    admitNextRoster(timetable().beatAfter(beatUs), now);
     return beat != null && startRetries(beat.roster(), now) ? now.monotonicUs() + 1 : nextUs;
   }
 
