@@ -21,7 +21,8 @@ final class Loads {
   private final List<Counted> byZone = new ArrayList<>();
   private final Map<String, Integer> byOwner = new HashMap<>();
   private final Map<Holders, Integer> byHolders = new HashMap<>();
-  private int total;
+  private List<Zone> followed = List.of();
+private int total;
 
   static int of(Zone zone) {
     return zone.size() + ZONE_OVERHEAD;
@@ -29,14 +30,17 @@ final class Loads {
 
   /** Takes in the zones that are new, or whose sizes have changed. */
   void follow(List<Zone> zones, List<ZonePlacement> placements) {
-    for (Zone zone : zones) {
-      if (zone.number() == byZone.size() || byZone.get(zone.number()).load() != of(zone)) {
-        recount(zone, placements.get(zone.number()));
+    for (int number = 0; number < zones.size(); number++) {
+      Zone zone = zones.get(number);
+      boolean isSame = number < followed.size() && followed.get(number) == zone;
+      if (!isSame && (number == byZone.size() || byZone.get(number).load() != of(zone))) {
+        recount(zone, placements.get(number));
       }
     }
+    followed = zones;
   }
 
-  /** Call this after every change of a zone's owner or successor. */
+/** Call this after every change of a zone's owner or successor. */
   void recount(Zone zone, ZonePlacement placed) {
     Counted counted = new Counted(new Holders(placed.owner(), placed.successor()), of(zone));
     add(counted.holders(), counted.load());

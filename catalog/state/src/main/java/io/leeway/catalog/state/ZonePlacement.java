@@ -30,6 +30,9 @@ public final class ZonePlacement {
 
   private Backoff adoptions = Backoff.UNUSED;
 
+/** The greatest of the measurements, or -1 if they have changed since it was found. */
+private int farthestMs = -1;
+
   /** Empty if no coordinator is active. */
   public String owner() {
     return owner;
@@ -82,14 +85,13 @@ public final class ZonePlacement {
   }
 
   private int farthestMs() {
-    int farthestMs = 0;
-    for (Measurement other : measurements.values()) {
-      farthestMs = Math.max(farthestMs, other.roundTripMs());
+    if (farthestMs < 0) {
+      farthestMs = measurements.values().stream().mapToInt(Measurement::roundTripMs).reduce(0, Math::max);
     }
     return farthestMs;
   }
 
-  boolean avoids(String coordinator, long nowUs) {
+boolean avoids(String coordinator, long nowUs) {
     return wasUnreachableWithin(coordinator, CatalogTimes.AVOIDED_US, nowUs);
   }
 
@@ -100,6 +102,7 @@ public final class ZonePlacement {
 
   void measure(String coordinator, int roundTripMs, long nowUs) {
     measurements.put(coordinator, new Measurement(roundTripMs, nowUs));
+farthestMs = -1;
   }
 
   /** The old owner succeeds the new, for now, since the relays have links to it. */
@@ -136,6 +139,7 @@ public final class ZonePlacement {
 
   void forgetDistance(String coordinator) {
     measurements.remove(coordinator);
+farthestMs = -1;
   }
 
   private static boolean isOld(Measurement measurement, long nowUs) {

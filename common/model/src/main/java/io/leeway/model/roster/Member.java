@@ -139,6 +139,6 @@ public record Member(
   }
 
   public static Member read(WireReader in) {
-    return new MemberReader().read(in);
+    return in.helper(MemberReader.class, MemberReader::new).read(in);
   }
 }

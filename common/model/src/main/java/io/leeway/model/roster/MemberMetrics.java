@@ -1,5 +1,7 @@
 package io.leeway.model.roster;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
@@ -92,6 +94,8 @@ public record MemberMetrics(
     }
     names.forEach(name -> Names.checkIdentifier("metric name", name));
     // A large fleet repeats a few names many thousands of times.
-    return List.copyOf(names.stream().map(String::intern).distinct().sorted().toList());
+    SortedSet<String> sorted = new TreeSet<>();
+names.forEach(name -> sorted.add(MemberReader.intern(name)));
+return List.copyOf(sorted);
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.model.roster;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
@@ -35,7 +36,11 @@ final class MemberReader {
     }
   }
 
-  private final Map<String, String> interned = new HashMap<>();
+  /**
+   * These texts have lately been interned, which takes ten times as long as finding them here.
+   * Threads that race only repeat the work.
+   */
+  private static final @Nullable String[] INTERNED = new String[1 << 14];
   private final List<Part<String>> labelTexts = new ArrayList<>();
   private final Part<Limits> limits = new Part<>(Limits::read);
   private final Part<MemberMetrics> metrics = new Part<>(MemberMetrics::read);
@@ -44,12 +49,22 @@ final class MemberReader {
     return new Member(in.text(), readLabels(in), limits.read(in), metrics.read(in), in.unsigned());
   }
 
+  static String intern(String text) {
+    int slot = HashCommon.mix(text.hashCode()) & (INTERNED.length - 1);
+    String known = INTERNED[slot];
+    if (known == null || !known.equals(text)) {
+      known = text.intern();
+      INTERNED[slot] = known;
+    }
+    return known;
+  }
+
   private MemberLabels readLabels(WireReader in) {
     int count = in.length();
     WireReader.require(count <= Names.MAX_LABELS, "a source has too many labels");
     String[] texts = new String[2 * count];
     while (labelTexts.size() < texts.length) {
-      labelTexts.add(new Part<>(next -> interned.computeIfAbsent(next.text(), String::intern)));
+      labelTexts.add(new Part<>(next -> intern(next.text())));
     }
     for (int at = 0; at < texts.length; at += 2) {
       texts[at] = labelTexts.get(at).read(in);

@@ -81,6 +81,25 @@ class CombinerTest {
     }
   }
 
+  @Example
+  void valuesBetweenTheWindowsOfSomeQuantilesShareABin() {
+    Listing listing =
+        Listing.ofBinsInAny(
+            List.of(
+                Listing.ofBins(new Range(90, 91), Range.ALL, 9),
+                Listing.ofBins(new Range(50, 52), Range.ALL, 9),
+                Listing.ofBins(new Range(51, 51), Range.ALL, 2)));
+    Combiner bins = new Combiner();
+    bins.begin(new KeyTable(), Combination.DISTRIBUTION, listing);
+    for (int value = 50; value <= 91; value++) {
+      bins.addServer(0, value, value);
+    }
+
+    assertThat(bins.summary(listing).listed())
+        .extracting(bin -> Bins.rangeOf(bin.key()).lo() + " to " + Bins.rangeOf(bin.key()).hi() + ": " + bin.surely())
+        .containsExactly("50.0 to 50.0: 1", "51.0 to 51.0: 1", "52.0 to 52.0: 1", "52.0 to 90.0: 37", "90.0 to 90.0: 1", "91.0 to 91.0: 1");
+  }
+
   @Property(tries = 2_000)
   void everyKeysTrueValueIsInTheSummary(@ForAll long seed) {
     Combination combination = Combination.values()[Math.floorMod(seed, 5)];

@@ -83,6 +83,14 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
     return Math.min(3 * tookUs, PROBE_WORK_US);
   }
 
+  /**
+   * Returns how long answers wait before so many undescribed runs are indexed again. Each hundred
+   * take about half a millisecond, and any partial may change them.
+   */
+  public static long restAfterRunsUs(int runs) {
+    return Math.min(runs / 100 * 2_000L, 2 * PROBE_WORK_US);
+  }
+
   /** The round trip of the farthest zone that is summarised together with one at this distance. */
   public static long batchReachUs(long roundTripUs) {
     return roundTripUs * 5 / 4 + DIGEST_GAP_US;

@@ -1,5 +1,6 @@
 package io.leeway.protocol.wire;
 
+import java.util.function.Supplier;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import java.lang.invoke.MethodHandles;
@@ -41,6 +42,7 @@ public final class WireReader {
   private final List<Object> sharedItems = new ArrayList<>();
   private byte[] lastFrontCoded = NO_TEXT;
   private int lastLength;
+private @Nullable Object helper;
 
   private WireReader(ByteBuffer given, int maxElements) {
     ByteBuffer buffer =
@@ -180,6 +182,14 @@ public final class WireReader {
         number <= sharedItems.size() && kind.isInstance(sharedItems.get(number - 1)),
         "a reference to nothing of its kind");
     return kind.cast(sharedItems.get(number - 1));
+  }
+
+  /** Returns an object that serves for the rest of the message, unless another kind is asked for. */
+  public <T> T helper(Class<T> kind, Supplier<T> create) {
+    if (!kind.isInstance(helper)) {
+      helper = create.get();
+    }
+    return kind.cast(helper);
   }
 
   public byte[] bytes() {

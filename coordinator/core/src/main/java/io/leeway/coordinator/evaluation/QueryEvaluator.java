@@ -66,6 +66,7 @@ public final class QueryEvaluator {
 
   private long narrowAgainAtUs = Long.MAX_VALUE;
   private long lateReportsAtUs;
+private long findRunsAtUs = Long.MIN_VALUE;
   private boolean hasBacklog;
 
   public QueryEvaluator(
@@ -196,6 +197,7 @@ public final class QueryEvaluator {
 
   /** Whatever has not come is no longer waited for. */
   public void onWaitEnded() {
+findRunsAtUs = Long.MIN_VALUE;
     queue.addUnsettled(ofThisInstant(context.answered().numbers()));
   }
 
@@ -233,6 +235,11 @@ public final class QueryEvaluator {
   /** Takes one turn if it may, and returns when to be called again. */
   public long advance(TimeFix now, AnswerTimes times) {
     long nowUs = now.monotonicUs();
+    if (certifier.hasNewsOfRuns() && nowUs < findRunsAtUs) {
+      hasBacklog = false;
+return Math.min(findRunsAtUs, tuner.flush(nowUs));
+    }
+    boolean hadNewsOfRuns = certifier.hasNewsOfRuns();
     if (nowUs >= narrowAgainAtUs) {
       narrowAgainAtUs = Long.MAX_VALUE;
       queue.addTooWide();
@@ -263,6 +270,9 @@ public final class QueryEvaluator {
     boolean hasTurn = mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && !queue.isEmpty();
     if (hasTurn) {
       conclude(pacing);
+    }
+    if (hadNewsOfRuns && !certifier.hasNewsOfRuns()) {
+      findRunsAtUs = nowUs + AnswerTimes.restAfterRunsUs(certifier.runs().members().zone().size());
     }
     hasBacklog = hasTurn && !queue.isEmpty();
     long nextUs = Math.min(narrowAgainAtUs, tuner.flush(nowUs));

@@ -163,12 +163,17 @@ public final class Certifier {
     return new Batch(roster == null ? lastKnown : roster, runs().members(), absentZones);
   }
 
+  /** Returns whether a list has changed since the {@link #runs} were last found. */
+  public boolean hasNewsOfRuns() {
+    return roster != null && changesSeen != view.zoneLists().changes();
+  }
+
   /**
    * Returns the undescribed runs by the lists that have come, or none until the catalog is
    * confirmed.
    */
   public InstantRuns runs() {
-    if (roster != null && changesSeen != view.zoneLists().changes()) {
+    if (roster != null && hasNewsOfRuns()) {
       changesSeen = view.zoneLists().changes();
       runs = InstantRuns.at(instantUs, roster, view.zoneLists(), view.catalog());
       drafts = new Drafts();

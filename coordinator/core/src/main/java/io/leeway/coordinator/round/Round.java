@@ -65,6 +65,7 @@ final class Round {
   private LocalAggregator own;
   private final AnswerTimes times;
   private boolean begun;
+private boolean hasDoubtedLists;
   private int namedInSharedLists;
 
   /** The least revision at which a peer has confirmed the catalog since the instant. */
@@ -197,6 +198,7 @@ final class Round {
   private void learn(List<Partial.Covered> zones) {
     context.outliers().learn(instantUs, zones, roster());
     boolean isCertain = isSettledOn(roster().version());
+hasDoubtedLists |= isBeat() && !isCertain;
     zones.forEach(covered -> learnList(covered.zone(), covered.undescribed(), isCertain));
   }
 
@@ -413,9 +415,11 @@ final class Round {
       for (Zone zone : before.roster().zones()) {
         ZoneEvidence dropped = before.evidence(zone.number());
         if (dropped != null && own.evidence(zone.number()) == null) {
-          shareList(zone.number(), dropped.undescribedIn(latest.versionOf(zone)));
-        }
-      }
+          shareList(zone.number(), dropped.undescribedIn(latest.versionOf(zone))); } } }
+    if (hasDoubtedLists) {
+      // Otherwise a coordinator that is always behind with the log would never drop a run.
+      boolean isCertain = isSettledOn(latest.version());
+      merger.descriptions().forEach(zone -> learnList(zone.zone(), zone.undescribed(), isCertain));
     }
   }
 

@@ -93,8 +93,7 @@ final class ZoneMover {
 
   /** Once a beat, when zones can move without costing an answer. */
   void onQuiet(long beatAtUs, TimeFix now) {
-    if (placement().isServing(self)) {
-      recordDistances(now);
+    if (placement().isServing(self) && isTurn(self.hashCode(), now)) { recordDistances(now);
     }
     zones().stream()
         .filter(zone -> placement().owns(self, zone.number()))
@@ -107,10 +106,14 @@ final class ZoneMover {
 
   /** Every coordinator looks at a large fleet that was in balance at the same few beats. */
   private boolean isPlanDue(TimeFix now) {
+    return !plan.isEmpty() || isTurn(0, now)
+|| placement().coordinators().stream().anyMatch(one -> one.active() && one.draining());
+  }
+
+  /** Work that has every coordinator weigh every zone is done at fewer beats, the more zones there are. */
+  private boolean isTurn(int lot, TimeFix now) {
     long beat = now.time().earliestUs() / replica.catalog().settings().timetable().beatUs();
-    return !plan.isEmpty()
-        || beat % (1 + zones().size() / ZONES_PLANNED_PER_BEAT) == 0
-        || placement().coordinators().stream().anyMatch(one -> one.active() && one.draining());
+    return Math.floorMod(beat + lot, 1 + zones().size() / ZONES_PLANNED_PER_BEAT) == 0;
   }
 
   /** Adopts a zone that is silent because its relays cannot reach an owner that is running. */
