@@ -72,6 +72,9 @@ public final class AgentLoop implements AutoCloseable {
   /** The woken sources that have been taken off the stack and not yet polled. */
   private @Nullable Hosted toPoll;
 
+  /** The socket has been read since then without being found empty. */
+  private long backlogSinceUs = Long.MAX_VALUE;
+
   private record Timer(long dueUs, Hosted hosted) {}
 
   public AgentLoop(InetSocketAddress bindAddress, String threadName) throws IOException {
@@ -202,9 +205,11 @@ public final class AgentLoop implements AutoCloseable {
   }
 
   private void receive() throws IOException {
+    backlogSinceUs = Math.min(backlogSinceUs, Clock.SYSTEM.monotonicUs());
     for (int i = 0; i < DATAGRAMS_PER_TURN; i++) {
       if (!(channel.receive(received.clear()) instanceof InetSocketAddress from)) {
-        return;
+ backlogSinceUs = Long.MAX_VALUE;
+ return;
       }
       try {
         Hosted entry = hosted.get(PacketCodec.claimedSource(received.flip()));
@@ -312,7 +317,7 @@ public final class AgentLoop implements AutoCloseable {
     void receive(InetSocketAddress from, ByteBuffer packet) {
       Datagram datagram = codec.receive(from, packet);
       if (datagram != null && passes.test(datagram)) {
-        source.onDatagram(from, datagram);
+        source.onDatagram(from, datagram, Clock.SYSTEM.monotonicUs() - backlogSinceUs);
         poll();
       }
     }

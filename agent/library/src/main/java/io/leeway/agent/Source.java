@@ -47,6 +47,9 @@ public final class Source implements StateMachine {
   /** After this many unanswered requests for the time, the other relays are tried too. */
   private static final int UNANSWERED_BEATS_LIMIT = 3;
 
+  /** No answer uses an older report, and a backlog of requests for such would feed itself. */
+  private static final long USEFUL_FOR_US = 3_000_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final SourceConfig config;
@@ -82,7 +85,8 @@ public final class Source implements StateMachine {
   private long lastBeatUs = Long.MIN_VALUE;
   private long lastBeatPassedAtUs;
   private long askedForUs = NEVER;
-  private long reportedForUs = NEVER;
+  private long requestQueuedUs;
+ private long reportedForUs = NEVER;
   private long reportedAtUs;
   private long reportedBeatAtUs = Long.MIN_VALUE;
   private long reportsSent;
@@ -247,7 +251,13 @@ public final class Source implements StateMachine {
   }
 
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
+    onDatagram(from, datagram, 0);
+  }
+
+  /** Takes a datagram that may have waited for so long behind others. */
+  void onDatagram(InetSocketAddress from, Datagram datagram, long queuedUs) {
     if (datagram instanceof ReportRequest request) {
+      requestQueuedUs = queuedUs;
       onReportRequest(from, request);
     } else if (datagram instanceof Order order && order.incarnation() == incarnation) {
       // Any other relay is replying to a greeting, and may not know that it has been replaced.
@@ -419,8 +429,11 @@ public final class Source implements StateMachine {
     if (now.monotonicUs() < dueAtUs) {
       return dueAtUs;
     }
-    if (askedForUs != reportedForUs
-        || now.monotonicUs() - reportedAtUs > ReportTimes.SITE_ROUND_TRIP_US) {
+    boolean isOvertaken = askedForUs < lastBeatUs && now.monotonicUs() - dueAtUs > USEFUL_FOR_US;
+    boolean isUnderWay =
+        askedForUs == reportedForUs
+            && now.monotonicUs() - requestQueuedUs - reportedAtUs <= ReportTimes.SITE_ROUND_TRIP_US;
+    if (!isOvertaken && !isUnderWay) {
       report(now, askedForUs, false);
     }
     askedForUs = NEVER;

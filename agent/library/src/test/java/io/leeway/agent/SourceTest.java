@@ -157,6 +157,28 @@ class SourceTest {
   }
 
   @Test
+  void anAskThatMayHaveQueuedSinceBeforeItsAnswerIsNotAnsweredAgain() {
+    ReportRequest request = new ReportRequest("s1", nextReport().instantUs(), false);
+    fixture.pass(200 * MS);
+    fixture.source.onDatagram(RELAY, request, SECOND);
+    fixture.source.poll();
+    assertThat(fixture.take()).isEmpty();
+    fixture.deliver(RELAY, request);
+    assertThat(fixture.take()).hasSize(1);
+  }
+
+  @Test
+  void anAskIsAnsweredOnlyWhileAnAnswerCouldUseIt() {
+    ReportRequest request = new ReportRequest("s1", nextReport().instantUs(), false);
+    nextReport();
+    fixture.deliver(RELAY, request);
+    assertThat(onlyReport().instantUs()).isEqualTo(request.instantUs());
+    nextReport();
+    fixture.deliver(RELAY, request);
+    assertThat(fixture.take()).isEmpty();
+  }
+
+  @Test
   void aRelayThatTakesOverGetsAHelloAReportAndAllThatFollows() {
     fixture.deliver(OTHER_RELAY, new ReportRequest("s1", fixture.clock.trueUs - 100 * MS, true));
     fixture.passBeat();

@@ -43,7 +43,7 @@ final class AggregationNode extends Node {
 
   @Override
   void bind() {
-    int[] next = Origins.of(Arrays.asList(operand.series), Arrays.asList(grouped));
+    int[] next = Origins.of(operand.series, grouped);
     List<Labels> ofNew = new ArrayList<>();
     Groups added = new Groups(by);
     for (int i = 0; i < next.length; i++) {

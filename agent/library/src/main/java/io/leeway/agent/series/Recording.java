@@ -81,7 +81,11 @@ final class Recording {
     return null;
   }
 
-  /** Returns whether it holds anything of a metric. */
+  boolean hasSavedWindows() {
+ return !windows.isEmpty();
+ }
+
+/** Returns whether it holds anything of a metric. */
   boolean has(String metric) {
     return byMetric.containsKey(metric)
         || windows.stream().anyMatch(it -> it.metric().equals(metric));

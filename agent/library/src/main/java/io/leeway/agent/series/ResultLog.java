@@ -181,7 +181,7 @@ final class ResultLog {
   private int[] numbersOf(Key[] keys, KeyTable in) {
     if (keys != numberedKeys || in != table) {
       int[] next =
-          Origins.of(Arrays.asList(keys), Arrays.asList(in == table ? numberedKeys : NO_KEYS));
+          Origins.of(keys, in == table ? numberedKeys : NO_KEYS);
       for (int i = 0; i < next.length; i++) {
         next[i] = next[i] < 0 ? in.numberOf(keys[i]) : numbers[next[i]];
       }

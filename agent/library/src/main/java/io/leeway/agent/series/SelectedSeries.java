@@ -165,7 +165,7 @@ final class SelectedSeries {
   /** Returns whether it knows all that a window over fewer series does, even of those that left. */
   boolean canStandFor(SelectedSeries part) {
     long ageUs = sampledAtUs - beganAtUs;
-    if (!isSoundSoFar() || (problem != null && part.selection.selector().allowsPartial())) {
+    if (!isSoundSoFar() || (problem != null && !mayFillFor(part))) {
       return false;
     } else if (ageUs > 3 * reachUs + MEMORY_US) {
       return true;
@@ -178,6 +178,15 @@ final class SelectedSeries {
   /** Returns whether it has taken every scrape, and lacks nothing but perhaps the time to fill. */
   private boolean isSoundSoFar() {
     return problem() == null || (problem() == Unknown.WINDOW_FILLING && sampled && !isBehind());
+  }
+
+  /** A part may know more than a window that is filling, if it is partial or outlasted a restart. */
+  private boolean mayFillFor(SelectedSeries part) {
+    Recording recording = feed.recording();
+    return !part.selection.selector().allowsPartial()
+        && beganAtUs != Long.MIN_VALUE
+        && recording != null
+        && !recording.hasSavedWindows();
   }
 
   /** Begins with a copy of what an equal window holds of some of its series. */

@@ -140,7 +140,7 @@ record Selection(
    * @param passed the indexes that it returned for the list that was tested before
    */
   int[] indexesAmong(Labels[] series, Labels[] tested, int[] passed) {
-    int[] origins = Origins.of(Arrays.asList(series), Arrays.asList(tested));
+    int[] origins = Origins.of(series, tested);
     Predicate<Labels> matches = compile();
     budget.spend(series.length);
     int[] indexes = new int[series.length];

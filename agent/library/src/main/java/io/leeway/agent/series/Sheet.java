@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
  * Reads the expressions of one report after another. It remembers where on a {@link Tape} each
@@ -80,13 +81,14 @@ public final class Sheet {
       Tape tape = tapes[line];
       int start = (int) fields[at + START];
       int count = (int) fields[at + COUNT];
-      Unknown reason = problems[line];
-      if (tape == null || !tape.read(fromUs, untilUs, start, count, keys, firstKey, rows)) {
+      Unknown reason;
+      if (tape != null && tape.read(fromUs, untilUs, start, count, keys, firstKey, rows)) {
+        reason = problems[line];
+      } else if (tape != null && tape.hasGoneStaleBy(untilUs)) {
+        reason = Objects.requireNonNullElse(problems[line], Unknown.INPUT_FAILED);
+      } else {
         reason = readers[line].read(fromUs, untilUs, rows);
-        if (readers[line] instanceof ResultLog.Reader own) {
-          places[line] = own.log().placeOnTape(rows.keys());
-          hasMoved |= tape != null || places[line] != null;
-        }
+        hasMoved |= findPlace(line, rows.keys());
       }
       into.close(fields[at + ID], (int) fields[at + TOKEN], reason);
       firstKey += count;
@@ -94,6 +96,18 @@ public final class Sheet {
     if (hasMoved) {
       flatten();
     }
+  }
+
+  /** Returns whether a line's place has changed. */
+  private boolean findPlace(int line, KeyTable in) {
+    Place earlier = places[line];
+    Place place = readers[line] instanceof ResultLog.Reader own ? own.log().placeOnTape(in) : null;
+    boolean hasMoved =
+        place == null ? earlier != null : earlier == null || !place.part().equals(earlier.part());
+    if (hasMoved) {
+      places[line] = place;
+    }
+    return hasMoved;
   }
 
   private long prefetch() {

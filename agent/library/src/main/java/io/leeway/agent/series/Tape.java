@@ -106,6 +106,11 @@ final class Tape {
     return true;
   }
 
+  /** Returns whether it is still in use, and its newest frame was too old at some time. */
+  synchronized boolean hasGoneStaleBy(long atUs) {
+    return !isClosed && frames[newestAt + SINCE] <= atUs && frames[newestAt + FRESH_UNTIL] < atUs;
+  }
+
   /**
    * Hands over a part of each frame that stood during an instant, the newest first. Returns false
    * if it has forgotten one that may have.

@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.leeway.protocol.expression.LabelMatcher;
 
 /** Windows that are filled from the recording, and windows that outlast a restart. */
 class RememberedWindowsTest extends StoreFixture {
@@ -267,6 +269,23 @@ class RememberedWindowsTest extends StoreFixture {
     count(next, 4_010, 4_011);
 
     assertThat(next.read(bySite)).isEqualTo("[fra]=1.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLongWindowThatOutlastsARestartIsNotGivenUpForAWiderOneThatIsFilling(boolean wasSavedToo) {
+    LabelMatcher most = new LabelMatcher("k", LabelMatcher.Kind.NOT_EQUAL, "odd");
+    ServerExpression narrow = sum(WindowCall.of(RATE, SeriesSelector.of("x", most), Duration.ofHours(1)));
+    ServerExpression whole = sum(over(RATE, 3_600));
+    want(narrow);
+    count(this, 0, 4_000);
+    want(wasSavedToo ? whole : narrow, narrow);
+    count(this, 4_000, 4_005);
+    restart();
+    next.want(whole, narrow);
+    count(next, 4_010, 4_020);
+    next.scrape("x 4020", "x k odd 1");
+    assertThat(next.read(whole) + " " + next.read(narrow)).isEqualTo("WINDOW_FILLING 1.0");
   }
 
   @Test

@@ -18,6 +18,7 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
 import net.jqwik.api.constraints.Size;
 import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
 
 class WireTest {
   @Property
@@ -39,6 +40,18 @@ class WireTest {
                 in ->
                     List.of(in.signed(), in.unsigned(), in.fixed64(), in.float64(), in.float32())))
         .containsExactly(signed, unsigned, bits, wide, narrow);
+  }
+
+  @Test
+  void aNumberTakesOneByteForEachSevenBits() {
+    for (int bits = 1; bits < Long.SIZE; bits++) {
+      long top = 1L << bits - 1;
+      for (long value : new long[] {top, 2 * top - 1, top | top / 3}) {
+        WireWriter out = new WireWriter().unsigned(value);
+        assertThat(out.size()).isEqualTo((bits + 6) / 7);
+        assertThat(WireReader.ofTrusted(out.toBytes()).unsigned()).isEqualTo(value);
+      }
+    }
   }
 
   @Property(tries = 200)

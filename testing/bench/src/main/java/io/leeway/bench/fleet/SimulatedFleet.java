@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 /**
  * A shard of a workload's servers, each with a real agent that sends its own datagrams. The agents
  * share threads and sockets. One more thread, a player, feeds them gauges. Series are evaluated by
- * the thread that hands them over, so they get as many players as the agents have threads.
+ * the thread that hands them over, so they get several players.
  */
 public final class SimulatedFleet implements AutoCloseable {
 
@@ -56,7 +56,9 @@ public final class SimulatedFleet implements AutoCloseable {
   /** A rehearsal ends at least this long before the first step. */
   private static final long CALM_US = 2_000_000;
 
-  private final Workload workload;
+  private static final int FEWEST_CORES = 4;
+
+ private final Workload workload;
   private final Timeline timeline;
   private final List<AgentLoop> loops = new ArrayList<>();
   private final Joins joins = new Joins();
@@ -69,7 +71,7 @@ public final class SimulatedFleet implements AutoCloseable {
   public SimulatedFleet(Workload workload, Timeline timeline, Options options) throws IOException {
     this.workload = workload;
     this.timeline = timeline;
-    this.players = workload.gauges().isEmpty() ? options.threads() : 1;
+    this.players = workload.gauges().isEmpty() ? Math.min(options.threads(), fairShareOfCores(options.shard())) : 1;
     InetAddress relayHost = options.relays().hosts().get(0).getAddress();
     InetSocketAddress anyPort =
         new InetSocketAddress(relayHost.isLoopbackAddress() ? relayHost : null, 0);
@@ -138,6 +140,11 @@ public final class SimulatedFleet implements AutoCloseable {
   public void close() {
     joins.close();
     loops.forEach(AgentLoop::close);
+  }
+
+  /** Players that are behind never sleep, and must leave cores for the processes beside them. */
+  private static int fairShareOfCores(Shard shard) {
+    return Math.max(FEWEST_CORES, Runtime.getRuntime().availableProcessors() / 2 / shard.count());
   }
 
   private void play(List<SimulatedServer> inPhaseOrder, int steps, Witness witness)
