@@ -208,8 +208,8 @@ public final class AgentLoop implements AutoCloseable {
     backlogSinceUs = Math.min(backlogSinceUs, Clock.SYSTEM.monotonicUs());
     for (int i = 0; i < DATAGRAMS_PER_TURN; i++) {
       if (!(channel.receive(received.clear()) instanceof InetSocketAddress from)) {
- backlogSinceUs = Long.MAX_VALUE;
- return;
+        backlogSinceUs = Long.MAX_VALUE;
+        return;
       }
       try {
         Hosted entry = hosted.get(PacketCodec.claimedSource(received.flip()));

@@ -86,7 +86,7 @@ public final class Source implements StateMachine {
   private long lastBeatPassedAtUs;
   private long askedForUs = NEVER;
   private long requestQueuedUs;
- private long reportedForUs = NEVER;
+  private long reportedForUs = NEVER;
   private long reportedAtUs;
   private long reportedBeatAtUs = Long.MIN_VALUE;
   private long reportsSent;

@@ -82,10 +82,10 @@ final class Recording {
   }
 
   boolean hasSavedWindows() {
- return !windows.isEmpty();
- }
+    return !windows.isEmpty();
+  }
 
-/** Returns whether it holds anything of a metric. */
+  /** Returns whether it holds anything of a metric. */
   boolean has(String metric) {
     return byMetric.containsKey(metric)
         || windows.stream().anyMatch(it -> it.metric().equals(metric));

@@ -10,7 +10,6 @@ import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -180,8 +179,7 @@ final class ResultLog {
   /** Returns the numbers of some keys, of which most were usually numbered the last time too. */
   private int[] numbersOf(Key[] keys, KeyTable in) {
     if (keys != numberedKeys || in != table) {
-      int[] next =
-          Origins.of(keys, in == table ? numberedKeys : NO_KEYS);
+      int[] next = Origins.of(keys, in == table ? numberedKeys : NO_KEYS);
       for (int i = 0; i < next.length; i++) {
         next[i] = next[i] < 0 ? in.numberOf(keys[i]) : numbers[next[i]];
       }

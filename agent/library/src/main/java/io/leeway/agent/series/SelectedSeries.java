@@ -180,7 +180,9 @@ final class SelectedSeries {
     return problem() == null || (problem() == Unknown.WINDOW_FILLING && sampled && !isBehind());
   }
 
-  /** A part may know more than a window that is filling, if it is partial or outlasted a restart. */
+  /**
+   * A part may know more than a window that is filling, if it is partial or outlasted a restart.
+   */
   private boolean mayFillFor(SelectedSeries part) {
     Recording recording = feed.recording();
     return !part.selection.selector().allowsPartial()

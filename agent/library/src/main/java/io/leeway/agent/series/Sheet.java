@@ -8,9 +8,9 @@ import io.leeway.protocol.keyed.Rows;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 
 /**
  * Reads the expressions of one report after another. It remembers where on a {@link Tape} each

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.leeway.agent.series.Scrape.Family;
+import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.leeway.protocol.expression.LabelMatcher;
 
 /** Windows that are filled from the recording, and windows that outlast a restart. */
 class RememberedWindowsTest extends StoreFixture {
@@ -275,7 +275,8 @@ class RememberedWindowsTest extends StoreFixture {
   @ValueSource(booleans = {true, false})
   void aLongWindowThatOutlastsARestartIsNotGivenUpForAWiderOneThatIsFilling(boolean wasSavedToo) {
     LabelMatcher most = new LabelMatcher("k", LabelMatcher.Kind.NOT_EQUAL, "odd");
-    ServerExpression narrow = sum(WindowCall.of(RATE, SeriesSelector.of("x", most), Duration.ofHours(1)));
+    ServerExpression narrow =
+        sum(WindowCall.of(RATE, SeriesSelector.of("x", most), Duration.ofHours(1)));
     ServerExpression whole = sum(over(RATE, 3_600));
     want(narrow);
     count(this, 0, 4_000);

@@ -58,7 +58,7 @@ public final class SimulatedFleet implements AutoCloseable {
 
   private static final int FEWEST_CORES = 4;
 
- private final Workload workload;
+  private final Workload workload;
   private final Timeline timeline;
   private final List<AgentLoop> loops = new ArrayList<>();
   private final Joins joins = new Joins();
@@ -71,7 +71,10 @@ public final class SimulatedFleet implements AutoCloseable {
   public SimulatedFleet(Workload workload, Timeline timeline, Options options) throws IOException {
     this.workload = workload;
     this.timeline = timeline;
-    this.players = workload.gauges().isEmpty() ? Math.min(options.threads(), fairShareOfCores(options.shard())) : 1;
+    this.players =
+        workload.gauges().isEmpty()
+            ? Math.min(options.threads(), fairShareOfCores(options.shard()))
+            : 1;
     InetAddress relayHost = options.relays().hosts().get(0).getAddress();
     InetSocketAddress anyPort =
         new InetSocketAddress(relayHost.isLoopbackAddress() ? relayHost : null, 0);

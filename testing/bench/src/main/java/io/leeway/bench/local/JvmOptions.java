@@ -35,14 +35,13 @@ record JvmOptions(int cores, boolean hasSeries) {
           "-XX:Tier0InvokeNotifyFreqLog=4");
 
   /**
-   * Agents with series hold too many objects for ZGC to mark again and again. G1 scans changed cards only once, in the pause, and
-   * small promotion buffers let it find a card's first object quickly. Later JDKs lack some of
-   * these options. See journal/agents-from-the-first-second.md.
+   * Agents with series hold too many objects for ZGC to mark again and again. G1 scans changed
+   * cards only once, in the pause, and small promotion buffers let it find a card's first object
+   * quickly. Later JDKs lack some of these options. See journal/agents-from-the-first-second.md.
    */
   private static final List<String> OF_A_FLEET_WITH_SERIES =
       List.of(
           "-XX:+UseG1GC",
-          
           "-XX:G1HeapRegionSize=8m",
           "-XX:MaxTenuringThreshold=0",
           "-XX:+IgnoreUnrecognizedVMOptions",
@@ -123,7 +122,7 @@ record JvmOptions(int cores, boolean hasSeries) {
     options.add("-Xms" + size(heapMegabytes));
     if (duty == ProcessRole.FLEET && hasSeries) {
       options.addAll(OF_A_FLEET_WITH_SERIES);
- options.add("-Xmn" + size(Math.max(96, heapMegabytes / HEAP_PER_YOUNG_GENERATION)));
+      options.add("-Xmn" + size(Math.max(96, heapMegabytes / HEAP_PER_YOUNG_GENERATION)));
       options.addAll(hugePages());
     } else {
       options.addAll(List.of("-XX:+UseZGC", "-XX:ConcGCThreads=" + concurrentCollectors()));
