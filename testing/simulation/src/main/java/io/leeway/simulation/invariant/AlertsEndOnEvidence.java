@@ -2,6 +2,10 @@ package io.leeway.simulation.invariant;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.simulation.truth.Values;
+import java.util.stream.Stream;
+import java.util.function.BiFunction;
+import java.util.Optional;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
@@ -21,7 +25,7 @@ import java.util.function.Function;
 /**
  * Silence alone never ends an alert. A coordinator that found one firing may not find it clear over
  * the members that report, if all along the condition has held over those that reported either
- * time, and only because of those that are now missing.
+ * time, and only because of those that are now missing, each counted as it was last heard.
  */
 final class AlertsEndOnEvidence implements Invariant {
   private final Truth truth;
@@ -72,12 +76,25 @@ final class AlertsEndOnEvidence implements Invariant {
         && fired.answer().members() == cleared.answer().members()
         && !failedAtARefresh(fired, cleared, neverHeard)
         && claims.stream()
-            .flatMap(claim -> claim.momentsAt(truth, claim.answer().timestampUs()).stream())
+            .flatMap(this::asLastHeard)
             .allMatch(
                 moment ->
                     moment.hasMembers(fired.answer().members())
                         && isCertain(moment.without(neverHeard), true)
                         && isCertain(moment.without(cleared::missingOf), false));
+  }
+
+  /** A simulated server's values move on after its agent's death, where nobody can see them. */
+  private Stream<MemberValues> asLastHeard(Claim claim) {
+    long instantUs = claim.answer().timestampUs();
+    BiFunction<String, String, Optional<Double>> lastValue =
+        (source, metric) ->
+            truth
+                .hearing()
+                .lastReading(source, metric, instantUs)
+                .filter(reading -> claim.missingOf(metric).contains(source))
+                .map(reading -> Values.finite(reading.hi()));
+    return claim.momentsAt(truth, instantUs).stream().map(moment -> moment.replacing(lastValue));
   }
 
   /** A refresh is evidence for the coordinator, even if no client reads its answer there. */

@@ -2,6 +2,8 @@ package io.leeway.simulation.trial;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.model.metric.Threshold;
+import io.leeway.model.query.Tolerance;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
@@ -245,7 +247,8 @@ final class Recovery {
       return alert == null
           || alert.forUs() > 0
           || result.alert() != AlertState.UNKNOWN
-          || isOnThreshold(query, alert, instantUs);
+          || isOnThreshold(query, alert, instantUs)
+          || mayAwaitItsPage(query, alert, instantUs);
     }
     List<Term> terms = query.expression().terms();
     Roster roster = context.catalog().rosters().latest();
@@ -263,6 +266,20 @@ final class Recovery {
                 test ->
                     !test.accepts("")
                         && all.stream().allMatch(one -> one.label(test.label()).isEmpty()));
+  }
+
+  /** An alert with a tolerance is unknown at its first beat, until its page has been written. */
+  private boolean mayAwaitItsPage(Query query, Alert alert, long instantUs) {
+    long previousUs = context.timetable().beatAtOrBefore(instantUs - context.timetable().beatUs());
+    return !query.tolerance().equals(Tolerance.NONE)
+        && holds(query, alert, instantUs)
+        && !holds(query, alert, previousUs);
+  }
+
+  private boolean holds(Query query, Alert alert, long instantUs) {
+    Threshold threshold = requireNonNull(alert.threshold());
+    return context.truth().moments(query, instantUs).stream()
+        .allMatch(moment -> moment.isCertainly(value -> TrueValue.passes(value, threshold)));
   }
 
   /** Intervals are rounded outwards, so none can tell which side such a value is on. */

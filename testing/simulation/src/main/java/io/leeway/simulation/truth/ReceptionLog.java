@@ -1,5 +1,6 @@
 package io.leeway.simulation.truth;
 
+import java.util.Optional;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.membership.UndescribedRuns;
@@ -135,6 +136,13 @@ public final class ReceptionLog implements Wiretap {
     Map.Entry<Long, Reading> last =
         readings.getOrDefault(new Gauge(source, metric), new TreeMap<>()).lowerEntry(instantUs);
     return last != null && last.getValue().hi() > limit;
+  }
+
+  /** Returns the last known reading that any relay had of a gauge, up to an instant. */
+  public Optional<Reading> lastReading(String source, String metric, long instantUs) {
+    return Optional.ofNullable(readings.get(new Gauge(source, metric)))
+        .map(byInstant -> byInstant.floorEntry(instantUs))
+        .map(Map.Entry::getValue);
   }
 
   /** The silences that began between two times. */

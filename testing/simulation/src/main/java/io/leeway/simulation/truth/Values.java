@@ -23,11 +23,10 @@ public final class Values {
     }
 
     public void add(String metric, long atUs, double value) {
-      double finite = Math.max(-Double.MAX_VALUE, Math.min(Double.MAX_VALUE, value));
       byMetric
           .computeIfAbsent(metric, name -> new TreeMap<>())
           .computeIfAbsent(atUs, at -> new ArrayList<>(1))
-          .add(finite);
+          .add(finite(value));
     }
 
     /** The server is gone for good. */
@@ -51,6 +50,11 @@ public final class Values {
   }
 
   private final Map<String, List<Series>> bySource = new HashMap<>();
+
+  /** Returns a value as it is kept here, with the largest double in place of infinity. */
+  public static double finite(double value) {
+    return Math.max(-Double.MAX_VALUE, Math.min(Double.MAX_VALUE, value));
+  }
 
   public Series open(String source, long atUs) {
     Series series = new Series(atUs);
