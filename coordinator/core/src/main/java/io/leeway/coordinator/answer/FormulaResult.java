@@ -234,16 +234,18 @@ final class FormulaResult {
     Aggregate aggregate = query.aggregate();
     boolean ranksOneGauge = aggregate != null && aggregate.isRanking();
     Range values = operands.get(0).result().counts().overAll();
-    // A missing member that has one value can pass a leader only once.
+    // Any missing member may pass a gauge's leader: once, or any number of times if it has series.
     boolean passesOnce = expression.isOfGauges() && !values.isOpen();
     int[] rivals = passesOnce ? ofReported.contenders(leaders) : contenders;
     List<Ranked> ranked = new ArrayList<>(leaders.length);
     for (int index = 0; index < leaders.length; index++) {
-      long amongReported = passesOnce ? ofReported.worstRank(rivals, leaders[index]) : 0;
-      long worstRank =
-          passesOnce
-              ? Math.min((int) values.hi(), amongReported + coverage.missing().count())
-              : ofAll.worstRank(rivals, amongAll[index]);
+      long worstRank = Ranking.UNBOUNDED;
+      if (passesOnce) {
+        long amongReported = ofReported.worstRank(rivals, leaders[index]);
+        worstRank = Math.min((int) values.hi(), amongReported + coverage.missing().count());
+      } else if (!expression.isOfGauges() || coverage.isComplete()) {
+        worstRank = ofAll.worstRank(rivals, amongAll[index]);
+      }
       Ranked group =
           Ranked.ofGroup(
               overReported.labels(leaders[index]),

@@ -101,6 +101,20 @@ class OutlierTest {
   }
 
   @Test
+  void noRankOfAGaugeRestsOnTheRangeThoughAMissingServerMayHaveSeries() {
+    SourceHost withSeries = scene.startWithSeries("a3", "a", 100);
+    scene.startRun("a4", "a", 1, 5_000);
+    scene.put("top", "topk(1, load) within 1");
+    scene.run(6 * BEAT_US);
+    withSeries.kill();
+    scene.run(2 * BEAT_US);
+
+    assertThat(ScenarioCluster.answersTo("top", scene.run(2 * BEAT_US)))
+        .extracting(answer -> answer.result().ranking().get(0).worstRank())
+        .containsOnly(Integer.MAX_VALUE);
+  }
+
+  @Test
   void aRangeThatIsNarrowedDuringMaintenanceIsNotAssumedOfSeriesUntilTheyAreHeard() {
     SourceHost source = scene.startWithSeries("a3", "a", 900);
     scene.put("peak", "max(load{site=\"a\"}) within 1");
