@@ -116,7 +116,12 @@ public final class LatestAnswers {
 
   /** Whether there is such an answer, and it had no member missing. */
   public boolean hadAllMembers(StandingQuery query) {
-    return hasInterval(query) && requireNonNull(latest.get(query.id())).missing() == 0;
+    return missedFewer(query, 1);
+  }
+
+  /** Returns whether there is such an answer, and it had fewer than so many members missing. */
+  public boolean missedFewer(StandingQuery query, int missing) {
+    return hasInterval(query) && requireNonNull(latest.get(query.id())).missing() < missing;
   }
 
   /** Returns whether there is such an answer, and it could be acted on. */

@@ -375,6 +375,7 @@ public final class QueryEvaluator {
       } else if (mayWait
           && !bounded
           && !latestAnswers.hasAnswered(standing, instantUs)
+          && !hasLostTooMany(standing, draft.answer())
           && awaitsAProbe(query, builder, pacing.nowUs())) {
         queue.markHeld(query.number());
       } else if (mayGive(query, draft)) {
@@ -434,6 +435,12 @@ public final class QueryEvaluator {
   private boolean isBadNews(LiveQuery query) {
     return members.isAnyDark(query, roster)
         || (latestAnswers.hadAllMembers(query.standing()) && members.isAnyMissing(query));
+  }
+
+  /** A further loss that the query does not tolerate is told without waiting for any probe. */
+  private boolean hasLostTooMany(StandingQuery standing, Answer answer) {
+    return !answer.result().coverage().tolerated()
+        && latestAnswers.missedFewer(standing, answer.missing());
   }
 
   /**

@@ -3,6 +3,8 @@ package io.leeway.simulation.scenario;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Command;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.link.Probe;
@@ -46,6 +48,28 @@ class FutileProbesTest {
     cluster.run(8 * BEAT_US);
 
     assertThat(answersAtAJump("loose")).extracting(Answer::status).containsOnly(Status.BOUNDED);
+  }
+
+  @Test
+  void aFurtherLossThatIsNotToleratedWaitsForNoProbe() {
+    cluster.put("q", "sum(load) within 5000");
+    cluster.submit(new Command.DeleteQuery("all"));
+    cluster.source("a1").kill();
+    cluster.run(12 * BEAT_US);
+    for (Host host : cluster.world.coordinators()) {
+      cluster
+          .world
+          .network()
+          .corrupt(host, message -> message instanceof Probe ? List.of() : List.of(message));
+    }
+    cluster.runPastBeat(BEAT_US - 20_000);
+    cluster.put("q", "sum(load) within 1000.5");
+    cluster.source("b1").kill();
+
+    assertThat(
+            ScenarioCluster.answersTo("q", cluster.runPastBeat(AnswerTimes.LOCAL_DUE_US + 50_000)))
+        .extracting(Answer::missing)
+        .contains(2);
   }
 
   private void assertIsNotProbedAfterAJump(String query) {
