@@ -35,6 +35,10 @@ public final class GroupOwners {
     }
   }
 
+  public boolean hasTheGroupsOf(GroupOwners other) {
+    return byNames.equals(other.byNames);
+  }
+
   /** Returns the group of members that answers for some labels, or null if none could have them. */
   public @Nullable SortedMap<String, String> ownerOf(Map<String, String> labels) {
     for (Map.Entry<List<String>, Set<SortedMap<String, String>>> alike : byNames.entrySet()) {

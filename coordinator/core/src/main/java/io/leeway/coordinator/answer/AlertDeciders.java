@@ -2,6 +2,10 @@ package io.leeway.coordinator.answer;
 
 import static java.util.Objects.requireNonNull;
 
+import org.jspecify.annotations.Nullable;
+import io.leeway.model.roster.GroupOwners;
+import java.util.SortedMap;
+import java.util.Objects;
 import io.leeway.catalog.state.Page;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
@@ -50,6 +54,31 @@ public final class AlertDeciders {
   private final Map<Labels, Remembered> byLabels = new LinkedHashMap<>();
 
   private AlertDecider unlisted = new AlertDecider();
+
+  private @Nullable GroupOwners owners;
+
+  /**
+   * Forgets the past of each group that has passed between these members and others. While others
+   * answer for a group it is not listed here, which does not show that its condition fails.
+   *
+   * @param own the server labels that these members share
+   */
+  void follow(GroupOwners latest, SortedMap<String, String> own) {
+    GroupOwners former = owners;
+    owners = latest;
+    if (former == null || former.hasTheGroupsOf(latest)) {
+      return;
+    }
+    unlisted = new AlertDecider();
+    byLabels
+        .keySet()
+        .removeIf(
+            series -> {
+              SortedMap<String, String> group = series.toMap();
+              group.putAll(own);
+              return !Objects.equals(former.ownerOf(group), latest.ownerOf(group));
+            });
+  }
 
   /**
    * Returns the same evaluation, with its alerts decided.

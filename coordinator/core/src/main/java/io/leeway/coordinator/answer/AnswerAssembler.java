@@ -59,6 +59,7 @@ public final class AnswerAssembler {
       // A sum of no members is 0, but that is more likely a mistake in the selector than good news.
       return assemble(parts, part -> undecided(part.evaluation()));
     }
+    followOwners(parts);
     SortedMap<Labels, Page> rows = pages.of(standing.id());
     Map<Labels, Map<Labels, Page>> byMembers =
         rows.isEmpty() ? Map.of() : shareOut(rows.values(), parts);
@@ -92,10 +93,25 @@ public final class AnswerAssembler {
     return answer(answer.result().withCoverage(coverage), answer.groups(), answer.unlisted());
   }
 
+  /** Only members that lack a label can have series for which other members answer. */
+  private void followOwners(List<Part> parts) {
+    GroupOwners owners = null;
+    for (Part part : parts) {
+      if (!hasAllLabels(part)) {
+        owners = owners == null ? ownersOf(parts) : owners;
+        part.deciders().get().follow(owners, part.labels());
+      }
+    }
+  }
+
+  private static GroupOwners ownersOf(List<Part> parts) {
+    return new GroupOwners(parts.stream().map(Part::labels).toList());
+  }
+
   /** Returns the rows by the labels of their members, and then by those of their series. */
   private Map<Labels, Map<Labels, Page>> shareOut(Collection<Page> rows, List<Part> parts) {
     Map<Labels, Map<Labels, Page>> byMembers = new TreeMap<>();
-    GroupOwners owners = new GroupOwners(parts.stream().map(Part::labels).toList());
+    GroupOwners owners = ownersOf(parts);
     for (Page row : rows) {
       SortedMap<String, String> ofServers = owners.ownerOf(row.group());
       if (ofServers != null && !row.group().equals(Page.OVERFLOW) && row.isAGroupOf(expression)) {
