@@ -1,5 +1,6 @@
 package io.leeway.simulation.invariant;
 
+import java.util.List;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
@@ -107,7 +108,9 @@ final class OwnRanges implements Invariant {
             .noneMatch(then -> truth.reached(id, metric, soFar, value -> value < then.min()))) {
       return false;
     }
-    if (assumed.hi() != Double.POSITIVE_INFINITY) {
+    if (assumed.hi() <= sum.maxOf(part.id(member))) {
+      return true;
+    } else if (assumed.hi() != Double.POSITIVE_INFINITY) {
       // A list stays in force while its zone is silent or a new relay only adds to it, and it may
       // have runs that have since been succeeded.
       long listedUs =
@@ -147,7 +150,7 @@ final class OwnRanges implements Invariant {
 
   /** Returns the instant's declaration, and any under which a list in force may name a server. */
   private Stream<Metric> declarationsOfLists(Part part, String id, Metric metric, long instantUs) {
-    long listedUs = truth.hearing().lastListedUs(id);
+    long listedUs = Math.max(truth.hearing().lastListedUs(id), lastRecordCountsFromUs(id));
     // An instant between beats also goes by the list of its beat.
     long lastBeatUs = instantUs - truth.catalogHistory().slowestTimetableSince(instantUs).beatUs();
     boolean mayBeListed =
@@ -160,6 +163,22 @@ final class OwnRanges implements Invariant {
                 .filter(enrolment -> mayBeListed && enrolment.committedUs() <= listedUs)
                 .map(enrolment -> declaredIn(enrolment, metric)))
         .distinct();
+  }
+
+  /** Until a new record counts, a zone's owner adds its run to the lists that the relay gives. */
+  private long lastRecordCountsFromUs(String id) {
+    long fromUs = Long.MIN_VALUE;
+    List<Member> before = List.of();
+    for (Enrolment enrolment : truth.catalogHistory().enrolments()) {
+      List<Member> records =
+          enrolment.roster().zones().stream()
+              .filter(zone -> !zone.isOfUnenrolled() && zone.positionOf(id) >= 0)
+              .map(zone -> zone.member(zone.positionOf(id)))
+              .toList();
+      fromUs = before.containsAll(records) ? fromUs : enrolment.startUs();
+      before = records;
+    }
+    return fromUs;
   }
 
   private boolean wasRunHeardAbove(String id, Metric metric) {

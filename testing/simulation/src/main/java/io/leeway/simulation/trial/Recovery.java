@@ -2,6 +2,7 @@ package io.leeway.simulation.trial;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.protocol.number.Range;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Tolerance;
 import io.leeway.agent.SourceConfig;
@@ -56,6 +57,9 @@ final class Recovery {
 
   /** Of one query, as documented. */
   private static final int MAX_GROUPS = 1_000;
+
+  /** The share of a value by which a busy server's report may round it, as documented. */
+  private static final double ROUNDING_OF_SERIES = 1.0 / 16_384;
 
   private final TrialContext context;
   private final Fleet fleet;
@@ -252,9 +256,25 @@ final class Recovery {
     }
     List<Term> terms = query.expression().terms();
     Roster roster = context.catalog().rosters().latest();
+    if (result.reason() == Reason.TOO_WIDE) {
+      return isTooWideByRounding(result, query, roster, instantUs);
+    }
     return result.reason() == Reason.NO_MEMBERS
         && (TrueValue.members(terms.get(terms.size() - 1), roster).findAny().isEmpty()
             || waitsForLabel(terms.get(0), roster));
+  }
+
+  /** A gauge that is read as a series is rounded as one, so the finest bounds cannot be met. */
+  private boolean isTooWideByRounding(Result result, Query query, Roster roster, long instantUs) {
+    List<String> rounded = TrueValue.mayHaveSeries(query, roster).map(Member::id).toList();
+    Range range = result.range();
+    return range != null
+        && !rounded.isEmpty()
+        && context.truth().moments(query, instantUs).stream()
+            .anyMatch(
+                moment ->
+                    range.width() - result.allowedWidth()
+                        <= moment.widthFromRounding(rounded, ROUNDING_OF_SERIES));
   }
 
   /** Whether it has no members and tests a label that no server has, and that series may have. */

@@ -34,6 +34,7 @@ public final class Biography {
   /** Each time at which a relay had any datagram of this run. */
   final TreeSet<Long> heardUs = new TreeSet<>();
 
+  long lastGreetedUs = Long.MIN_VALUE;
   long goodbyeHeardUs = NEVER;
 
   private final Map<String, Double> highest = new HashMap<>();

@@ -71,7 +71,7 @@ public final class ClaimedMembers {
    * the id of one in another zone is named for both.
    */
   public Answer asModelled(Answer answer, FleetModel fleet) {
-    UnaryOperator<Result> change = result -> asModelled(result, answer.timestampUs(), fleet);
+    UnaryOperator<Result> change = result -> asModelled(result, answer, fleet);
     return new Answer(
         answer.query(),
         answer.revision(),
@@ -90,17 +90,19 @@ public final class ClaimedMembers {
     return mark < 0 ? name : name.substring(0, mark);
   }
 
-  private Result asModelled(Result result, long instantUs, FleetModel fleet) {
+  private Result asModelled(Result result, Answer answer, FleetModel fleet) {
     Coverage told = result.coverage();
     List<MissingMembers.Part> parts = told.missing().parts();
     if (parts.stream().noneMatch(part -> part.zone().isOfUnenrolled())) {
       return result;
     }
-    Roster roster = history.rostersAt(instantUs).get(0);
+    Roster roster = history.rostersAt(answer.timestampUs()).get(0);
+    // A server must have one name in the whole answer and in each of its groups.
+    List<MissingMembers.Part> ofAnswer = partsOf(answer).toList();
     MissingMembers all =
         new MissingMembers(
             told.missing().count(),
-            parts.stream().map(part -> renamed(part, parts, roster, fleet)).toList());
+            parts.stream().map(part -> renamed(part, ofAnswer, roster, fleet)).toList());
     return result.withCoverage(
         new Coverage(told.members(), all, told.tolerated(), told.excluded()));
   }
@@ -175,14 +177,18 @@ public final class ClaimedMembers {
 
   /** Returns the members that an answer or any of its groups lists as missing. */
   public static List<Member> missingIn(Answer answer) {
+    return partsOf(answer)
+        .flatMap(part -> part.sources().stream().mapToObj(part.zone()::member))
+        .distinct()
+        .toList();
+  }
+
+  private static Stream<MissingMembers.Part> partsOf(Answer answer) {
     return Stream.concat(
             Stream.of(answer.result()), answer.groups().stream().map(Answer.Group::result))
         .map(result -> result.coverage().missing())
         .distinct()
-        .flatMap(missing -> missing.parts().stream())
-        .flatMap(part -> part.sources().stream().mapToObj(part.zone()::member))
-        .distinct()
-        .toList();
+        .flatMap(missing -> missing.parts().stream());
   }
 
   /** Returns whether a roster has a member, described in just this way. */

@@ -123,6 +123,7 @@ public final class FleetModel implements Wiretap {
           message instanceof Hello hello ? byIncarnation.get(hello.incarnation()) : null;
       if (greeter != null) {
         greeter.greetedUs.putIfAbsent(RelayLife.of(relay), nowUs);
+        greeter.lastGreetedUs = nowUs;
       }
       if (message instanceof Report report && byIncarnation.containsKey(report.incarnation())) {
         byIncarnation.get(report.incarnation()).noteReadings(report);
@@ -200,6 +201,7 @@ public final class FleetModel implements Wiretap {
 
   /**
    * Returns the configs of a server's runs, but for those that had a ready successor by an instant.
+   * A run whose delayed hello came after that successor's start is a twin to the relay that read it.
    */
   public Stream<SourceConfig> unsucceededAt(String id, long instantUs) {
     return runsOf(id).stream()
@@ -207,7 +209,7 @@ public final class FleetModel implements Wiretap {
             one ->
                 runsOf(id).stream()
                     .noneMatch(
-                        other -> precedes(one, other) && other.readyUs.lower(instantUs) != null))
+                        other -> precedes(one, other) && one.lastGreetedUs <= other.run.startedUs() && other.readyUs.lower(instantUs) != null))
         .map(one -> one.run.config());
   }
 

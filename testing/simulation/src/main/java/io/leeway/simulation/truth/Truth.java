@@ -38,6 +38,7 @@ public record Truth(
     world.network().tap(hearing);
     FleetModel fleet = new FleetModel(world.timeline());
     world.network().tap(fleet);
+    world.network().tap(new WholeReports(List.of(hearing, fleet)));
     CatalogHistory history = new CatalogHistory(world);
     history.follow(fleet::onCommitted);
     return new Truth(
