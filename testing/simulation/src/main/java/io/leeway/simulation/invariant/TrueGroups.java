@@ -1,5 +1,6 @@
 package io.leeway.simulation.invariant;
 
+import java.util.ArrayList;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
@@ -56,6 +57,15 @@ final class TrueGroups {
             || groups.stream().allMatch(group -> group.alert() == AlertState.CLEAR),
         "it is clear, and a group is not",
         answer);
+  }
+
+  /** No answer gives one group twice, as two alerts that could contradict each other. */
+  void checkDistinct(Answer answer) {
+    List<Answer.Group> all = new ArrayList<>(answer.groups());
+    all.addAll(answer.unlisted().gone());
+    if (all.stream().map(Answer.Group::labels).distinct().count() < all.size()) {
+      throw new Violation(this, "it has a group twice\n  answer: " + answer);
+    }
   }
 
   /**

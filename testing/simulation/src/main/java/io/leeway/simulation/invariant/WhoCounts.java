@@ -1,5 +1,6 @@
 package io.leeway.simulation.invariant;
 
+import io.leeway.model.query.Liveness;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
@@ -73,8 +74,10 @@ final class WhoCounts {
     Stream.Builder<String> complaints = Stream.builder();
     for (Term term : expression.terms()) {
       List<Member> members = TrueValue.withMetric(term, roster).toList();
+      // A term of leases counts a silent server too, as TrueDeadHosts checks.
+      boolean vouches = listsAll && !Liveness.isOfLeases(term);
       List<Member> counted =
-          members.stream().filter(member -> listsAll && !missing.contains(member.id())).toList();
+          members.stream().filter(member -> vouches && !missing.contains(member.id())).toList();
       fleet.requiredAt(instantUs, beatUs, zonesOf(counted, roster), silentZonesOf(answer)).stream()
           .filter(
               runs ->

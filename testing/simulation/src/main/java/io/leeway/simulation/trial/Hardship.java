@@ -39,5 +39,7 @@ public enum Hardship {
   /** All gauges rise and fall together. */
   TRENDS,
   /** Labelled series change slowly, so that they stay in their filters. */
-  DRIFTING_SERIES
+  DRIFTING_SERIES,
+  /** Servers have series, and there are rules on dead hosts, partial windows and kept pages. */
+  RULES
 }

@@ -82,7 +82,7 @@ final class LivingWithMissing {
         && !isAnyOutlier(value)
         && ClaimedMembers.missingIn(answer).stream()
             .noneMatch(dead -> TrueValue.mayHaveSeries(dead, query))
-        && !isTooWideByClocks(
+        && !doubts.explain(context, 
             query,
             labels,
             value,
@@ -107,30 +107,7 @@ final class LivingWithMissing {
             .toList();
     return !tooWide.isEmpty()
         && tooWide.stream()
-            .allMatch(range -> isTooWideByClocks(query, labels, value, range, range, instantUs));
-  }
-
-  /**
-   * The calm keeps the changes of values away from beats, but not from the instants between them.
-   * There a range may exceed its bound by as much as the readings themselves force on it, if they
-   * do not fit in the room that the dead leave.
-   */
-  private boolean isTooWideByClocks(
-      Query query,
-      Map<String, String> labels,
-      Result value,
-      Range range,
-      Range reported,
-      long instantUs) {
-    if (context.timetable().isBeat(instantUs) || !TrueValue.isModelled(query)) {
-      return false;
-    }
-    int reporting = value.coverage().members() - value.missing();
-    double excess = range.width() - query.bound().allowedWidth(range);
-    double room = reported.width() - excess;
-    return context.truth().moments(TrueValue.ofGroup(query, labels), instantUs).stream()
-        .mapToDouble(moment -> doubts.widthOf(context.truth(), moment, range, reporting, instantUs))
-        .anyMatch(forced -> forced > Math.max(0, room) && excess <= forced);
+            .allMatch(range -> doubts.explain(context, query, labels, value, range, range, instantUs));
   }
 
   /** A dead member that was last heard outside its range may be anywhere, and so leaves no room. */

@@ -63,6 +63,7 @@ final class Recovery {
 
   private final TrialContext context;
   private final Fleet fleet;
+  private final ClockDoubts doubts;
   private final Watchers watchers;
   private final BooleanSupplier writesFinished;
 
@@ -70,6 +71,8 @@ final class Recovery {
     this.watchers = watchers;
     this.context = context;
     this.fleet = fleet;
+    this.doubts = new ClockDoubts(context.world());
+    context.world().network().tap(doubts);
     this.writesFinished = writesFinished;
   }
 
@@ -256,7 +259,10 @@ final class Recovery {
     }
     List<Term> terms = query.expression().terms();
     Roster roster = context.catalog().rosters().latest();
-    if (result.reason() == Reason.TOO_WIDE) {
+    Range range = result.range();
+    if (result.reason() == Reason.CLOCK_UNCERTAIN && range != null) {
+      return doubts.explain(context, query, Map.of(), result, range, range, instantUs);
+    } else if (result.reason() == Reason.TOO_WIDE) {
       return isTooWideByRounding(result, query, roster, instantUs);
     }
     return result.reason() == Reason.NO_MEMBERS

@@ -37,7 +37,7 @@ record TrialContext(
   }
 
   boolean hasSeries() {
-    return inputs == Inputs.GAUGES_AND_SERIES;
+    return inputs == Inputs.GAUGES_AND_SERIES || has(Hardship.RULES);
   }
 
   Catalog catalog() {

@@ -34,7 +34,9 @@ public final class Biography {
   /** Each time at which a relay had any datagram of this run. */
   final TreeSet<Long> heardUs = new TreeSet<>();
 
-  long lastGreetedUs = Long.MIN_VALUE;
+  /** When a relay last read a datagram that names this run, even after its agent had restarted. */
+  long lastNamedUs = Long.MIN_VALUE;
+
   long goodbyeHeardUs = NEVER;
 
   private final Map<String, Double> highest = new HashMap<>();
@@ -46,6 +48,10 @@ public final class Biography {
 
   public String id() {
     return run.config().id();
+  }
+
+  public long startedUs() {
+    return run.startedUs();
   }
 
   public String label(String name) {
@@ -74,14 +80,16 @@ public final class Biography {
         > metric.assumedRange(run.config().limits()).hi();
   }
 
-  void noteMove(Move move) {
+  void noteMove(Move move, long nowUs) {
+ lastNamedUs = nowUs;
     List<String> gauges = run.config().gauges();
     if (move.gauge() < gauges.size() && !Double.isNaN(move.value())) {
       highest.merge(gauges.get(move.gauge()), move.value(), Math::max);
     }
   }
 
-  void noteReadings(Report report) {
+  void noteReadings(Report report, long nowUs) {
+ lastNamedUs = nowUs;
     List<String> gauges = run.config().gauges();
     for (int index = 0; index < Math.min(gauges.size(), report.readings().size()); index++) {
       if (report.readings().get(index).isKnown()) {

@@ -123,12 +123,12 @@ public final class FleetModel implements Wiretap {
           message instanceof Hello hello ? byIncarnation.get(hello.incarnation()) : null;
       if (greeter != null) {
         greeter.greetedUs.putIfAbsent(RelayLife.of(relay), nowUs);
-        greeter.lastGreetedUs = nowUs;
+        greeter.lastNamedUs = nowUs;
       }
       if (message instanceof Report report && byIncarnation.containsKey(report.incarnation())) {
-        byIncarnation.get(report.incarnation()).noteReadings(report);
+        byIncarnation.get(report.incarnation()).noteReadings(report, nowUs);
       } else if (message instanceof Move move && byIncarnation.containsKey(move.incarnation())) {
-        byIncarnation.get(move.incarnation()).noteMove(move);
+        byIncarnation.get(move.incarnation()).noteMove(move, nowUs);
       }
       Biography leaver = leaverIn(message);
       if (leaver != null && wasServing(RelayLife.of(relay), nowUs)) {
@@ -201,7 +201,7 @@ public final class FleetModel implements Wiretap {
 
   /**
    * Returns the configs of a server's runs, but for those that had a ready successor by an instant.
-   * A run whose delayed hello came after that successor's start is a twin to the relay that read it.
+   * A run whose delayed datagram came after that successor's start is a twin to the relay that read it.
    */
   public Stream<SourceConfig> unsucceededAt(String id, long instantUs) {
     return runsOf(id).stream()
@@ -209,7 +209,7 @@ public final class FleetModel implements Wiretap {
             one ->
                 runsOf(id).stream()
                     .noneMatch(
-                        other -> precedes(one, other) && one.lastGreetedUs <= other.run.startedUs() && other.readyUs.lower(instantUs) != null))
+                        other -> precedes(one, other) && one.lastNamedUs <= other.run.startedUs() && other.readyUs.lower(instantUs) != null))
         .map(one -> one.run.config());
   }
 

@@ -27,7 +27,7 @@ public record Page(String server, Map<String, String> labels, List<Line> lines, 
     return lines.isEmpty() && !readable;
   }
 
-  Stream<Line> of(String metric) {
+  public Stream<Line> of(String metric) {
     return lines.stream().filter(line -> line.metric().equals(metric));
   }
 

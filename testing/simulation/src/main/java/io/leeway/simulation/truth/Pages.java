@@ -73,9 +73,15 @@ public final class Pages {
     return accounts;
   }
 
-  private List<Page> pagesAt(String source, long instantUs) {
+  /** Returns the pages of each server that has had this id, by the time from which each stands. */
+  public List<NavigableMap<Long, Page>> of(String source) {
+    return bySource.getOrDefault(source, List.of());
+  }
+
+  /** Returns the page that stands at an instant, or one for each twin. */
+  public List<Page> pagesAt(String source, long instantUs) {
     List<Page> standing = new ArrayList<>();
-    for (NavigableMap<Long, Page> pages : bySource.getOrDefault(source, List.of())) {
+    for (NavigableMap<Long, Page> pages : of(source)) {
       Map.Entry<Long, Page> latest = pages.floorEntry(instantUs);
       if (latest != null && !latest.getValue().isEmptyAndUnreadable()) {
         standing.add(latest.getValue());

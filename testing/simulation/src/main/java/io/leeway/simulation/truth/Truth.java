@@ -31,14 +31,17 @@ public record Truth(
     CatalogHistory catalogHistory,
     ClaimedMembers claimedMembers,
     FleetModel fleet,
-    ReceptionLog hearing) {
+    ReceptionLog hearing,
+    Attendance attendance) {
   /** Starts recording. Call it before anything happens in the world. */
   public static Truth of(World world) {
     ReceptionLog hearing = new ReceptionLog(world.timeline());
     world.network().tap(hearing);
     FleetModel fleet = new FleetModel(world.timeline());
     world.network().tap(fleet);
-    world.network().tap(new WholeReports(List.of(hearing, fleet)));
+    Attendance attendance = new Attendance();
+    world.network().tap(attendance);
+    world.network().tap(new WholeReports(List.of(hearing, fleet, attendance)));
     CatalogHistory history = new CatalogHistory(world);
     history.follow(fleet::onCommitted);
     return new Truth(
@@ -49,7 +52,8 @@ public record Truth(
         history,
         new ClaimedMembers(history),
         fleet,
-        hearing);
+        hearing,
+        attendance);
   }
 
   public long nowUs() {
