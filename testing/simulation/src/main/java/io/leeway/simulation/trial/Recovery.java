@@ -2,6 +2,7 @@ package io.leeway.simulation.trial;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Map;
 import io.leeway.protocol.number.Range;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Tolerance;

@@ -119,8 +119,9 @@ public final class ClaimedMembers {
       String greeted = zoneOf(one, fleet);
       boolean isAtHome =
           zonesOf(one, fleet).anyMatch(homeOf(one.id(), zone, roster, fleet)::equals);
+      boolean isRival = fleet.wasRefused(one.id()) && isBesideInventory(one, part, all);
       String name =
-          (isAtHome && !isBesideInventory(one, part, all)) || greeted.isEmpty()
+          (isAtHome && !isRival) || greeted.isEmpty()
               ? one.id()
               : one.id() + "@" + greeted;
       members.add(new Member(name, one.labels(), one.limits(), one.metrics(), one.salt()));

@@ -2,6 +2,7 @@ package io.leeway.simulation.truth;
 
 import static io.leeway.simulation.truth.Biography.NEVER;
 
+import io.leeway.model.membership.RunState;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
@@ -63,6 +64,7 @@ public final class FleetModel implements Wiretap {
   private final Map<String, List<Request>> retirements = new HashMap<>();
   private final Map<Request, FleetChange.StartMaintenance> maintenance = new HashMap<>();
   private final Set<String> everExpected = new HashSet<>();
+  private final Set<String> everRefused = new HashSet<>();
 
   /** By instant, the relays whose digests of it have reached a coordinator. */
   private final NavigableMap<Long, Set<RelayLife>> digested = new TreeMap<>();
@@ -138,6 +140,9 @@ public final class FleetModel implements Wiretap {
       digested
           .computeIfAbsent(digest.instantUs(), first -> new HashSet<>())
           .add(RelayLife.of(relay));
+      digest.undescribed().named().stream()
+          .filter(run -> run.state() == RunState.ID_TAKEN)
+          .forEach(run -> everRefused.add(run.member().id()));
     } else if (message instanceof Order order) {
       // A wiretap sees a message just before the agent does.
       timeline.after(0, () -> runsOf(order.source()).forEach(run -> run.noteReadiness(nowUs)));
@@ -215,6 +220,11 @@ public final class FleetModel implements Wiretap {
 
   public List<Biography> runsOf(String id) {
     return byId.getOrDefault(id, List.of());
+  }
+
+  /** Returns whether a relay has ever listed a run that was refused this id. */
+  boolean wasRefused(String id) {
+    return everRefused.contains(id);
   }
 
   private boolean wasReady(Biography run, long instantUs) {
