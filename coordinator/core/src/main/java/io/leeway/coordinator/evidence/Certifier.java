@@ -416,7 +416,7 @@ public final class Certifier {
 
     /** The round may have begun while the replica was still reading the log, as after a restart. */
     private boolean isRosterOutOfDate() {
-      Roster known = view.catalog().rosters().at(instantUs);
+      Roster known = view.catalog().rosters().settledAt(instantUs);
       return known == null || known.version() != answeredBy.version();
     }
 

@@ -291,7 +291,8 @@ public final class Rounds {
     // and has no deadline.
     boolean misjudged = round != null && !round.isBeat() && timetable().isBeat(instantUs);
     if ((round == null || misjudged) && isAlive(instantUs, now)) {
-      Roster roster = context.catalog().rosters().at(instantUs);
+      // A change that is only proposed may yet be postponed, so no answer may go by it.
+      Roster roster = context.catalog().rosters().settledAt(instantUs);
       if (roster != null && (rounds.size() < LIMIT || timetable().isBeat(instantUs))) {
 
         summariser = timetable().isBeat(instantUs) ? summariser.forNextBeat() : summariser;

@@ -93,26 +93,20 @@ public final class CatalogHistory implements CatalogReplica.Observer {
 
   /**
    * Those that an answer may go by. One that is unconfirmed goes by the last that its coordinator
-   * knew for the instant. If a change was moved to another beat, it may have known either beat.
+   * knew to be settled for the instant.
    *
-   * @param knownVersion the latest version of the roster that had reached that coordinator
+   * @param knownVersion the latest version of the roster that the coordinator knew to be settled
    */
   public List<Roster> rostersFor(Answer answer, long knownVersion) {
     if (answer.reason() != Reason.CATALOG_UNCONFIRMED) {
       return rostersAt(answer.timestampUs());
     }
-    List<Roster> rosters = new ArrayList<>();
-    for (Enrolment enrolment : enrolments) {
-      boolean byProposal = enrolment.proposedUs() <= answer.timestampUs();
-      boolean bySettlement = enrolment.startUs() <= answer.timestampUs();
-      if (enrolment.roster().version() <= knownVersion && (byProposal || bySettlement)) {
-        if (byProposal && bySettlement) {
-          rosters.clear();
-        }
-        rosters.add(enrolment.roster());
-      }
-    }
-    return rosters;
+    return enrolments.stream()
+        .filter(one -> one.roster().version() <= knownVersion && one.startUs() <= answer.timestampUs())
+        .map(Enrolment::roster)
+        .reduce((earlier, later) -> later)
+        .stream()
+        .toList();
   }
 
   /** Every version that has been committed, oldest first. The last may not count yet. */
