@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.TermResult;
@@ -99,7 +100,8 @@ final class EarlyProbes {
     if (!isAllIn(term, result) || result.summary().isSharp()) {
       return;
     }
-    boolean isTooWide = isTooWide(term, result.overReported());
+    boolean isTooWide =
+        isTooWide(term, result.overReported()) || mayHideALeader(term, result.overReported());
     for (LiveGroup group : term.groups()) {
       // Only missing members or a threshold can ask more of a term than its allowance does.
       if ((isTooWide || result.missing() > 0 || group.query().standing().query().alert() != null)
@@ -157,6 +159,16 @@ final class EarlyProbes {
       noteTooWide(term, share);
     }
     return !(share <= 1);
+  }
+
+  /** Returns whether a key that no zone has listed may be ahead of a ranking's last leader. */
+  private static boolean mayHideALeader(LiveTerm term, KeyedSummary values) {
+    KeyedValue unlisted = values.unlisted();
+    if (unlisted == null) {
+      return false;
+    }
+    Range last = term.pivotOf(values);
+    return last != null && unlisted.lo() < last.lo() && last.hi() < unlisted.hi();
   }
 
   private void noteTooWide(LiveTerm term, double excess) {
