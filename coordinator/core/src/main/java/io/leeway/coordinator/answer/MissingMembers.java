@@ -32,8 +32,16 @@ public final class MissingMembers {
   /** An answer names this many. */
   public static final int MAX_NAMES = 100;
 
-  /** Members of one zone that lack a value of one metric or expression, for one reason. */
-  public record Part(Zone zone, Positions sources, Reason reason, Assumption assumed) {
+  /**
+   * Members of one zone that lack a value of one metric or expression, for one reason.
+   *
+   * @param awaited whether their relay has yet to say that it has given up on them
+   */
+  public record Part(Zone zone, Positions sources, Reason reason, Assumption assumed, boolean awaited) {
+    public Part(Zone zone, Positions sources, Reason reason, Assumption assumed) {
+      this(zone, sources, reason, assumed, /* awaited= */ false);
+    }
+
     public String id(int member) {
       return zone.member(sources.get(member)).id();
     }
@@ -49,7 +57,7 @@ public final class MissingMembers {
               .filter(place -> !positions.get(sources.get(place)))
               .toArray();
       Assumption ofRest = new Assumption(assumed.name(), place -> assumed.rangeOf(places[place]));
-      return new Part(zone, sources.where(position -> !positions.get(position)), reason, ofRest);
+      return new Part(zone, sources.where(position -> !positions.get(position)), reason, ofRest, awaited);
     }
 
     private Stream<String> ids() {

@@ -71,8 +71,8 @@ public final class Silence {
   public static SortedMap<String, Zone> silentAmong(MissingMembers missing) {
     SortedMap<String, Zone> silent = new TreeMap<>();
     for (MissingMembers.Part part : missing.parts()) {
-      for (int member = 0;
-          part.reason() == Reason.SOURCE_SILENT && member < part.sources().size();
+      boolean hasLapsed = part.reason() == Reason.SOURCE_SILENT && !part.awaited();
+      for (int member = 0; hasLapsed && member < part.sources().size();
           member++) {
         silent.put(part.id(member), part.zone());
       }

@@ -2,6 +2,8 @@ package io.leeway.coordinator.page;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
+import java.util.TreeSet;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Silence;
@@ -33,9 +35,9 @@ final class SilentTargets {
    * What one answer leaves to be done.
    *
    * @param withoutRows the targets that have no row yet
-   * @param areAllKnown whether it is known of each silent server which targets it had
+   * @param areAllJudged whether each silent server's targets are known, and the answer has them
    */
-  record Found(List<Labels> withoutRows, boolean areAllKnown) {
+  record Found(List<Labels> withoutRows, boolean areAllJudged) {
     static final Found NOTHING = new Found(List.of(), true);
   }
 
@@ -83,8 +85,14 @@ final class SilentTargets {
     }
     List<Labels> withoutRows = new ArrayList<>();
     byServer.values().forEach(withoutRows::addAll);
+    // An answer that was made before a target's row was written says nothing of that target.
+    Set<Labels> judged =
+        Stream.concat(answer.groups().stream(), answer.unlisted().gone().stream())
+            .map(group -> Labels.of(group.labels()))
+            .collect(Collectors.toCollection(TreeSet::new));
+    boolean areAllJudged = byServer.size() == silent.size() && judged.containsAll(withoutRows);
     withoutRows.removeIf(rows::containsKey);
-    return new Found(withoutRows, byServer.size() == silent.size());
+    return new Found(withoutRows, areAllJudged);
   }
 
   /** Returns whether the server's own labels pass every test, whichever targets it had. */

@@ -1,0 +1,54 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.util.Map;
+import java.util.ArrayList;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.simulation.world.SourceHost;
+import io.leeway.link.evidence.Digest;
+import io.leeway.simulation.world.Conditions;
+
+/** A rule with "or silent" fires for a server whose lease has run out, and for no other. */
+class OrSilentTest {
+  private final ExporterFleet fleet = new ExporterFleet(3);
+  private final SourceHost server = fleet.addServer("a", "ams");
+
+  OrSilentTest() {
+    fleet.show(server, "up", "job", Map.of("node", 1.0));
+    fleet.show(fleet.addServer("b", "ams"), "up", "job", Map.of("node", 1.0));
+    fleet.put("down", "up == 0 for 0s or silent tolerate 1 missing allow no series");
+    fleet.runBeats(3);
+  }
+
+  @Test
+  void aServerThatItsRelayStillAwaitsIsNotSilent() {
+    fleet.world.network().impair((from, to) -> from == server, Conditions.delayed(150_000, 0));
+    fleet.world.network().corrupt(
+        fleet.world.relaysOf("ams").get(0),
+        message -> message instanceof Digest digest && !digest.first() ? List.of() : List.of(message));
+
+    assertThat(fleet.answers("down", 6))
+        .extracting(answer -> answer.result().alert())
+        .doesNotContain(AlertState.FIRING);
+  }
+
+  @Test
+  void theAlertIsNotClearWhileTheRowOfASilentTargetIsBeingWritten() {
+    server.kill();
+    List<AlertState> states = new ArrayList<>();
+    fleet.world.timeline().every(
+        BEAT_US / 100,
+        () ->
+            fleet.world.coordinators().stream()
+                .map(host -> fleet.latestAt(host, "down"))
+                .filter(answer -> answer.missing() > 0)
+                .forEach(answer -> states.add(answer.result().alert())));
+    fleet.runBeats(3);
+
+    assertThat(states).doesNotContain(AlertState.CLEAR).endsWith(AlertState.FIRING);
+  }
+}
