@@ -70,7 +70,11 @@ public final class Distribution {
    */
   public static int bitsFor(Range window, double width, int values) {
     if (window.isOpen()) {
-      return USUAL_BITS;
+      // A value that has left its window is probably still near the end by which it left.
+      double end = Double.isFinite(window.lo()) ? window.lo() : window.hi();
+      return values <= MOST_BINS && Double.isFinite(end) && width > 0
+          ? Math.max(USUAL_BITS, bitsFor(Range.exactly(end), width, values))
+          : USUAL_BITS;
     }
     double finest = values > MOST_BINS ? Math.max(width, window.width() / MOST_BINS) : width;
     int bits = Math.getExponent(Math.max(-window.lo(), window.hi())) - Math.getExponent(finest) + 1;
