@@ -1,5 +1,6 @@
 package io.leeway.simulation.invariant;
 
+import io.leeway.simulation.truth.Biography;
 import java.util.List;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
@@ -187,10 +188,12 @@ final class OwnRanges implements Invariant {
 
   /** A run with inputs that lacks the gauge or a label may have any number of series instead. */
   private boolean mayHaveRunWithSeries(Member member, Metric metric, long instantUs) {
-    return member.metrics().inputs()
+    // The inventory's record of a server does not say whether its runs have inputs.
+    String id = ClaimedMembers.idOf(member.id());
+    return truth.fleet().runsOf(id).stream().anyMatch(Biography::hasInputs)
         && truth
             .fleet()
-            .unsucceededAt(ClaimedMembers.idOf(member.id()), instantUs)
+            .unsucceededAt(id, instantUs)
             .anyMatch(
                 run ->
                     !run.gauges().contains(metric.name())

@@ -94,7 +94,7 @@ final class TrueDeadHosts implements Invariant {
     Result result = claim.answer().result();
     return requireNonNull(result.alertDecision()).basis() == Basis.REPORTED
         && result.coverage().missing().parts().stream()
-            .filter(part -> part.reason() != Reason.SOURCE_SILENT || requireNonNull(claim.query().alert()).forUs() > 0)
+            .filter(part -> part.reason() != Reason.SOURCE_SILENT || part.awaited() || requireNonNull(claim.query().alert()).forUs() > 0)
             .anyMatch(part -> part.sources().contains(part.zone().positionOf(id)));
   }
 

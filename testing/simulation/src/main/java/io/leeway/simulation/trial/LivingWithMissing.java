@@ -69,7 +69,10 @@ final class LivingWithMissing {
   }
 
   private void check(Query query, Map<String, String> labels, Result value, Answer answer) {
-    if (value.range() == null || value.missing() == 0) {
+    // With "or silent", a dead server's own target is listed, and has no value.
+    boolean isOfTheDead =
+        query.alert() != null && query.alert().countsSilence() && value.missingSources().contains(labels.getOrDefault("instance", ""));
+    if (value.range() == null || value.missing() == 0 || isOfTheDead) {
       return;
     }
     if (value.coverage().tolerated()

@@ -39,11 +39,20 @@ public final class Biography {
 
   long goodbyeHeardUs = NEVER;
 
+  /** Whether a relay has been told that the run's id belongs to another server. */
+  boolean wasRefused;
+
   private final Map<String, Double> highest = new HashMap<>();
+  private final boolean hasInputs;
   private boolean isReady;
 
-  Biography(AgentRun run) {
+  Biography(AgentRun run, boolean hasInputs) {
     this.run = run;
+    this.hasInputs = hasInputs;
+  }
+
+  public boolean hasInputs() {
+    return hasInputs;
   }
 
   public String id() {

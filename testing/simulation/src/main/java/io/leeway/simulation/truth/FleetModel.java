@@ -2,6 +2,7 @@ package io.leeway.simulation.truth;
 
 import static io.leeway.simulation.truth.Biography.NEVER;
 
+import io.leeway.link.RunRecords;
 import io.leeway.model.membership.RunState;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
@@ -64,12 +65,12 @@ public final class FleetModel implements Wiretap {
   private final Map<String, List<Request>> retirements = new HashMap<>();
   private final Map<Request, FleetChange.StartMaintenance> maintenance = new HashMap<>();
   private final Set<String> everExpected = new HashSet<>();
-  private final Set<String> everRefused = new HashSet<>();
 
   /** By instant, the relays whose digests of it have reached a coordinator. */
   private final NavigableMap<Long, Set<RelayLife>> digested = new TreeMap<>();
 
   private long longestBeatUs = Timetable.DEFAULT.beatUs();
+  private long shortestLeaseUs = Timetable.DEFAULT.leaseUs();
 
   FleetModel(Timeline timeline) {
     this.timeline = timeline;
@@ -91,6 +92,7 @@ public final class FleetModel implements Wiretap {
       return () -> request.endedUs = timeline.nowUs();
     } else if (command instanceof Command.Configure configure) {
       longestBeatUs = Math.max(longestBeatUs, configure.settings().timetable().beatUs());
+      shortestLeaseUs = Math.min(shortestLeaseUs, configure.settings().timetable().leaseUs());
     }
     return () -> {};
   }
@@ -108,7 +110,7 @@ public final class FleetModel implements Wiretap {
     if (run != null
         && message instanceof Hello hello
         && !byIncarnation.containsKey(hello.incarnation())) {
-      Biography biography = new Biography(run);
+      Biography biography = new Biography(run, hello.hasInputs());
       byIncarnation.put(hello.incarnation(), biography);
       byId.computeIfAbsent(biography.id(), id -> new ArrayList<>()).add(biography);
     }
@@ -140,9 +142,11 @@ public final class FleetModel implements Wiretap {
       digested
           .computeIfAbsent(digest.instantUs(), first -> new HashSet<>())
           .add(RelayLife.of(relay));
-      digest.undescribed().named().stream()
-          .filter(run -> run.state() == RunState.ID_TAKEN)
-          .forEach(run -> everRefused.add(run.member().id()));
+    } else if (message instanceof RunRecords records) {
+      records.refusals().stream()
+          .filter(refusal -> refusal.state() == RunState.ID_TAKEN)
+          .flatMap(refusal -> Stream.ofNullable(byIncarnation.get(refusal.run().number())))
+          .forEach(run -> run.wasRefused = true);
     } else if (message instanceof Order order) {
       // A wiretap sees a message just before the agent does.
       timeline.after(0, () -> runsOf(order.source()).forEach(run -> run.noteReadiness(nowUs)));
@@ -222,9 +226,9 @@ public final class FleetModel implements Wiretap {
     return byId.getOrDefault(id, List.of());
   }
 
-  /** Returns whether a relay has ever listed a run that was refused this id. */
+  /** Returns whether any run has been refused this id. */
   boolean wasRefused(String id) {
-    return everRefused.contains(id);
+    return runsOf(id).stream().anyMatch(run -> run.wasRefused);
   }
 
   private boolean wasReady(Biography run, long instantUs) {
@@ -246,7 +250,10 @@ public final class FleetModel implements Wiretap {
       long beatUs,
       Set<String> evidentZones,
       Set<String> silentZones) {
-    return !mayBeRetiredSince(run, run.run.startedUs())
+    // A refused run leaves its relay's list after two leases of silence.
+    boolean mayBeDropped = run.wasRefused && run.lastNamedUs + 2 * shortestLeaseUs <= timeline.nowUs();
+    return !mayBeDropped
+        && !mayBeRetiredSince(run, run.run.startedUs())
         && run.greetedUs.entrySet().stream()
             .filter(greeting -> greeting.getValue() < beatUs)
             .anyMatch(
