@@ -11,6 +11,7 @@ public final class TestingExtension implements Extension {
         UpCommand.class,
         SimulateCommand.class,
         ReplayCommand.class,
+        TimeBeatsCommand.class,
         RivalsCommand.class,
         BenchCommand.class);
   }

@@ -140,6 +140,10 @@ final class QueryQueue {
     settled.set(query);
   }
 
+  boolean isSettled(int query) {
+    return settled.get(query);
+  }
+
   void markFinished(int query) {
     finished.set(query);
   }

@@ -67,7 +67,8 @@ public final class SimulatedLog {
     return session;
   }
 
-  private void commit(byte[] entry) {
+  /** Appends an entry at once. */
+  public void commit(byte[] entry) {
     entries.add(entry);
     witnesses.forEach(witness -> witness.onEntry(entries.size(), entry));
     sessions.forEach(Session::announce);
