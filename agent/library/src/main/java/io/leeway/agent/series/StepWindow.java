@@ -118,6 +118,18 @@ final class StepWindow implements Stage {
     return this;
   }
 
+  long prefetch() {
+    return lastValues.length + totals.prefetch() + past.prefetch();
+  }
+
+  long prefetchNumbers() {
+    return Prefetch.of(lastValues, 0, offered) + totals.prefetch(0, offered) + past.prefetchRows();
+  }
+
+  boolean isFilled() {
+    return past.isFilled();
+  }
+
   long startUs() {
     return past.timeUs(0);
   }
@@ -169,7 +181,9 @@ final class StepWindow implements Stage {
   /** Writes the results of the last scrape that {@link #takeRises} took. */
   void settle(Values results, ScrapeContext last) {
     Arrays.fill(lastSeenUs, 0, offered, lastAtUs);
-    writeResults(results, last);
+    if (isFilled()) {
+      writeResults(results, last);
+    }
   }
 
   @Override
