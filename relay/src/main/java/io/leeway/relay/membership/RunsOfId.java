@@ -117,8 +117,13 @@ final class RunsOfId {
 
   /** Returns the state of a run that the roster does not describe. */
   RunState stateOf(Run run, long servingSinceUs, long nowUs, Timetable timetable) {
-    if (run.obstacle == RunState.TOKEN_REFUSED
-        && others(run).anyMatch(one -> one.isAlive(nowUs, timetable))) {
+    // An agent with no key never reports, so only the list can show that it is a second server.
+    if (!run.hasKey()
+        && others(run)
+            .anyMatch(
+                one ->
+                    one.isAlive(nowUs, timetable)
+                        && (run.obstacle == RunState.TOKEN_REFUSED || run.overlaps(one)))) {
       return RunState.ID_TAKEN;
     } else if (run.obstacle != null && run.obstacle != RunState.TWIN) {
       return run.obstacle;

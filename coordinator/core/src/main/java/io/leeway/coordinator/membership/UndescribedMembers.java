@@ -168,9 +168,9 @@ public final class UndescribedMembers {
     boolean isTaken = run.state() == RunState.ID_TAKEN && !hasKeyOfRecord(run.member(), home);
     Server server = new Server(id, zone, isTaken && home != null);
     if (home != null
+        && !isTaken
         && home.member(position).labels().equals(run.member().labels())
         && home.member(position).fingerprint() == run.member().fingerprint()) {
-      // A list that stays in force may even call an id taken that its run has since been given.
       return Optional.empty();
     } else if (home == null || isTaken) {
       return !isTaken && isResting.test(id)
@@ -183,10 +183,14 @@ public final class UndescribedMembers {
         : Optional.of(new Listed(server, run, home, position));
   }
 
-  /** Such a run was refused while another zone had the id, which has since come to its own. */
+  /**
+   * Such a run was refused while another zone had the id, which has since come to its own. An agent
+   * with no key has no salt either, and is told from an unsalted one by having stated no metrics.
+   */
   private static boolean hasKeyOfRecord(Member run, @Nullable Zone home) {
     return home != null
         && !home.isOfUnenrolled()
+        && !run.metrics().open()
         && home.member(home.positionOf(run.id())).salt() == run.salt();
   }
 

@@ -51,7 +51,7 @@ public final class RelayHost extends Host {
     return relay;
   }
 
-  private Relay relay() {
+  public Relay relay() {
     return requireNonNull(relay);
   }
 }
