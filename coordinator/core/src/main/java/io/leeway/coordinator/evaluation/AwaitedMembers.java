@@ -4,6 +4,7 @@ import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Roster;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
@@ -13,6 +14,8 @@ import java.util.BitSet;
  * awaited. It decides only when to answer, and never what the answer says.
  */
 final class AwaitedMembers {
+  private static final int FEW_UNHEARD = 20;
+
   private final PartialMerger merger;
   private final BitSet darkZones = new BitSet();
 
@@ -33,8 +36,16 @@ final class AwaitedMembers {
     return countUnheard(term, roster) <= 0;
   }
 
-  /** Returns for how many members no partial has spoken. */
-  int countUnheard(LiveTerm term, Roster roster) {
+  /**
+   * Returns whether over a quarter of a term's members are unheard, and more than are tolerated.
+   */
+  boolean areFarTooFewIn(LiveTerm term, Roster roster, Tolerance tolerance) {
+    int all = term.resolveMembers(roster).members();
+    int unheard = countUnheard(term, roster);
+    return unheard > Math.max(FEW_UNHEARD, all / 4) && !tolerance.allows(unheard, all);
+  }
+
+  private int countUnheard(LiveTerm term, Roster roster) {
     return term.resolveMembers(roster).members() - merger.accountsFor(term);
   }
 

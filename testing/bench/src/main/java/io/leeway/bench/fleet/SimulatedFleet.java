@@ -53,6 +53,9 @@ public final class SimulatedFleet implements AutoCloseable {
   /** A player takes so many neighbours in time, so that it need not sleep before each of them. */
   private static final int SERVERS_PER_TURN = 64;
 
+  /** A rehearsal ends at least this long before the first step. */
+  private static final long CALM_US = 2_000_000;
+
   private final Workload workload;
   private final Timeline timeline;
   private final List<AgentLoop> loops = new ArrayList<>();
@@ -86,6 +89,9 @@ public final class SimulatedFleet implements AutoCloseable {
   /** Hands over so many steps, each value at its time. After its last step a workload repeats. */
   public void play(int steps, Witness witness) throws IOException, InterruptedException {
     List<Background<?>> threads = new ArrayList<>();
+    if (workload.exporters().isPresent()) {
+      Rehearsal.run(workload, () -> Timeline.nowUs() < timeline.startUs() - CALM_US);
+    }
     try {
       for (int player = 0; player < players; player++) {
         int turn = player;
