@@ -104,6 +104,11 @@ final class Run {
     return nowUs - heardAtUs <= timetable.leaseUs();
   }
 
+  /** A digest may still be made of an instant from before this run took the place of another. */
+  void followOn(Run earlier) {
+    knownSinceUs = Math.min(knownSinceUs, earlier.knownSinceUs);
+  }
+
   /** Returns whether both runs were alive at one time. */
   boolean overlaps(Run other) {
     return firstHeardAtUs < other.heardAtUs && other.firstHeardAtUs < heardAtUs;

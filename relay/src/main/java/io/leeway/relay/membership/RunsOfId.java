@@ -53,7 +53,7 @@ final class RunsOfId {
   void add(Run run, Timetable timetable) {
     Run keyless = find(RunId.UNKNOWN);
     if (keyless != null) {
-      run.knownSinceUs = Math.min(run.knownSinceUs, keyless.knownSinceUs);
+      run.followOn(keyless);
       runs.remove(keyless);
     }
     runs.add(run);
@@ -95,6 +95,10 @@ final class RunsOfId {
     }
     Run ended = recorded == RunId.UNKNOWN ? null : find(recorded);
     if (ended != null) {
+      Run next = find(number);
+      if (next != null && !ended.leaving) {
+        next.followOn(ended);
+      }
       ended.end(nowUs + 1);
       ended.inheritsReadiness = false;
     }
@@ -149,10 +153,9 @@ final class RunsOfId {
     List<Run> ended =
         runs.stream().filter(run -> !isRecorded(run) && isOver(run, nowUs, timetable)).toList();
     for (Run run : ended) {
-      // A digest may still be made of an instant from before the successor was heard.
       others(run)
           .filter(next -> !run.hasEnded() && succeeds(next, run, nowUs, timetable))
-          .forEach(next -> next.knownSinceUs = Math.min(next.knownSinceUs, run.knownSinceUs));
+          .forEach(next -> next.followOn(run));
     }
     runs.removeAll(ended);
   }

@@ -68,6 +68,18 @@ class HeardRunsTest {
   }
 
   @Test
+  void aRestartIsListedAtTheInstantsOfARecordedRunThatNoRosterDescribesYet() {
+    enrolFirstRun();
+    long instantAtUs = nowUs++;
+
+    greet(2, inPool("p", 7), false, 0);
+    runs.onRecords(
+        new RunRecords(false, List.of(new RunId("s", 2)), List.of(), List.of()), now(), nowUs);
+
+    assertThat(runs.listAt(instantAtUs, instantAtUs, List.of(), nowUs).named()).hasSize(1);
+  }
+
+  @Test
   void aRefusedTokenStaysSoWhateverTheStandbyMadeOfItUntilItsAgentStops() {
     runs.onKeyRequest(inPool("p", 0), RunState.TOKEN_REFUSED, nowUs);
     runs.onOverheard(

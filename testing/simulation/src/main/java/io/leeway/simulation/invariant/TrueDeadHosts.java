@@ -29,7 +29,7 @@ final class TrueDeadHosts implements Invariant {
   public void check(Claim claim) {
     String text = claim.query().expression().toString();
     Alert alert = claim.query().alert();
-    if (alert == null && text.equals("leeway_source_up")) {
+    if (alert == null && text.startsWith("leeway_source_up")) {
       claim.answer().groups().forEach(group -> checkValue(claim, group));
     } else if (alert == null && text.equals("sum(leeway_source_up)")) {
       checkSum(claim);

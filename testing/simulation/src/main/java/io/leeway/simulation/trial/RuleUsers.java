@@ -40,7 +40,8 @@ final class RuleUsers {
 
   void start() {
     context.truth().catalogHistory().follow(new KeptPages(context.truth())::onCommitted);
-    texts.put("each", () -> "leeway_source_up within 0.1");
+    // A listing has at most 100 series.
+    texts.put("each", () -> "leeway_source_up{id=~'s..?'} within 0.1");
     texts.put("alive", () -> "sum(leeway_source_up) within 0.1" + random.pick(TOLERANCES));
     texts.put("silent", () -> "leeway_source_up == 0" + durations() + random.pick(TOLERANCES));
     texts.put("down", () -> "up == 0" + durations() + " or silent tolerate 1 missing allow no series");
