@@ -2,10 +2,6 @@ package io.leeway.coordinator.answer;
 
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
-import io.leeway.model.roster.GroupOwners;
-import java.util.SortedMap;
-import java.util.Objects;
 import io.leeway.catalog.state.Page;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
@@ -14,6 +10,7 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.reduction.TopK;
+import io.leeway.model.roster.GroupOwners;
 import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
@@ -21,8 +18,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the alerts of one group of members, whose series' groups come and go. One history is kept

@@ -37,7 +37,8 @@ public final class MissingMembers {
    *
    * @param awaited whether their relay has yet to say that it has given up on them
    */
-  public record Part(Zone zone, Positions sources, Reason reason, Assumption assumed, boolean awaited) {
+  public record Part(
+      Zone zone, Positions sources, Reason reason, Assumption assumed, boolean awaited) {
     public Part(Zone zone, Positions sources, Reason reason, Assumption assumed) {
       this(zone, sources, reason, assumed, /* awaited= */ false);
     }
@@ -57,7 +58,8 @@ public final class MissingMembers {
               .filter(place -> !positions.get(sources.get(place)))
               .toArray();
       Assumption ofRest = new Assumption(assumed.name(), place -> assumed.rangeOf(places[place]));
-      return new Part(zone, sources.where(position -> !positions.get(position)), reason, ofRest, awaited);
+      return new Part(
+          zone, sources.where(position -> !positions.get(position)), reason, ofRest, awaited);
     }
 
     private Stream<String> ids() {

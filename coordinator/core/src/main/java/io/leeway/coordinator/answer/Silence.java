@@ -72,8 +72,7 @@ public final class Silence {
     SortedMap<String, Zone> silent = new TreeMap<>();
     for (MissingMembers.Part part : missing.parts()) {
       boolean hasLapsed = part.reason() == Reason.SOURCE_SILENT && !part.awaited();
-      for (int member = 0; hasLapsed && member < part.sources().size();
-          member++) {
+      for (int member = 0; hasLapsed && member < part.sources().size(); member++) {
         silent.put(part.id(member), part.zone());
       }
     }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.TermResult;
@@ -20,6 +19,7 @@ import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

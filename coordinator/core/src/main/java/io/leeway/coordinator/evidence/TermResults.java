@@ -179,7 +179,9 @@ final class TermResults {
       IntFunction<Range> ranges =
           allowingForRuns(term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
       values.add(zone, absence.sources(), ranges);
-      parts.add(new Part(zone, absence.sources(), absence.reason(), term.assuming(ranges), absence.awaited()));
+      parts.add(
+          new Part(
+              zone, absence.sources(), absence.reason(), term.assuming(ranges), absence.awaited()));
       unlisted -= absence.sources().size();
       givenUp += absence.awaited() ? 0 : absence.sources().size();
     }

@@ -2,10 +2,6 @@ package io.leeway.simulation.invariant;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.simulation.truth.Values;
-import java.util.stream.Stream;
-import java.util.function.BiFunction;
-import java.util.Optional;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
@@ -13,14 +9,18 @@ import io.leeway.model.metric.Threshold;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
+import io.leeway.simulation.truth.Values;
 import io.leeway.simulation.world.Host;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Silence alone never ends an alert. A coordinator that found one firing may not find it clear over

@@ -1,13 +1,13 @@
 package io.leeway.simulation.invariant;
 
-import java.util.List;
-import io.leeway.simulation.truth.Truth;
-import io.leeway.catalog.state.Command;
-import io.leeway.model.query.Alert;
-import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.Catalog;
-import java.util.IdentityHashMap;
+import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.query.Alert;
+import io.leeway.simulation.truth.Truth;
+import java.util.IdentityHashMap;
+import java.util.List;
 
 /**
  * While its query stays the same, a page ends only after it has been closing for the whole of its
@@ -31,9 +31,11 @@ public final class KeptPages {
       if (alert == null) {
         continue;
       }
-      active.put(query, catalog.pages().of(query.id()).values().stream().filter(Page::isActive).toList());
+      active.put(
+          query, catalog.pages().of(query.id()).values().stream().filter(Page::isActive).toList());
       for (Page page : before.getOrDefault(query, List.of())) {
-        boolean mayEnd = page.phase() == Page.Phase.CLOSING && page.atUs() + alert.keepUs() <= truth.nowUs();
+        boolean mayEnd =
+            page.phase() == Page.Phase.CLOSING && page.atUs() + alert.keepUs() <= truth.nowUs();
         if (!mayEnd && !catalog.pages().rowOf(query.id(), page.group()).isActive()) {
           throw new Violation(this, command + " has ended " + page + " of " + query.query());
         }

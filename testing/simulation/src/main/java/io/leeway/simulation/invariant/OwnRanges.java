@@ -1,7 +1,5 @@
 package io.leeway.simulation.invariant;
 
-import io.leeway.simulation.truth.Biography;
-import java.util.List;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
@@ -9,12 +7,14 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
+import io.leeway.simulation.truth.Biography;
 import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.CatalogHistory.Enrolment;
 import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.NarrowedRanges;
 import io.leeway.simulation.truth.Truth;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 

@@ -2,17 +2,17 @@ package io.leeway.simulation.invariant;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.simulation.truth.Truth;
-import io.leeway.model.roster.Roster;
-import io.leeway.protocol.number.Range;
-import io.leeway.model.roster.Member;
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
-import io.leeway.coordinator.answer.AlertState;
 import io.leeway.model.query.Alert;
-import io.leeway.coordinator.answer.Basis;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.number.Range;
+import io.leeway.simulation.truth.Truth;
+import java.util.List;
 
 /**
  * A server is up only at an instant for which a relay had its report, and silent only at one for
@@ -62,7 +62,8 @@ final class TrueDeadHosts implements Invariant {
                 .anyMatch(
                     ids ->
                         range.lo() <= ids.stream().filter(id -> mayBeHeard(id, instantUs)).count()
-                            && ids.stream().filter(id -> !mayBeSilent(id, instantUs)).count() <= range.hi()),
+                            && ids.stream().filter(id -> !mayBeSilent(id, instantUs)).count()
+                                <= range.hi()),
         "it miscounts the servers that are up",
         claim);
   }
@@ -74,8 +75,12 @@ final class TrueDeadHosts implements Invariant {
       require(
           group.result().alert() != AlertState.FIRING
               || TrueAlerts.isBorneOut(
-                  truth, alert, answer.timestampUs(), AlertState.FIRING,
-                  atUs -> mayBeSilent(id, atUs) || (alert.countsSilence() && mayShowUp(id, 0, atUs))),
+                  truth,
+                  alert,
+                  answer.timestampUs(),
+                  AlertState.FIRING,
+                  atUs ->
+                      mayBeSilent(id, atUs) || (alert.countsSilence() && mayShowUp(id, 0, atUs))),
           "it is wrongly firing for " + id,
           claim);
     }
@@ -83,7 +88,10 @@ final class TrueDeadHosts implements Invariant {
       require(
           claim.rosters().stream()
               .map(TrueDeadHosts::membersOf)
-              .anyMatch(ids -> ids.stream().allMatch(id -> isOverlooked(claim, id) || mayBeClear(claim, alert, id))),
+              .anyMatch(
+                  ids ->
+                      ids.stream()
+                          .allMatch(id -> isOverlooked(claim, id) || mayBeClear(claim, alert, id))),
           "it is wrongly clear",
           claim);
     }
@@ -94,16 +102,26 @@ final class TrueDeadHosts implements Invariant {
     Result result = claim.answer().result();
     return requireNonNull(result.alertDecision()).basis() == Basis.REPORTED
         && result.coverage().missing().parts().stream()
-            .filter(part -> part.reason() != Reason.SOURCE_SILENT || part.awaited() || requireNonNull(claim.query().alert()).forUs() > 0)
+            .filter(
+                part ->
+                    part.reason() != Reason.SOURCE_SILENT
+                        || part.awaited()
+                        || requireNonNull(claim.query().alert()).forUs() > 0)
             .anyMatch(part -> part.sources().contains(part.zone().positionOf(id)));
   }
 
-  /** At an earlier instant of the wait, a tolerance may have overlooked any server that it lacked. */
+  /**
+   * At an earlier instant of the wait, a tolerance may have overlooked any server that it lacked.
+   */
   private boolean mayBeClear(Claim claim, Alert alert, String id) {
     long instantUs = claim.answer().timestampUs();
-    boolean isTolerant = requireNonNull(claim.answer().result().alertDecision()).basis() == Basis.REPORTED;
+    boolean isTolerant =
+        requireNonNull(claim.answer().result().alertDecision()).basis() == Basis.REPORTED;
     return TrueAlerts.isBorneOut(
-        truth, alert, instantUs, AlertState.CLEAR,
+        truth,
+        alert,
+        instantUs,
+        AlertState.CLEAR,
         atUs ->
             (mayBeHeard(id, atUs) && (!alert.countsSilence() || mayShowUp(id, 1, atUs)))
                 || (atUs < instantUs && (isTolerant || mayBeNoMember(id, atUs))));
@@ -137,7 +155,11 @@ final class TrueDeadHosts implements Invariant {
 
   private static List<String> membersOf(Roster roster) {
     return roster.zones().stream()
-        .flatMap(zone -> zone.members().stream().map(Member::id).filter(id -> !zone.maintenance().containsKey(id)))
+        .flatMap(
+            zone ->
+                zone.members().stream()
+                    .map(Member::id)
+                    .filter(id -> !zone.maintenance().containsKey(id)))
         .distinct()
         .toList();
   }

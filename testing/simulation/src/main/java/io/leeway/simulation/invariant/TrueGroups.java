@@ -1,6 +1,5 @@
 package io.leeway.simulation.invariant;
 
-import java.util.ArrayList;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
@@ -9,6 +8,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.simulation.truth.TrueValue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

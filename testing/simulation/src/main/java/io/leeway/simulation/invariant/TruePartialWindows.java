@@ -3,11 +3,11 @@ package io.leeway.simulation.invariant;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.simulation.truth.Truth;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.number.Range;
-import java.util.NavigableMap;
 import io.leeway.simulation.truth.Page;
+import io.leeway.simulation.truth.Truth;
+import java.util.NavigableMap;
 
 /**
  * A server's rate is that of a whole window. Only if the query allows it, the answer says so, and
@@ -17,7 +17,8 @@ public final class TruePartialWindows implements Invariant {
   /** The one expression that is checked. Its counters rise steadily. */
   public static final String EXPRESSION = "sum by (instance) (rate(requests_total[10s]))";
 
-  private static final String AS_PARSED = Query.parse(EXPRESSION + " within 1").expression().toString();
+  private static final String AS_PARSED =
+      Query.parse(EXPRESSION + " within 1").expression().toString();
   private static final double WINDOW_US = 10e6;
 
   /** Prometheus extends the samples by up to this many intervals towards each end of the window. */
@@ -46,7 +47,11 @@ public final class TruePartialWindows implements Invariant {
               || truth.pages().of(id).stream()
                   .map(pages -> pages.headMap(claim.answer().timestampUs(), true))
                   .filter(pages -> !pages.isEmpty())
-                  .anyMatch(pages -> holds(range, pages, 1, 1) || (group.result().coverage().partial() > 0 && isPartial(range, id, pages, claim))),
+                  .anyMatch(
+                      pages ->
+                          holds(range, pages, 1, 1)
+                              || (group.result().coverage().partial() > 0
+                                  && isPartial(range, id, pages, claim))),
           "the rate of " + id + " is not true",
           claim);
     }
@@ -71,13 +76,19 @@ public final class TruePartialWindows implements Invariant {
   }
 
   /** Returns whether a range holds the steady rate times some share between these two. */
-  private static boolean holds(Range range, NavigableMap<Long, Page> pages, double least, double most) {
-    double rate = pages.firstEntry().getValue().of("requests_total").mapToDouble(Page.Line::value).sum();
-    return range.lo() <= rate * Math.min(1, most) * (1 + DRIFT) && rate * Math.min(1, least) * (1 - DRIFT) <= range.hi();
+  private static boolean holds(
+      Range range, NavigableMap<Long, Page> pages, double least, double most) {
+    double rate =
+        pages.firstEntry().getValue().of("requests_total").mapToDouble(Page.Line::value).sum();
+    return range.lo() <= rate * Math.min(1, most) * (1 + DRIFT)
+        && rate * Math.min(1, least) * (1 - DRIFT) <= range.hi();
   }
 
   private boolean wasLacked(String id, long fromUs, long untilUs) {
     return truth.catalogHistory().rostersBetween(fromUs, untilUs).stream()
-        .anyMatch(roster -> roster.zones().stream().allMatch(zone -> zone.isOfUnenrolled() || zone.positionOf(id) < 0));
+        .anyMatch(
+            roster ->
+                roster.zones().stream()
+                    .allMatch(zone -> zone.isOfUnenrolled() || zone.positionOf(id) < 0));
   }
 }

@@ -1,10 +1,10 @@
 package io.leeway.simulation.invariant;
 
-import io.leeway.model.query.Liveness;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;

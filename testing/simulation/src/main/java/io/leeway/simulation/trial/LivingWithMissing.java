@@ -71,7 +71,9 @@ final class LivingWithMissing {
   private void check(Query query, Map<String, String> labels, Result value, Answer answer) {
     // With "or silent", a dead server's own target is listed, and has no value.
     boolean isOfTheDead =
-        query.alert() != null && query.alert().countsSilence() && value.missingSources().contains(labels.getOrDefault("instance", ""));
+        query.alert() != null
+            && query.alert().countsSilence()
+            && value.missingSources().contains(labels.getOrDefault("instance", ""));
     if (value.range() == null || value.missing() == 0 || isOfTheDead) {
       return;
     }
@@ -85,7 +87,8 @@ final class LivingWithMissing {
         && !isAnyOutlier(value)
         && ClaimedMembers.missingIn(answer).stream()
             .noneMatch(dead -> TrueValue.mayHaveSeries(dead, query))
-        && !doubts.explain(context, 
+        && !doubts.explain(
+            context,
             query,
             labels,
             value,
@@ -110,7 +113,8 @@ final class LivingWithMissing {
             .toList();
     return !tooWide.isEmpty()
         && tooWide.stream()
-            .allMatch(range -> doubts.explain(context, query, labels, value, range, range, instantUs));
+            .allMatch(
+                range -> doubts.explain(context, query, labels, value, range, range, instantUs));
   }
 
   /** A dead member that was last heard outside its range may be anywhere, and so leaves no room. */

@@ -2,22 +2,23 @@ package io.leeway.simulation.trial;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
-import java.util.Map;
-import io.leeway.model.query.Query;
-import java.util.TreeMap;
-import java.util.function.Supplier;
-import io.leeway.simulation.invariant.Violation;
 import io.leeway.catalog.state.Page;
+import io.leeway.model.query.Query;
 import io.leeway.simulation.invariant.KeptPages;
 import io.leeway.simulation.invariant.TruePartialWindows;
+import io.leeway.simulation.invariant.Violation;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Clients that put what rule files have: alerts on dead hosts, kept pages and partial windows. */
 final class RuleUsers {
   static final List<String> KEEPINGS = List.of("", " keep_firing_for 3s", " keep_firing_for 6s");
 
   private static final List<String> WAITS = List.of(" for 0s", " for 0s", " for 1s", " for 3600ms");
-  private static final List<String> TOLERANCES = List.of("", " tolerate 1 missing", " tolerate 50% missing");
+  private static final List<String> TOLERANCES =
+      List.of("", " tolerate 1 missing", " tolerate 50% missing");
 
   /** Each of these has a page for each dead server. */
   private static final List<String> ALERTS = List.of("silent", "down");
@@ -44,7 +45,8 @@ final class RuleUsers {
     texts.put("each", () -> "leeway_source_up{id=~'s..?'} within 0.1");
     texts.put("alive", () -> "sum(leeway_source_up) within 0.1" + random.pick(TOLERANCES));
     texts.put("silent", () -> "leeway_source_up == 0" + durations() + random.pick(TOLERANCES));
-    texts.put("down", () -> "up == 0" + durations() + " or silent tolerate 1 missing allow no series");
+    texts.put(
+        "down", () -> "up == 0" + durations() + " or silent tolerate 1 missing allow no series");
     texts.put("rates", () -> TruePartialWindows.EXPRESSION + " within 2% allow partial windows");
     List<String> ids = List.copyOf(texts.keySet());
     ids.forEach(id -> context.timeline().after(random.between(0, 6_000_000), () -> put(id)));
@@ -53,7 +55,9 @@ final class RuleUsers {
 
   /** In a cluster that has recovered, the dead servers come to have pages, and no others do. */
   void awaitPagesOfTheDead() {
-    context.timeline().runUntil(context.nowUs() + PAGED_WITHIN_US + 2 * context.timetable().beatUs());
+    context
+        .timeline()
+        .runUntil(context.nowUs() + PAGED_WITHIN_US + 2 * context.timetable().beatUs());
     List<String> dead =
         fleet.servers().stream()
             .filter(server -> server.isStaying() && !server.host().isRunning())
@@ -69,7 +73,8 @@ final class RuleUsers {
               .sorted()
               .toList();
       if (!paged.equals(dead)) {
-        throw new Violation(this, "the dead are " + dead + ", yet " + alert + " pages for " + paged);
+        throw new Violation(
+            this, "the dead are " + dead + ", yet " + alert + " pages for " + paged);
       }
     }
   }

@@ -1,15 +1,15 @@
 package io.leeway.simulation.truth;
 
-import java.util.Map;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.HashSet;
+import io.leeway.link.evidence.Digest;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.RelayHost;
-import io.leeway.protocol.wire.MessageCodec;
-import io.leeway.protocol.datagram.Report;
 import io.leeway.simulation.world.Wiretap;
-import io.leeway.link.evidence.Digest;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 
 /** Which servers' reports of each instant reached which relays, as seen on the wire. */
 public final class Attendance implements Wiretap {
@@ -26,17 +26,22 @@ public final class Attendance implements Wiretap {
   @Override
   public void onReceived(Host from, Host to, MessageCodec.Message message) {
     if (to instanceof RelayHost relay && message instanceof Report report) {
-      heardAnywhere.computeIfAbsent(report.instantUs(), first -> new HashSet<>()).add(report.source());
+      heardAnywhere
+          .computeIfAbsent(report.instantUs(), first -> new HashSet<>())
+          .add(report.source());
       heardBy(relay, report.instantUs()).add(report.source());
     }
   }
 
   @Override
   public void onSent(Host from, Host to, MessageCodec.Message message) {
-    if (from instanceof RelayHost relay && message instanceof Digest digest && digest.presence().complete()) {
+    if (from instanceof RelayHost relay
+        && message instanceof Digest digest
+        && digest.presence().complete()) {
       Set<String> heard = heardBy(relay, digest.instantUs());
       heardInTime
-          .computeIfAbsent(new ZoneAt(relay.zone(), digest.instantUs()), first -> new HashSet<>(heard))
+          .computeIfAbsent(
+              new ZoneAt(relay.zone(), digest.instantUs()), first -> new HashSet<>(heard))
           .retainAll(heard);
     }
   }

@@ -90,7 +90,7 @@ public final class Biography {
   }
 
   void noteMove(Move move, long nowUs) {
- lastNamedUs = nowUs;
+    lastNamedUs = nowUs;
     List<String> gauges = run.config().gauges();
     if (move.gauge() < gauges.size() && !Double.isNaN(move.value())) {
       highest.merge(gauges.get(move.gauge()), move.value(), Math::max);
@@ -98,7 +98,7 @@ public final class Biography {
   }
 
   void noteReadings(Report report, long nowUs) {
- lastNamedUs = nowUs;
+    lastNamedUs = nowUs;
     List<String> gauges = run.config().gauges();
     for (int index = 0; index < Math.min(gauges.size(), report.readings().size()); index++) {
       if (report.readings().get(index).isKnown()) {

@@ -102,7 +102,8 @@ public final class CatalogHistory implements CatalogReplica.Observer {
       return rostersAt(answer.timestampUs());
     }
     return enrolments.stream()
-        .filter(one -> one.roster().version() <= knownVersion && one.startUs() <= answer.timestampUs())
+        .filter(
+            one -> one.roster().version() <= knownVersion && one.startUs() <= answer.timestampUs())
         .map(Enrolment::roster)
         .reduce((earlier, later) -> later)
         .stream()

@@ -121,9 +121,7 @@ public final class ClaimedMembers {
           zonesOf(one, fleet).anyMatch(homeOf(one.id(), zone, roster, fleet)::equals);
       boolean isRival = fleet.wasRefused(one.id()) && isBesideInventory(one, part, all);
       String name =
-          (isAtHome && !isRival) || greeted.isEmpty()
-              ? one.id()
-              : one.id() + "@" + greeted;
+          (isAtHome && !isRival) || greeted.isEmpty() ? one.id() : one.id() + "@" + greeted;
       members.add(new Member(name, one.labels(), one.limits(), one.metrics(), one.salt()));
     }
     Zone own = Zone.ofUndescribed(roster, members);

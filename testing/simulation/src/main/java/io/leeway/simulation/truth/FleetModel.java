@@ -2,12 +2,12 @@ package io.leeway.simulation.truth;
 
 import static io.leeway.simulation.truth.Biography.NEVER;
 
-import io.leeway.link.RunRecords;
-import io.leeway.model.membership.RunState;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
+import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Digest;
+import io.leeway.model.membership.RunState;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Order;
@@ -210,7 +210,8 @@ public final class FleetModel implements Wiretap {
 
   /**
    * Returns the configs of a server's runs, but for those that had a ready successor by an instant.
-   * A run whose delayed datagram came after that successor's start is a twin to the relay that read it.
+   * A run whose delayed datagram came after that successor's start is a twin to the relay that read
+   * it.
    */
   public Stream<SourceConfig> unsucceededAt(String id, long instantUs) {
     return runsOf(id).stream()
@@ -218,7 +219,10 @@ public final class FleetModel implements Wiretap {
             one ->
                 runsOf(id).stream()
                     .noneMatch(
-                        other -> precedes(one, other) && one.lastNamedUs <= other.run.startedUs() && other.readyUs.lower(instantUs) != null))
+                        other ->
+                            precedes(one, other)
+                                && one.lastNamedUs <= other.run.startedUs()
+                                && other.readyUs.lower(instantUs) != null))
         .map(one -> one.run.config());
   }
 
@@ -251,7 +255,8 @@ public final class FleetModel implements Wiretap {
       Set<String> evidentZones,
       Set<String> silentZones) {
     // A refused run leaves its relay's list after two leases of silence.
-    boolean mayBeDropped = run.wasRefused && run.lastNamedUs + 2 * shortestLeaseUs <= timeline.nowUs();
+    boolean mayBeDropped =
+        run.wasRefused && run.lastNamedUs + 2 * shortestLeaseUs <= timeline.nowUs();
     return !mayBeDropped
         && !mayBeRetiredSince(run, run.run.startedUs())
         && run.greetedUs.entrySet().stream()

@@ -1,6 +1,5 @@
 package io.leeway.simulation.truth;
 
-import java.util.Optional;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.membership.UndescribedRuns;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;

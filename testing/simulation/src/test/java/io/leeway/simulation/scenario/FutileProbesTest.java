@@ -4,10 +4,10 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
-import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.link.Probe;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.wire.MessageCodec.Message;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Wiretap;

@@ -2,11 +2,11 @@ package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import io.leeway.coordinator.answer.Reason;
-import java.util.TreeMap;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.join.Verdict;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -21,7 +21,12 @@ class KeylessTwinTest {
     fleet.runBeats(2);
 
     for (int beat = 0; beat < 6; beat++) {
-      fleet.world.relaysOf("ams").get(0).relay().onKeyRequest("a", new TreeMap<>(Map.of("site", "ams")), verdict);
+      fleet
+          .world
+          .relaysOf("ams")
+          .get(0)
+          .relay()
+          .onKeyRequest("a", new TreeMap<>(Map.of("site", "ams")), verdict);
       fleet.runBeats(1);
       assertThat(fleet.latest("q").reason()).isEqualTo(Reason.DUPLICATE_SOURCE);
       assertThat(fleet.latest("q").missingSources()).containsExactly("a");

@@ -3,8 +3,8 @@ package io.leeway.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
-import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.Map;

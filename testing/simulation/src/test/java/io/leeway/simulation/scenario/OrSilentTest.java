@@ -3,14 +3,14 @@ package io.leeway.simulation.scenario;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.util.Map;
-import java.util.ArrayList;
 import io.leeway.coordinator.answer.AlertState;
-import io.leeway.simulation.world.SourceHost;
 import io.leeway.link.evidence.Digest;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** A rule with "or silent" fires for a server whose lease has run out, and for no other. */
 class OrSilentTest {
@@ -27,9 +27,13 @@ class OrSilentTest {
   @Test
   void aServerThatItsRelayStillAwaitsIsNotSilent() {
     fleet.world.network().impair((from, to) -> from == server, Conditions.delayed(150_000, 0));
-    fleet.world.network().corrupt(
-        fleet.world.relaysOf("ams").get(0),
-        message -> message instanceof Digest digest && !digest.first() ? List.of() : List.of(message));
+    fleet
+        .world
+        .network()
+        .corrupt(
+            fleet.world.relaysOf("ams").get(0),
+            message ->
+                message instanceof Digest digest && !digest.first() ? List.of() : List.of(message));
 
     assertThat(fleet.answers("down", 6))
         .extracting(answer -> answer.result().alert())
@@ -40,13 +44,16 @@ class OrSilentTest {
   void theAlertIsNotClearWhileTheRowOfASilentTargetIsBeingWritten() {
     server.kill();
     List<AlertState> states = new ArrayList<>();
-    fleet.world.timeline().every(
-        BEAT_US / 100,
-        () ->
-            fleet.world.coordinators().stream()
-                .map(host -> fleet.latestAt(host, "down"))
-                .filter(answer -> answer.missing() > 0)
-                .forEach(answer -> states.add(answer.result().alert())));
+    fleet
+        .world
+        .timeline()
+        .every(
+            BEAT_US / 100,
+            () ->
+                fleet.world.coordinators().stream()
+                    .map(host -> fleet.latestAt(host, "down"))
+                    .filter(answer -> answer.missing() > 0)
+                    .forEach(answer -> states.add(answer.result().alert())));
     fleet.runBeats(3);
 
     assertThat(states).doesNotContain(AlertState.CLEAR).endsWith(AlertState.FIRING);
