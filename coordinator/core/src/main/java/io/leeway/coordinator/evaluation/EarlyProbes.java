@@ -19,6 +19,7 @@ import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -99,7 +100,8 @@ final class EarlyProbes {
     if (!isAllIn(term, result) || result.summary().isSharp()) {
       return;
     }
-    boolean isTooWide = isTooWide(term, result.overReported());
+    boolean isTooWide =
+        isTooWide(term, result.overReported()) || mayHideALeader(term, result.overReported());
     for (LiveGroup group : term.groups()) {
       // Only missing members or a threshold can ask more of a term than its allowance does.
       if ((isTooWide || result.missing() > 0 || group.query().standing().query().alert() != null)
@@ -157,6 +159,16 @@ final class EarlyProbes {
       noteTooWide(term, share);
     }
     return !(share <= 1);
+  }
+
+  /** Returns whether a key that no zone has listed may be ahead of a ranking's last leader. */
+  private static boolean mayHideALeader(LiveTerm term, KeyedSummary values) {
+    KeyedValue unlisted = values.unlisted();
+    if (unlisted == null) {
+      return false;
+    }
+    Range last = term.pivotOf(values);
+    return last != null && unlisted.lo() < last.lo() && last.hi() < unlisted.hi();
   }
 
   private void noteTooWide(LiveTerm term, double excess) {
