@@ -34,17 +34,33 @@ public final class Biography {
   /** Each time at which a relay had any datagram of this run. */
   final TreeSet<Long> heardUs = new TreeSet<>();
 
+  /** When a relay last read a datagram that names this run, even after its agent had restarted. */
+  long lastNamedUs = Long.MIN_VALUE;
+
   long goodbyeHeardUs = NEVER;
 
+  /** Whether a relay has been told that the run's id belongs to another server. */
+  boolean wasRefused;
+
   private final Map<String, Double> highest = new HashMap<>();
+  private final boolean hasInputs;
   private boolean isReady;
 
-  Biography(AgentRun run) {
+  Biography(AgentRun run, boolean hasInputs) {
     this.run = run;
+    this.hasInputs = hasInputs;
+  }
+
+  public boolean hasInputs() {
+    return hasInputs;
   }
 
   public String id() {
     return run.config().id();
+  }
+
+  public long startedUs() {
+    return run.startedUs();
   }
 
   public String label(String name) {
@@ -73,14 +89,16 @@ public final class Biography {
         > metric.assumedRange(run.config().limits()).hi();
   }
 
-  void noteMove(Move move) {
+  void noteMove(Move move, long nowUs) {
+    lastNamedUs = nowUs;
     List<String> gauges = run.config().gauges();
     if (move.gauge() < gauges.size() && !Double.isNaN(move.value())) {
       highest.merge(gauges.get(move.gauge()), move.value(), Math::max);
     }
   }
 
-  void noteReadings(Report report) {
+  void noteReadings(Report report, long nowUs) {
+    lastNamedUs = nowUs;
     List<String> gauges = run.config().gauges();
     for (int index = 0; index < Math.min(gauges.size(), report.readings().size()); index++) {
       if (report.readings().get(index).isKnown()) {

@@ -5,7 +5,9 @@ import static io.leeway.simulation.truth.Biography.NEVER;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
+import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Digest;
+import io.leeway.model.membership.RunState;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Order;
@@ -68,6 +70,7 @@ public final class FleetModel implements Wiretap {
   private final NavigableMap<Long, Set<RelayLife>> digested = new TreeMap<>();
 
   private long longestBeatUs = Timetable.DEFAULT.beatUs();
+  private long shortestLeaseUs = Timetable.DEFAULT.leaseUs();
 
   FleetModel(Timeline timeline) {
     this.timeline = timeline;
@@ -89,6 +92,7 @@ public final class FleetModel implements Wiretap {
       return () -> request.endedUs = timeline.nowUs();
     } else if (command instanceof Command.Configure configure) {
       longestBeatUs = Math.max(longestBeatUs, configure.settings().timetable().beatUs());
+      shortestLeaseUs = Math.min(shortestLeaseUs, configure.settings().timetable().leaseUs());
     }
     return () -> {};
   }
@@ -106,7 +110,7 @@ public final class FleetModel implements Wiretap {
     if (run != null
         && message instanceof Hello hello
         && !byIncarnation.containsKey(hello.incarnation())) {
-      Biography biography = new Biography(run);
+      Biography biography = new Biography(run, hello.hasInputs());
       byIncarnation.put(hello.incarnation(), biography);
       byId.computeIfAbsent(biography.id(), id -> new ArrayList<>()).add(biography);
     }
@@ -123,11 +127,12 @@ public final class FleetModel implements Wiretap {
           message instanceof Hello hello ? byIncarnation.get(hello.incarnation()) : null;
       if (greeter != null) {
         greeter.greetedUs.putIfAbsent(RelayLife.of(relay), nowUs);
+        greeter.lastNamedUs = nowUs;
       }
       if (message instanceof Report report && byIncarnation.containsKey(report.incarnation())) {
-        byIncarnation.get(report.incarnation()).noteReadings(report);
+        byIncarnation.get(report.incarnation()).noteReadings(report, nowUs);
       } else if (message instanceof Move move && byIncarnation.containsKey(move.incarnation())) {
-        byIncarnation.get(move.incarnation()).noteMove(move);
+        byIncarnation.get(move.incarnation()).noteMove(move, nowUs);
       }
       Biography leaver = leaverIn(message);
       if (leaver != null && wasServing(RelayLife.of(relay), nowUs)) {
@@ -137,6 +142,11 @@ public final class FleetModel implements Wiretap {
       digested
           .computeIfAbsent(digest.instantUs(), first -> new HashSet<>())
           .add(RelayLife.of(relay));
+    } else if (message instanceof RunRecords records) {
+      records.refusals().stream()
+          .filter(refusal -> refusal.state() == RunState.ID_TAKEN)
+          .flatMap(refusal -> Stream.ofNullable(byIncarnation.get(refusal.run().number())))
+          .forEach(run -> run.wasRefused = true);
     } else if (message instanceof Order order) {
       // A wiretap sees a message just before the agent does.
       timeline.after(0, () -> runsOf(order.source()).forEach(run -> run.noteReadiness(nowUs)));
@@ -200,6 +210,8 @@ public final class FleetModel implements Wiretap {
 
   /**
    * Returns the configs of a server's runs, but for those that had a ready successor by an instant.
+   * A run whose delayed datagram came after that successor's start is a twin to the relay that read
+   * it.
    */
   public Stream<SourceConfig> unsucceededAt(String id, long instantUs) {
     return runsOf(id).stream()
@@ -207,12 +219,20 @@ public final class FleetModel implements Wiretap {
             one ->
                 runsOf(id).stream()
                     .noneMatch(
-                        other -> precedes(one, other) && other.readyUs.lower(instantUs) != null))
+                        other ->
+                            precedes(one, other)
+                                && one.lastNamedUs <= other.run.startedUs()
+                                && other.readyUs.lower(instantUs) != null))
         .map(one -> one.run.config());
   }
 
   public List<Biography> runsOf(String id) {
     return byId.getOrDefault(id, List.of());
+  }
+
+  /** Returns whether any run has been refused this id. */
+  boolean wasRefused(String id) {
+    return runsOf(id).stream().anyMatch(run -> run.wasRefused);
   }
 
   private boolean wasReady(Biography run, long instantUs) {
@@ -234,7 +254,11 @@ public final class FleetModel implements Wiretap {
       long beatUs,
       Set<String> evidentZones,
       Set<String> silentZones) {
-    return !mayBeRetiredSince(run, run.run.startedUs())
+    // A refused run leaves its relay's list after two leases of silence.
+    boolean mayBeDropped =
+        run.wasRefused && run.lastNamedUs + 2 * shortestLeaseUs <= timeline.nowUs();
+    return !mayBeDropped
+        && !mayBeRetiredSince(run, run.run.startedUs())
         && run.greetedUs.entrySet().stream()
             .filter(greeting -> greeting.getValue() < beatUs)
             .anyMatch(
