@@ -22,7 +22,7 @@ final class Loads {
   private final Map<String, Integer> byOwner = new HashMap<>();
   private final Map<Holders, Integer> byHolders = new HashMap<>();
   private List<Zone> followed = List.of();
-private int total;
+  private int total;
 
   static int of(Zone zone) {
     return zone.size() + ZONE_OVERHEAD;
@@ -40,7 +40,7 @@ private int total;
     followed = zones;
   }
 
-/** Call this after every change of a zone's owner or successor. */
+  /** Call this after every change of a zone's owner or successor. */
   void recount(Zone zone, ZonePlacement placed) {
     Counted counted = new Counted(new Holders(placed.owner(), placed.successor()), of(zone));
     add(counted.holders(), counted.load());

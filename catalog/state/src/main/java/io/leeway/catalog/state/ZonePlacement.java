@@ -30,8 +30,8 @@ public final class ZonePlacement {
 
   private Backoff adoptions = Backoff.UNUSED;
 
-/** The greatest of the measurements, or -1 if they have changed since it was found. */
-private int farthestMs = -1;
+  /** The greatest of the measurements, or -1 if they have changed since it was found. */
+  private int farthestMs = -1;
 
   /** Empty if no coordinator is active. */
   public String owner() {
@@ -86,12 +86,13 @@ private int farthestMs = -1;
 
   private int farthestMs() {
     if (farthestMs < 0) {
-      farthestMs = measurements.values().stream().mapToInt(Measurement::roundTripMs).reduce(0, Math::max);
+      farthestMs =
+          measurements.values().stream().mapToInt(Measurement::roundTripMs).reduce(0, Math::max);
     }
     return farthestMs;
   }
 
-boolean avoids(String coordinator, long nowUs) {
+  boolean avoids(String coordinator, long nowUs) {
     return wasUnreachableWithin(coordinator, CatalogTimes.AVOIDED_US, nowUs);
   }
 
@@ -102,7 +103,7 @@ boolean avoids(String coordinator, long nowUs) {
 
   void measure(String coordinator, int roundTripMs, long nowUs) {
     measurements.put(coordinator, new Measurement(roundTripMs, nowUs));
-farthestMs = -1;
+    farthestMs = -1;
   }
 
   /** The old owner succeeds the new, for now, since the relays have links to it. */
@@ -139,7 +140,7 @@ farthestMs = -1;
 
   void forgetDistance(String coordinator) {
     measurements.remove(coordinator);
-farthestMs = -1;
+    farthestMs = -1;
   }
 
   private static boolean isOld(Measurement measurement, long nowUs) {

@@ -1,18 +1,19 @@
 package io.leeway.model.keyed;
 
-import java.util.Set;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * Sorts values into the bins of a {@link Distribution}. Inside a listing's window the bins are the
  * steps of a {@link FloatGrid}, as in DDSketch (Masson, Rim and Lee, 2019). There is one more on
- * either side of the window and one for each gap in it, so a value that stays on its side changes no count.
+ * either side of the window and one for each gap in it, so a value that stays on its side changes
+ * no count.
  *
  * <p>A bin's key is its two edges, so rows that have different bins can be merged.
  */

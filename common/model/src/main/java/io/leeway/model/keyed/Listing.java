@@ -1,13 +1,13 @@
 package io.leeway.model.keyed;
 
-import java.util.Comparator;
-import java.util.List;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -17,7 +17,8 @@ import java.util.TreeSet;
  *
  * @param leaders how many of the highest to list, or of the lowest for a min
  * @param wanted these are listed besides, even if no server has them. For a term of histograms,
- *     they are the windows of some of those instead. For a distribution, they are the edges of gaps in its window, each of which is one bin
+ *     they are the windows of some of those instead. For a distribution, they are the edges of gaps
+ *     in its window, each of which is one bin
  * @param window any other key is listed only if its value reaches into this range. A {@link
  *     Distribution} tells apart only the values that do
  * @param limits a distribution's first and last bins end here, unless a value is further out
@@ -69,9 +70,13 @@ public record Listing(
         Integer.MAX_VALUE, Set.of(), window, limits, bits, FloatGrid.BITS_OF_A_DOUBLE);
   }
 
-  /** Returns a listing of a distribution that serves all of these, with a gap wherever none has its window. */
+  /**
+   * Returns a listing of a distribution that serves all of these, with a gap wherever none has its
+   * window.
+   */
   public static Listing ofBinsInAny(List<Listing> some) {
-    List<Listing> rising = some.stream().sorted(Comparator.comparingDouble(one -> one.window.lo())).toList();
+    List<Listing> rising =
+        some.stream().sorted(Comparator.comparingDouble(one -> one.window.lo())).toList();
     SortedSet<Key> gaps = new TreeSet<>();
     Listing all = rising.get(0);
     for (Listing next : rising) {

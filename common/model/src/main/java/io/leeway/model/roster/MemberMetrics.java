@@ -1,12 +1,12 @@
 package io.leeway.model.roster;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -95,7 +95,7 @@ public record MemberMetrics(
     names.forEach(name -> Names.checkIdentifier("metric name", name));
     // A large fleet repeats a few names many thousands of times.
     SortedSet<String> sorted = new TreeSet<>();
-names.forEach(name -> sorted.add(MemberReader.intern(name)));
-return List.copyOf(sorted);
+    names.forEach(name -> sorted.add(MemberReader.intern(name)));
+    return List.copyOf(sorted);
   }
 }

@@ -1,13 +1,11 @@
 package io.leeway.model.roster;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +39,7 @@ final class MemberReader {
    * Threads that race only repeat the work.
    */
   private static final @Nullable String[] INTERNED = new String[1 << 14];
+
   private final List<Part<String>> labelTexts = new ArrayList<>();
   private final Part<Limits> limits = new Part<>(Limits::read);
   private final Part<MemberMetrics> metrics = new Part<>(MemberMetrics::read);

@@ -96,8 +96,20 @@ class CombinerTest {
     }
 
     assertThat(bins.summary(listing).listed())
-        .extracting(bin -> Bins.rangeOf(bin.key()).lo() + " to " + Bins.rangeOf(bin.key()).hi() + ": " + bin.surely())
-        .containsExactly("50.0 to 50.0: 1", "51.0 to 51.0: 1", "52.0 to 52.0: 1", "52.0 to 90.0: 37", "90.0 to 90.0: 1", "91.0 to 91.0: 1");
+        .extracting(
+            bin ->
+                Bins.rangeOf(bin.key()).lo()
+                    + " to "
+                    + Bins.rangeOf(bin.key()).hi()
+                    + ": "
+                    + bin.surely())
+        .containsExactly(
+            "50.0 to 50.0: 1",
+            "51.0 to 51.0: 1",
+            "52.0 to 52.0: 1",
+            "52.0 to 90.0: 37",
+            "90.0 to 90.0: 1",
+            "91.0 to 91.0: 1");
   }
 
   @Property(tries = 2_000)

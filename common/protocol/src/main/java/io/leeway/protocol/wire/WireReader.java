@@ -1,6 +1,5 @@
 package io.leeway.protocol.wire;
 
-import java.util.function.Supplier;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import java.lang.invoke.MethodHandles;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,7 @@ public final class WireReader {
   private final List<Object> sharedItems = new ArrayList<>();
   private byte[] lastFrontCoded = NO_TEXT;
   private int lastLength;
-private @Nullable Object helper;
+  private @Nullable Object helper;
 
   private WireReader(ByteBuffer given, int maxElements) {
     ByteBuffer buffer =
@@ -184,7 +184,9 @@ private @Nullable Object helper;
     return kind.cast(sharedItems.get(number - 1));
   }
 
-  /** Returns an object that serves for the rest of the message, unless another kind is asked for. */
+  /**
+   * Returns an object that serves for the rest of the message, unless another kind is asked for.
+   */
   public <T> T helper(Class<T> kind, Supplier<T> create) {
     if (!kind.isInstance(helper)) {
       helper = create.get();

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.model.keyed.Combination;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.terms.LiveTerm;
@@ -13,6 +12,7 @@ import io.leeway.link.evidence.Stretch;
 import io.leeway.link.evidence.Stretch.Growth;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Target;
+import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
@@ -33,9 +33,9 @@ public final class PlannedSubject {
   private static final Rule EXACT = Rule.exact(Listing.ALL);
 
   /** With fewer, the gaps between quantiles' windows take more to name than they save. */
-private static final int MANY_MEMBERS = 50;
+  private static final int MANY_MEMBERS = 50;
 
-private final ZonePlan zone;
+  private final ZonePlan zone;
   private final int number;
 
   private final int metric;
@@ -255,7 +255,7 @@ private final ZonePlan zone;
   private Rule shape() {
     if (shape == null) {
       Rule all = servingAll();
-shape = all;
+      shape = all;
       leastWeight = leastWeightOf(all);
       // Noise that was measured against filters of another growth is in another unit.
       if (leastWeight > 0 && growth != all.stretch().growth()) {
@@ -267,7 +267,9 @@ shape = all;
   }
 
   private Rule servingAll() {
-    if (rules.length > 1 && members >= MANY_MEMBERS && subject.combination() == Combination.DISTRIBUTION) {
+    if (rules.length > 1
+        && members >= MANY_MEMBERS
+        && subject.combination() == Combination.DISTRIBUTION) {
       return Rule.exact(Listing.ofBinsInAny(Arrays.stream(rules).map(Rule::listing).toList()));
     }
     Rule all = rules.length == 0 ? sent : rules[0];

@@ -66,7 +66,7 @@ public final class QueryEvaluator {
 
   private long narrowAgainAtUs = Long.MAX_VALUE;
   private long lateReportsAtUs;
-private long findRunsAtUs = Long.MIN_VALUE;
+  private long findRunsAtUs = Long.MIN_VALUE;
   private boolean hasBacklog;
 
   public QueryEvaluator(
@@ -197,7 +197,7 @@ private long findRunsAtUs = Long.MIN_VALUE;
 
   /** Whatever has not come is no longer waited for. */
   public void onWaitEnded() {
-findRunsAtUs = Long.MIN_VALUE;
+    findRunsAtUs = Long.MIN_VALUE;
     queue.addUnsettled(ofThisInstant(context.answered().numbers()));
   }
 
@@ -237,7 +237,7 @@ findRunsAtUs = Long.MIN_VALUE;
     long nowUs = now.monotonicUs();
     if (certifier.hasNewsOfRuns() && nowUs < findRunsAtUs) {
       hasBacklog = false;
-return Math.min(findRunsAtUs, tuner.flush(nowUs));
+      return Math.min(findRunsAtUs, tuner.flush(nowUs));
     }
     boolean hadNewsOfRuns = certifier.hasNewsOfRuns();
     if (nowUs >= narrowAgainAtUs) {

@@ -65,7 +65,7 @@ final class Round {
   private LocalAggregator own;
   private final AnswerTimes times;
   private boolean begun;
-private boolean hasDoubtedLists;
+  private boolean hasDoubtedLists;
   private int namedInSharedLists;
 
   /** The least revision at which a peer has confirmed the catalog since the instant. */
@@ -198,7 +198,7 @@ private boolean hasDoubtedLists;
   private void learn(List<Partial.Covered> zones) {
     context.outliers().learn(instantUs, zones, roster());
     boolean isCertain = isSettledOn(roster().version());
-hasDoubtedLists |= isBeat() && !isCertain;
+    hasDoubtedLists |= isBeat() && !isCertain;
     zones.forEach(covered -> learnList(covered.zone(), covered.undescribed(), isCertain));
   }
 
@@ -415,7 +415,10 @@ hasDoubtedLists |= isBeat() && !isCertain;
       for (Zone zone : before.roster().zones()) {
         ZoneEvidence dropped = before.evidence(zone.number());
         if (dropped != null && own.evidence(zone.number()) == null) {
-          shareList(zone.number(), dropped.undescribedIn(latest.versionOf(zone))); } } }
+          shareList(zone.number(), dropped.undescribedIn(latest.versionOf(zone)));
+        }
+      }
+    }
     if (hasDoubtedLists) {
       // Otherwise a coordinator that is always behind with the log would never drop a run.
       boolean isCertain = isSettledOn(latest.version());

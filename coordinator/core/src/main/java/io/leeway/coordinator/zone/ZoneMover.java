@@ -93,7 +93,8 @@ final class ZoneMover {
 
   /** Once a beat, when zones can move without costing an answer. */
   void onQuiet(long beatAtUs, TimeFix now) {
-    if (placement().isServing(self) && isTurn(self.hashCode(), now)) { recordDistances(now);
+    if (placement().isServing(self) && isTurn(self.hashCode(), now)) {
+      recordDistances(now);
     }
     zones().stream()
         .filter(zone -> placement().owns(self, zone.number()))
@@ -106,11 +107,15 @@ final class ZoneMover {
 
   /** Every coordinator looks at a large fleet that was in balance at the same few beats. */
   private boolean isPlanDue(TimeFix now) {
-    return !plan.isEmpty() || isTurn(0, now)
-|| placement().coordinators().stream().anyMatch(one -> one.active() && one.draining());
+    return !plan.isEmpty()
+        || isTurn(0, now)
+        || placement().coordinators().stream().anyMatch(one -> one.active() && one.draining());
   }
 
-  /** Work that has every coordinator weigh every zone is done at fewer beats, the more zones there are. */
+  /**
+   * Work that has every coordinator weigh every zone is done at fewer beats, the more zones there
+   * are.
+   */
   private boolean isTurn(int lot, TimeFix now) {
     long beat = now.time().earliestUs() / replica.catalog().settings().timetable().beatUs();
     return Math.floorMod(beat + lot, 1 + zones().size() / ZONES_PLANNED_PER_BEAT) == 0;
