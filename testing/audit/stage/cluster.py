@@ -239,9 +239,9 @@ class Cluster:
     def _at(self, hosts, port):
         return ",".join(f"{self.network.address[host]}:{port}" for host in hosts)
 
-    def _install(self, repository):
+    def _install(self, repository, name="lib"):
         """Takes a copy of the build, so that another build cannot change it in mid-run."""
-        target, lib = repository / "cli" / "target", self.folder / "lib"
+        target, lib = repository / "cli" / "target", self.folder / name
         shutil.copytree(target / "lib", lib)
         shutil.copy(target / "leeway-cli.jar", lib)
         for bridge in (repository / "agent" / "micrometer" / "target").glob("leeway-*.jar"):
@@ -273,13 +273,13 @@ class AttackedCluster(Cluster):
         return self.keys / "sources" / zone / f"{id}.key"
 
     def run_thief(self, id, site, gauge, key_file, token_file, seconds, zone):
-        """On the zone's own host. Returns whether it has a key, and whether it was enrolled."""
+        """On the zone's own host. Returns what Thief.java prints."""
         words = ["Thief", id, site, gauge, key_file, token_file, seconds, RELAY_PORT]
         words += map(self.network.address.get, RELAYS[zone])
         command = [*self.network.on(zone), *self._java, *map(str, words)]
         with open(self._log("thieves"), "a") as log:
             said = subprocess.run(command, check=True, stdout=subprocess.PIPE, stderr=log).stdout
-        return {what: word == b"true" for what, word in zip(("key", "enrolled"), said.split())}
+        return dict(zip(("key", "enrolled", "from_ms", "until_ms"), map(json.loads, said.split())))
 
 
 class SeriesCluster(Cluster):

@@ -10,13 +10,16 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.Violation;
@@ -28,6 +31,7 @@ import io.leeway.simulation.world.CoordinatorHost;
 import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -55,8 +59,12 @@ final class Recovery {
   /** Of one query, as documented. */
   private static final int MAX_GROUPS = 1_000;
 
+  /** The share of a value by which a busy server's report may round it, as documented. */
+  private static final double ROUNDING_OF_SERIES = 1.0 / 16_384;
+
   private final TrialContext context;
   private final Fleet fleet;
+  private final ClockDoubts doubts;
   private final Watchers watchers;
   private final BooleanSupplier writesFinished;
 
@@ -64,6 +72,8 @@ final class Recovery {
     this.watchers = watchers;
     this.context = context;
     this.fleet = fleet;
+    this.doubts = new ClockDoubts(context.world());
+    context.world().network().tap(doubts);
     this.writesFinished = writesFinished;
   }
 
@@ -245,13 +255,33 @@ final class Recovery {
       return alert == null
           || alert.forUs() > 0
           || result.alert() != AlertState.UNKNOWN
-          || isOnThreshold(query, alert, instantUs);
+          || isOnThreshold(query, alert, instantUs)
+          || mayAwaitItsPage(query, alert, instantUs);
     }
     List<Term> terms = query.expression().terms();
     Roster roster = context.catalog().rosters().latest();
+    Range range = result.range();
+    if (result.reason() == Reason.CLOCK_UNCERTAIN && range != null) {
+      return doubts.explain(context, query, Map.of(), result, range, range, instantUs);
+    } else if (result.reason() == Reason.TOO_WIDE) {
+      return isTooWideByRounding(result, query, roster, instantUs);
+    }
     return result.reason() == Reason.NO_MEMBERS
         && (TrueValue.members(terms.get(terms.size() - 1), roster).findAny().isEmpty()
             || waitsForLabel(terms.get(0), roster));
+  }
+
+  /** A gauge that is read as a series is rounded as one, so the finest bounds cannot be met. */
+  private boolean isTooWideByRounding(Result result, Query query, Roster roster, long instantUs) {
+    List<String> rounded = TrueValue.mayHaveSeries(query, roster).map(Member::id).toList();
+    Range range = result.range();
+    return range != null
+        && !rounded.isEmpty()
+        && context.truth().moments(query, instantUs).stream()
+            .anyMatch(
+                moment ->
+                    range.width() - result.allowedWidth()
+                        <= moment.widthFromRounding(rounded, ROUNDING_OF_SERIES));
   }
 
   /** Whether it has no members and tests a label that no server has, and that series may have. */
@@ -263,6 +293,20 @@ final class Recovery {
                 test ->
                     !test.accepts("")
                         && all.stream().allMatch(one -> one.label(test.label()).isEmpty()));
+  }
+
+  /** An alert with a tolerance is unknown at its first beat, until its page has been written. */
+  private boolean mayAwaitItsPage(Query query, Alert alert, long instantUs) {
+    long previousUs = context.timetable().beatAtOrBefore(instantUs - context.timetable().beatUs());
+    return !query.tolerance().equals(Tolerance.NONE)
+        && holds(query, alert, instantUs)
+        && !holds(query, alert, previousUs);
+  }
+
+  private boolean holds(Query query, Alert alert, long instantUs) {
+    Threshold threshold = requireNonNull(alert.threshold());
+    return context.truth().moments(query, instantUs).stream()
+        .allMatch(moment -> moment.isCertainly(value -> TrueValue.passes(value, threshold)));
   }
 
   /** Intervals are rounded outwards, so none can tell which side such a value is on. */
