@@ -104,6 +104,7 @@ final class ReportCollector {
   private long lastReportAtUs = Long.MIN_VALUE;
   private long giveUpDatingAtUs;
   private @Nullable Begun begun;
+  private boolean isZoneSlow;
 
   /**
    * Whether a digest is held back for the session's first plan, without which it could cover
@@ -128,6 +129,14 @@ final class ReportCollector {
 
   long atUs() {
     return atUs;
+  }
+
+  /**
+   * The zone is {@linkplain SlowZone slow}. Each subject is then tallied once, when all its living
+   * members have reported, and only the last few of them are asked again.
+   */
+  void expectLateReports() {
+    isZoneSlow = true;
   }
 
   /** Takes when the readings of a report had begun. */
@@ -378,6 +387,9 @@ final class ReportCollector {
   }
 
   private void askAgain(BitSet positions, Requester requester) {
+    if (isZoneSlow && areMany(countAbsent())) {
+      return;
+    }
     positions.stream()
         .filter(position -> !filed.isPresent(position))
         .mapToObj(this::sourceAt)
@@ -399,7 +411,11 @@ final class ReportCollector {
    */
   private boolean areOnlyTheDeadAbsent() {
     return awaited.isEmpty()
-        && !areMany(filed.expected().cardinality() - filed.present().cardinality());
+        && !areMany(countAbsent());
+  }
+
+  private int countAbsent() {
+    return filed.expected().cardinality() - filed.present().cardinality();
   }
 
   private boolean isAnyLeftToAsk() {
@@ -407,7 +423,11 @@ final class ReportCollector {
   }
 
   private boolean areMany(int sources) {
-    return sources > Math.max(FEW_OVERDUE, filed.expected().cardinality() / MANY_OVERDUE_ONE_IN);
+    return areMany(sources, filed.expected().cardinality());
+  }
+
+  static boolean areMany(int sources, int ofAll) {
+    return sources > Math.max(FEW_OVERDUE, ofAll / MANY_OVERDUE_ONE_IN);
   }
 
   /** The last awaited report is passed on at once, and any other waits for a batch. */
@@ -450,12 +470,19 @@ final class ReportCollector {
     awaited.stream()
         .filter(position -> sourceAt(position).incarnation() != null)
         .forEach(likely::set);
+    if (isZoneSlow) {
+      long lastBeatAtUs = atUs - session().assignment().timetable().beatUs();
+      filed.expected().stream()
+          .filter(position -> !hasReportFrom(sourceAt(position)))
+          .filter(position -> sourceAt(position).isAwaited(lastBeatAtUs))
+          .forEach(likely::set);
+    }
     Presence presence = filed.presence(twins, complete);
     Digest digest = digests().next(presence, likely, nowUs);
     UndescribedRuns undescribed =
         session().runs().listAt(atUs, listedByUs, session().assignment().metrics(), nowUs);
     uplink.accept(digest.withBegun(begun).withUndescribed(undescribed));
-    nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
+    nextBatchAtUs = nowUs + (isZoneSlow ? ReportTimes.SLOW_SUPPLEMENT_US : ReportTimes.SUPPLEMENT_US);
     digestAtUs = NEVER;
     if (complete && givenUp.isEmpty()) {
       askAtUs = NEVER;

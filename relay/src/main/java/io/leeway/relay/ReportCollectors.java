@@ -46,6 +46,7 @@ final class ReportCollectors implements ReportCollector.Requester {
   private final DatagramPort port;
   private final NavigableMap<Long, ReportCollector> byInstant = new TreeMap<>();
 
+  private final SlowZone slowZone = new SlowZone();
   private @Nullable Session session;
   private Timetable timetable = Timetable.DEFAULT;
   private TokenBucket askBudget = new TokenBucket(0, 0, 0);
@@ -95,6 +96,14 @@ final class ReportCollectors implements ReportCollector.Requester {
     long instantUs = report.instantUs();
     if (report.expressions() != null && report.expressions().hasNewNames()) {
       Readings.limit(readingsOf(source).toList(), MAX_BYTES_OF_NAMES);
+    }
+    if (session != null
+        && source.position() >= 0
+        && instantUs
+            < now.at(clock.monotonicUs()).earliestUs()
+                - session.slots().delayUs()
+                - ReportTimes.GIVE_UP_US) {
+      slowZone.onLateReport(source.position());
     }
     if (instantUs < now.time().earliestUs() - timetable.answerLifetimeUs()) {
       // No instant so old is collected, and arithmetic on an extreme one could overflow.
@@ -215,6 +224,9 @@ final class ReportCollectors implements ReportCollector.Requester {
       lagUs = last == null ? 0 : last.lagUs();
       beatUs = latestBeatUs;
       ReportCollector collector = collectorFor(beatUs, now);
+      if (session != null && slowZone.openBeat(session.assignment().occupied().cardinality())) {
+        collector.expectLateReports();
+      }
       if (session != null && now.monotonicUs() < collector.atUs() + AnswerTimes.LOCAL_DUE_US) {
         collector.expectAll(session, lagUs, now.monotonicUs());
       }

@@ -1,5 +1,13 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.keyed.Question;
+import io.leeway.model.keyed.Combination;
+import io.leeway.link.evidence.Subject;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Assignment;
@@ -127,6 +135,54 @@ class LateReportsTest {
     assertThat(asked).hasSize(1);
   }
 
+  @Test
+  void aSlowZoneIsAskedOnlyForItsLastFewReports() {
+    collector.expectLateReports();
+    open(0);
+    hear(0, SOURCES / 2, 40 * MS);
+
+    advance(125 * MS);
+    advance(150 * MS);
+    assertThat(asked).isEmpty();
+
+    hear(SOURCES / 2, SOURCES - 2, 160 * MS);
+    advance(175 * MS);
+    assertThat(asked).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3", "true, 1"})
+  void aSlowZoneIsTalliedOnlyOnce(boolean isSlow, int tallies) {
+    List<Digest> digests = new ArrayList<>();
+    if (isSlow) {
+      collector.expectLateReports();
+    }
+    open(0);
+    collector.advance(125 * MS, requester, digests::add);
+
+    for (int third = 1; third <= 3; third++) {
+      long nowUs = (400 + 250 * third) * MS;
+      hear((third - 1) * SOURCES / 3, third * SOURCES / 3, nowUs);
+      collector.advance(nowUs, requester, digests::add);
+    }
+
+    assertThat(digests).filteredOn(digest -> digest.covered().get(0)).hasSize(tallies);
+    assertThat(digests.get(digests.size() - 1).covered().get(0)).isTrue();
+  }
+
+  @Test
+  void aZoneIsSlowFromItsSecondLateBeatUntilItsFirstOnTime() {
+    SlowZone zone = new SlowZone();
+    List<Boolean> verdicts = new ArrayList<>();
+
+    for (int late : new int[] {50, 0, 50, 50, 50, 12, 12}) {
+      IntStream.range(0, late).forEach(zone::onLateReport);
+      verdicts.add(zone.openBeat(SOURCES));
+    }
+
+    assertThat(verdicts).containsExactly(false, false, false, true, true, false, false);
+  }
+
   private void open(long lagUs) {
     open(lagUs, SOURCES);
   }
@@ -142,7 +198,11 @@ class LateReportsTest {
     sourceTable.roster().subList(0, alive).forEach(state -> state.await(0, Timetable.DEFAULT));
     ReportSchedule slots = ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US);
     DigestChecker checker = new DigestChecker(assignment);
-    checker.follow(new Plan(0, new BitSet(), List.of(), 0, List.of(), null));
+    Question sum =
+        new Question(EncodedExpression.of(SeriesSelector.of("load")), Combination.SUM, null);
+    Subject ofAll = new Subject(sum, Positions.of(assignment.occupied()));
+    checker.follow(
+        new Plan(0, new BitSet(), List.of(new Plan.Addition(0, ofAll)), 0, List.of(), null));
     collector.expectAll(new Session(assignment, sourceTable.roster(), slots, checker), lagUs, 0);
   }
 

@@ -658,7 +658,7 @@ public final class Layout {
     for (UnknownSources some : unknown) {
       Positions sources = some.sources();
       require(
-          sources.size() > 0 && sources.stream().allMatch(group::contains) && !sources.anyIn(named),
+          sources.size() > 0 && sources.without(group).size() == 0 && !sources.anyIn(named),
           "a source is left out of a group that does not have it");
       sources.addTo(named);
     }

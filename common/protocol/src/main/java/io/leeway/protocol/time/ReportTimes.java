@@ -35,6 +35,9 @@ public final class ReportTimes {
   /** Reports that arrive after the first digest are passed on in batches this far apart. */
   public static final long SUPPLEMENT_US = 40_000;
 
+  /** The same in a zone whose reports keep coming late. */
+  public static final long SLOW_SUPPLEMENT_US = 200_000;
+
   /** The farthest relay stops asking then, for the news of a missing source to arrive when due. */
   public static final long GIVE_UP_US = AnswerTimes.LOCAL_DUE_US - LONGEST_ONE_WAY_US;
 
