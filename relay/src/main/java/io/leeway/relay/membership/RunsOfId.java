@@ -53,7 +53,7 @@ final class RunsOfId {
   void add(Run run, Timetable timetable) {
     Run keyless = find(RunId.UNKNOWN);
     if (keyless != null) {
-      run.knownSinceUs = Math.min(run.knownSinceUs, keyless.knownSinceUs);
+      run.followOn(keyless);
       runs.remove(keyless);
     }
     runs.add(run);
@@ -95,6 +95,10 @@ final class RunsOfId {
     }
     Run ended = recorded == RunId.UNKNOWN ? null : find(recorded);
     if (ended != null) {
+      Run next = find(number);
+      if (next != null && !ended.leaving) {
+        next.followOn(ended);
+      }
       ended.end(nowUs + 1);
       ended.inheritsReadiness = false;
     }
@@ -117,8 +121,13 @@ final class RunsOfId {
 
   /** Returns the state of a run that the roster does not describe. */
   RunState stateOf(Run run, long servingSinceUs, long nowUs, Timetable timetable) {
-    if (run.obstacle == RunState.TOKEN_REFUSED
-        && others(run).anyMatch(one -> one.isAlive(nowUs, timetable))) {
+    // An agent with no key never reports, so only the list can show that it is a second server.
+    if (!run.hasKey()
+        && others(run)
+            .anyMatch(
+                one ->
+                    one.isAlive(nowUs, timetable)
+                        && (run.obstacle == RunState.TOKEN_REFUSED || run.overlaps(one)))) {
       return RunState.ID_TAKEN;
     } else if (run.obstacle != null && run.obstacle != RunState.TWIN) {
       return run.obstacle;
@@ -144,10 +153,9 @@ final class RunsOfId {
     List<Run> ended =
         runs.stream().filter(run -> !isRecorded(run) && isOver(run, nowUs, timetable)).toList();
     for (Run run : ended) {
-      // A digest may still be made of an instant from before the successor was heard.
       others(run)
           .filter(next -> !run.hasEnded() && succeeds(next, run, nowUs, timetable))
-          .forEach(next -> next.knownSinceUs = Math.min(next.knownSinceUs, run.knownSinceUs));
+          .forEach(next -> next.followOn(run));
     }
     runs.removeAll(ended);
   }

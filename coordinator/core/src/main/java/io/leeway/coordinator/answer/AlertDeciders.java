@@ -10,6 +10,7 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.reduction.TopK;
+import io.leeway.model.roster.GroupOwners;
 import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
@@ -17,8 +18,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the alerts of one group of members, whose series' groups come and go. One history is kept
@@ -50,6 +54,31 @@ public final class AlertDeciders {
   private final Map<Labels, Remembered> byLabels = new LinkedHashMap<>();
 
   private AlertDecider unlisted = new AlertDecider();
+
+  private @Nullable GroupOwners owners;
+
+  /**
+   * Forgets the past of each group that has passed between these members and others. While others
+   * answer for a group it is not listed here, which does not show that its condition fails.
+   *
+   * @param own the server labels that these members share
+   */
+  void follow(GroupOwners latest, SortedMap<String, String> own) {
+    GroupOwners former = owners;
+    owners = latest;
+    if (former == null || former.hasTheGroupsOf(latest)) {
+      return;
+    }
+    unlisted = new AlertDecider();
+    byLabels
+        .keySet()
+        .removeIf(
+            series -> {
+              SortedMap<String, String> group = series.toMap();
+              group.putAll(own);
+              return !Objects.equals(former.ownerOf(group), latest.ownerOf(group));
+            });
+  }
 
   /**
    * Returns the same evaluation, with its alerts decided.

@@ -7,12 +7,14 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
+import io.leeway.simulation.truth.Biography;
 import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.CatalogHistory.Enrolment;
 import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.NarrowedRanges;
 import io.leeway.simulation.truth.Truth;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -107,7 +109,9 @@ final class OwnRanges implements Invariant {
             .noneMatch(then -> truth.reached(id, metric, soFar, value -> value < then.min()))) {
       return false;
     }
-    if (assumed.hi() != Double.POSITIVE_INFINITY) {
+    if (assumed.hi() <= sum.maxOf(part.id(member))) {
+      return true;
+    } else if (assumed.hi() != Double.POSITIVE_INFINITY) {
       // A list stays in force while its zone is silent or a new relay only adds to it, and it may
       // have runs that have since been succeeded.
       long listedUs =
@@ -147,7 +151,7 @@ final class OwnRanges implements Invariant {
 
   /** Returns the instant's declaration, and any under which a list in force may name a server. */
   private Stream<Metric> declarationsOfLists(Part part, String id, Metric metric, long instantUs) {
-    long listedUs = truth.hearing().lastListedUs(id);
+    long listedUs = Math.max(truth.hearing().lastListedUs(id), lastRecordCountsFromUs(id));
     // An instant between beats also goes by the list of its beat.
     long lastBeatUs = instantUs - truth.catalogHistory().slowestTimetableSince(instantUs).beatUs();
     boolean mayBeListed =
@@ -162,16 +166,34 @@ final class OwnRanges implements Invariant {
         .distinct();
   }
 
+  /** Until a new record counts, a zone's owner adds its run to the lists that the relay gives. */
+  private long lastRecordCountsFromUs(String id) {
+    long fromUs = Long.MIN_VALUE;
+    List<Member> before = List.of();
+    for (Enrolment enrolment : truth.catalogHistory().enrolments()) {
+      List<Member> records =
+          enrolment.roster().zones().stream()
+              .filter(zone -> !zone.isOfUnenrolled() && zone.positionOf(id) >= 0)
+              .map(zone -> zone.member(zone.positionOf(id)))
+              .toList();
+      fromUs = before.containsAll(records) ? fromUs : enrolment.startUs();
+      before = records;
+    }
+    return fromUs;
+  }
+
   private boolean wasRunHeardAbove(String id, Metric metric) {
     return truth.fleet().runsOf(id).stream().anyMatch(run -> run.wasHeardAboveItsLimit(metric));
   }
 
   /** A run with inputs that lacks the gauge or a label may have any number of series instead. */
   private boolean mayHaveRunWithSeries(Member member, Metric metric, long instantUs) {
-    return member.metrics().inputs()
+    // The inventory's record of a server does not say whether its runs have inputs.
+    String id = ClaimedMembers.idOf(member.id());
+    return truth.fleet().runsOf(id).stream().anyMatch(Biography::hasInputs)
         && truth
             .fleet()
-            .unsucceededAt(ClaimedMembers.idOf(member.id()), instantUs)
+            .unsucceededAt(id, instantUs)
             .anyMatch(
                 run ->
                     !run.gauges().contains(metric.name())
