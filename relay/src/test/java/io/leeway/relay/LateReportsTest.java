@@ -151,7 +151,7 @@ class LateReportsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 3", "true, 1"})
+  @CsvSource({"false, 4", "true, 1"})
   void aSlowZoneIsTalliedOnlyOnce(boolean isSlow, int tallies) {
     List<Digest> digests = new ArrayList<>();
     if (isSlow) {
