@@ -410,8 +410,7 @@ final class ReportCollector {
    * many leases have ended, it is more likely the relay that was cut off.
    */
   private boolean areOnlyTheDeadAbsent() {
-    return awaited.isEmpty()
-        && !areMany(countAbsent());
+    return awaited.isEmpty() && !areMany(countAbsent());
   }
 
   private int countAbsent() {
@@ -482,7 +481,8 @@ final class ReportCollector {
     UndescribedRuns undescribed =
         session().runs().listAt(atUs, listedByUs, session().assignment().metrics(), nowUs);
     uplink.accept(digest.withBegun(begun).withUndescribed(undescribed));
-    nextBatchAtUs = nowUs + (isZoneSlow ? ReportTimes.SLOW_SUPPLEMENT_US : ReportTimes.SUPPLEMENT_US);
+    nextBatchAtUs =
+        nowUs + (isZoneSlow ? ReportTimes.SLOW_SUPPLEMENT_US : ReportTimes.SUPPLEMENT_US);
     digestAtUs = NEVER;
     if (complete && givenUp.isEmpty()) {
       askAtUs = NEVER;

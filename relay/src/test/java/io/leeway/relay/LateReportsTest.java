@@ -1,22 +1,20 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.keyed.EncodedExpression;
-import io.leeway.protocol.expression.SeriesSelector;
-import io.leeway.model.roster.Positions;
-import io.leeway.model.keyed.Question;
-import io.leeway.model.keyed.Combination;
-import io.leeway.link.evidence.Subject;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Subject;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
@@ -28,6 +26,8 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a relay asks again for the reports of a beat, which is at time zero. */
 class LateReportsTest {
