@@ -52,7 +52,10 @@ class UpIT {
     BufferedReader printed = up.inputReader();
     assertThat(printed.lines().filter(line -> line.contains("watch")).findFirst()).isPresent();
 
-    try (LeewayClient client = LeewayClient.builder(List.of(URI.create("http://127.0.0.1:" + port))).timeout(PATIENCE).build()) {
+    try (LeewayClient client =
+        LeewayClient.builder(List.of(URI.create("http://127.0.0.1:" + port)))
+            .timeout(PATIENCE)
+            .build()) {
       for (String query : queries) {
         String id = "readme-" + queries.indexOf(query);
         client.putQuery(id, query);

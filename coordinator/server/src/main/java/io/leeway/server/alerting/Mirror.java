@@ -206,7 +206,8 @@ final class Mirror {
   }
 
   /** Returns an alert's pages, and notes the labels of those that are closing. */
-  private Stream<AlertmanagerAlert> pagesOf(AlertSnapshot.Entry alert, AlertSnapshot snapshot, Set<Map<String, String>> closing) {
+  private Stream<AlertmanagerAlert> pagesOf(
+      AlertSnapshot.Entry alert, AlertSnapshot snapshot, Set<Map<String, String>> closing) {
     PageFacts facts = new PageFacts(alert, snapshot);
     StandingQuery query = alert.query();
     // An alert such as vector(1) shows that alerting works, so it must not outlast its senders.

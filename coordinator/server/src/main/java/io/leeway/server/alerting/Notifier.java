@@ -97,8 +97,8 @@ final class Notifier implements AutoCloseable {
     if (settle(coordinator) && isInReach) {
       sendEnds(mirror.dueEnds(seen), receiver(), coordinator);
       if (problem == null) {
- sendEnds(repeats, mirror.receiverOfRepeats(), coordinator);
-}
+        sendEnds(repeats, mirror.receiverOfRepeats(), coordinator);
+      }
     }
   }
 

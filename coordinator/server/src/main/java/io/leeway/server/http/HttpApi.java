@@ -32,7 +32,6 @@ import io.leeway.server.http.question.QuestionEndpoints;
 import io.leeway.server.http.question.QuestionHistory;
 import io.leeway.server.http.question.QuestionsApart;
 import io.leeway.server.http.request.ApiClock;
-import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.Authorizer;
 import io.leeway.server.http.request.Connections;
 import io.leeway.server.http.request.FairQueue;
