@@ -22,7 +22,9 @@ final class Census {
    */
   private static final Census SAME = new Census(new Selector(List.of()), null, 0);
 
-  private final Selector selector;
+  private static final int FEW_SERVERS = 4;
+
+private final Selector selector;
 
   /** The metric that the members have, or null if all that the selector picks are members. */
   private final @Nullable String metric;
@@ -91,6 +93,20 @@ final class Census {
       positions[index] = known;
     }
     return known;
+  }
+
+  /** Tests a few servers one by one, since finding all of a zone's members may index the zone. */
+  boolean includesAny(int index, Zone zone, BitSet some) {
+    if (positions[index] != null || some.cardinality() > FEW_SERVERS || selector.matchers().stream().anyMatch(matcher -> matcher.instructions() > 0)) {
+      return positionsAt(index, zone).anyIn(some);
+    }
+    for (int position = some.nextSetBit(0); position >= 0; position = some.nextSetBit(position + 1)) {
+      Member member = zone.occupant(position);
+      if (member != null && member.isSelectedBy(selector) && (metric == null || zone.countingFor(metric).get(position))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Adds the next zone to a census that is being made, unless it has no members. */

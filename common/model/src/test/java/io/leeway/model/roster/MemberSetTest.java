@@ -1,5 +1,6 @@
 package io.leeway.model.roster;
 
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.model.query.Selector;
@@ -69,7 +70,8 @@ class MemberSetTest {
         carried.put(selector, moved);
         List<String> expected = searchEverySource(asked, selector);
         for (MemberSet scope : List.of(moved, scanner.findMembers(selector, asked))) {
-          assertThat(idsOf(scope)).isEqualTo(expected);
+          assertThat(askOfEachSource(scope)).isEqualTo(expected);
+assertThat(idsOf(scope)).isEqualTo(expected);
           assertThat(scope.members()).isEqualTo(expected.size());
         }
       }
@@ -136,6 +138,18 @@ class MemberSetTest {
                     .allMatch(matcher -> matcher.accepts(member.label(matcher.label()))))
         .map(Member::id)
         .toList();
+  }
+
+  private static List<String> askOfEachSource(MemberSet members) {
+    List<String> ids = new ArrayList<>();
+    for (Zone zone : members.roster().zones()) {
+      for (Member member : zone.members()) {
+        if (members.includesAny(zone.number(), BitSet.valueOf(new long[] {1L << zone.positionOf(member.id())}))) {
+          ids.add(member.id());
+        }
+      }
+    }
+    return ids;
   }
 
   private static List<Member> randomMembers(int zone, SplittableRandom random) {

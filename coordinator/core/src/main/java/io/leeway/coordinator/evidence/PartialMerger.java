@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import static io.leeway.coordinator.evidence.SummariesByTerm.END;
 import static java.util.Objects.requireNonNull;
 
@@ -148,15 +149,19 @@ public final class PartialMerger {
 
   /** Returns whether a member of a term reported only after its lease had run out. */
   boolean hasLateMember(ResolvedTerm term, Roster roster) {
-    return !lateZones.isEmpty()
-        && term.resolveMembers(roster)
-            .findSlicesIn(lateZones)
-            .anyMatch(
-                slice ->
-                    slice.positions().anyIn(requireNonNull(lateByZone.get(slice.zone().number()))));
+    if (lateZones.isEmpty()) { return false; }
+    MemberSet members = term.resolveMembers(roster);
+    IntList zones = members.zoneNumbers();
+    for (int index = 0; index < zones.size(); index++) {
+      int zone = zones.getInt(index);
+      if (lateZones.get(zone) && members.includesAny(zone, requireNonNull(lateByZone.get(zone)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  boolean countsOnly(Roster roster) {
+boolean countsOnly(Roster roster) {
     return countedPartials.length == 0 || countedPartials[0].rosterVersion == roster.version();
   }
 

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.membership;
 
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import static java.util.Objects.requireNonNull;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.time.Timetable;
 import java.util.BitSet;
@@ -20,14 +23,19 @@ public final class ZoneLists {
     static final Listed NONE = new Listed(UndescribedRuns.NONE, UndescribedRuns.NONE);
   }
 
-  /** By the zone's number, and then by instant. A zone with nothing to list is left out. */
-  private final Map<Integer, NavigableMap<Long, Listed>> byZone = new TreeMap<>();
+  private static final int VIEWS_KEPT = 3;
+
+/** By the zone's number, and then by instant. A zone with nothing to list is left out. */
+  private final Map<Integer, NavigableMap<Long, Listed>> byZone = new HashMap<>();
 
   /** By the zone's number, the latest instant of which it has given a list. */
   private final Map<Integer, Long> latestUs = new HashMap<>();
 
   /** The zones that were forgotten, and have given no list since. */
   private final BitSet forgotten = new BitSet();
+
+  /** By instant, the lists in force at the last few that were asked about, each kept up to date. */
+  private final Map<Long, SortedMap<Integer, UndescribedRuns>> views = new LinkedHashMap<>(VIEWS_KEPT, 1, true);
 
   private long changes;
 
@@ -53,9 +61,9 @@ public final class ZoneLists {
     changes += lists.lastKey() > instantUs + timetable.answerLifetimeUs() ? 1 : 0;
     forgetUnneeded(lists, instantUs, timetable);
     if (lists.values().stream().allMatch(Listed.NONE::equals)) {
-      byZone.remove(zone);
-    }
-  }
+      byZone.remove(zone); }
+views.forEach((atUs, view) -> show(zone, atUs, view));
+}
 
   /**
    * Adds the lists back to the last whole one. That one may have come after those that follow it,
@@ -101,7 +109,8 @@ public final class ZoneLists {
   /** Forgets the lists of a zone that will give no more. */
   public void forget(int zone) {
     changes += byZone.remove(zone) == null ? 0 : 1;
-    forgotten.set(zone);
+    views.clear();
+forgotten.set(zone);
   }
 
   public boolean isForgotten(int zone) {
@@ -115,18 +124,27 @@ public final class ZoneLists {
 
   /** Returns the lists that are in force at an instant, by their zones' numbers. */
   public SortedMap<Integer, UndescribedRuns> at(long instantUs) {
-    SortedMap<Integer, UndescribedRuns> inForce = new TreeMap<>();
-    byZone.forEach(
-        (zone, lists) -> {
-          UndescribedRuns list = inForceAt(instantUs, lists);
-          if (!list.isEmpty() || list.hasWrongTokens()) {
-            inForce.put(zone, list);
-          }
-        });
-    return inForce;
+    if (!views.containsKey(instantUs)) {
+      SortedMap<Integer, UndescribedRuns> view = new TreeMap<>();
+      byZone.keySet().forEach(zone -> show(zone, instantUs, view));
+      views.put(instantUs, view);
+    }
+    if (views.size() > VIEWS_KEPT) {
+      views.remove(views.keySet().iterator().next());
+    }
+    return new TreeMap<>(requireNonNull(views.get(instantUs)));
   }
 
-  /** Returns the same lists, with so few names that they fit a link while a whole fleet enrols. */
+  private void show(int zone, long instantUs, SortedMap<Integer, UndescribedRuns> view) {
+    UndescribedRuns list = inForceAt(instantUs, byZone.getOrDefault(zone, Collections.emptyNavigableMap()));
+    if (list.isEmpty() && !list.hasWrongTokens()) {
+      view.remove(zone);
+    } else {
+      view.put(zone, list);
+    }
+  }
+
+/** Returns the same lists, with so few names that they fit a link while a whole fleet enrols. */
   public SortedMap<Integer, UndescribedRuns> toHandOn(long instantUs) {
     SortedMap<Integer, UndescribedRuns> lists = at(instantUs);
     int named = 0;

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.notice;
 
+import java.util.BitSet;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -90,10 +91,10 @@ public final class SpikeNotifier {
     if (position < 0 || later.versionOf(home).positionsUnlike(zone).get(position)) {
       return false;
     }
-    Slice members = term.resolveMembers(roster).slice(zone.number());
-    return members != null
-        && members.positions().contains(position)
-        && zone.member(position).givesGaugeTo(term.term());
+    BitSet alone = new BitSet();
+alone.set(position);
+return term.resolveMembers(roster).includesAny(zone.number(), alone)
+&& zone.member(position).givesGaugeTo(term.term());
   }
 
   /** An alert is told only of a spike that makes it fire, and a formula of none. */

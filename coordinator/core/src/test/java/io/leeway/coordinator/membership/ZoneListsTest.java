@@ -15,6 +15,24 @@ import org.junit.jupiter.api.Test;
 
 class ZoneListsTest {
   @Test
+  void anInstantThatWasAskedAboutGetsTheListsThatComeAfterwards() {
+    UndescribedRuns one = UndescribedRuns.of(List.of(new UndescribedRun(new Member("s", new TreeMap<>()), RunState.JOINING)));
+    ZoneLists lists = new ZoneLists();
+    assertThat(lists.at(20)).isEmpty();
+
+    lists.learn(1, 10, one, Timetable.DEFAULT);
+    lists.learn(2, 20, one, Timetable.DEFAULT);
+    lists.learn(3, 30, one, Timetable.DEFAULT);
+    assertThat(lists.at(20)).containsOnlyKeys(1, 2);
+
+    lists.learn(1, 20, UndescribedRuns.NONE, Timetable.DEFAULT);
+    assertThat(lists.at(20)).containsOnlyKeys(2);
+
+    lists.forget(2);
+    assertThat(lists.at(20)).isEmpty();
+  }
+
+  @Test
   void whileAWholeFleetEnrolsANewPeerIsToldEveryCountButFewNames() {
     List<UndescribedRun> runs =
         IntStream.range(0, 250)
