@@ -1,14 +1,10 @@
 package io.leeway.coordinator;
 
-import java.util.BitSet;
-import io.leeway.model.membership.RunState;
-import io.leeway.model.membership.UndescribedRuns;
-import io.leeway.model.membership.UndescribedRun;
-import io.leeway.catalog.state.LogEntry;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.LogEntry;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
@@ -17,6 +13,9 @@ import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.membership.RunState;
+import io.leeway.model.membership.UndescribedRun;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
@@ -24,6 +23,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.time.Timetable;
+import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -32,7 +32,8 @@ import org.junit.jupiter.api.Test;
 /** A coordinator reads a change of the roster only after a peer's partial that goes by it. */
 class LateRosterTest {
   private static final long BEAT_US = Timetable.DEFAULT.beatUs();
-private static final long TERM = Query.parse("sum(load) within 1%").expression().terms().get(0).key();
+  private static final long TERM =
+      Query.parse("sum(load) within 1%").expression().terms().get(0).key();
 
   private final CoordinatorFixture prompt = new CoordinatorFixture();
   private final CoordinatorFixture late = new CoordinatorFixture();
@@ -83,14 +84,25 @@ private static final long TERM = Query.parse("sum(load) within 1%").expression()
   private void list(long beatUs, List<UndescribedRun> runs) {
     Roster roster = late.coordinator.coordinatorApi().catalog().rosters().latest();
     Partial.Covered zone =
-        new Partial.Covered(roster.zones().size() - 1, new BitSet(), new BitSet(), List.of(), UndescribedRuns.of(runs));
+        new Partial.Covered(
+            roster.zones().size() - 1,
+            new BitSet(),
+            new BitSet(),
+            List.of(),
+            UndescribedRuns.of(runs));
     Positions all = Positions.of(roster.zones().get(zone.zone()).occupied());
-    TermSummary silent = TermSummary.ofAbsent(List.of(new Absence(zone.zone(), all, Reason.SOURCE_SILENT, false)));
-    late.coordinator.onFrame(late.fromPeer, new Partial(beatUs, roster.version(), true, List.of(zone), new Summaries().add(TERM, silent)));
+    TermSummary silent =
+        TermSummary.ofAbsent(List.of(new Absence(zone.zone(), all, Reason.SOURCE_SILENT, false)));
+    late.coordinator.onFrame(
+        late.fromPeer,
+        new Partial(
+            beatUs, roster.version(), true, List.of(zone), new Summaries().add(TERM, silent)));
   }
 
   private Stream<String> missingAt(long beatUs) {
-    return late.answers.stream().filter(answer -> answer.timestampUs() == beatUs).flatMap(answer -> answer.missingSources().stream());
+    return late.answers.stream()
+        .filter(answer -> answer.timestampUs() == beatUs)
+        .flatMap(answer -> answer.missingSources().stream());
   }
 
   private static Command enrolling(String... ids) {
@@ -110,7 +122,7 @@ private static final long TERM = Query.parse("sum(load) within 1%").expression()
             Double.NaN,
             true,
             List.of(new Absence(zone, Positions.only(0), Reason.SOURCE_SILENT, false)));
-    
+
     return new Partial(
         beatUs,
         roster.version(),

@@ -24,7 +24,7 @@ final class Census {
 
   private static final int FEW_SERVERS = 4;
 
-private final Selector selector;
+  private final Selector selector;
 
   /** The metric that the members have, or null if all that the selector picks are members. */
   private final @Nullable String metric;
@@ -97,12 +97,18 @@ private final Selector selector;
 
   /** Tests a few servers one by one, since finding all of a zone's members may index the zone. */
   boolean includesAny(int index, Zone zone, BitSet some) {
-    if (positions[index] != null || some.cardinality() > FEW_SERVERS || selector.matchers().stream().anyMatch(matcher -> matcher.instructions() > 0)) {
+    if (positions[index] != null
+        || some.cardinality() > FEW_SERVERS
+        || selector.matchers().stream().anyMatch(matcher -> matcher.instructions() > 0)) {
       return positionsAt(index, zone).anyIn(some);
     }
-    for (int position = some.nextSetBit(0); position >= 0; position = some.nextSetBit(position + 1)) {
+    for (int position = some.nextSetBit(0);
+        position >= 0;
+        position = some.nextSetBit(position + 1)) {
       Member member = zone.occupant(position);
-      if (member != null && member.isSelectedBy(selector) && (metric == null || zone.countingFor(metric).get(position))) {
+      if (member != null
+          && member.isSelectedBy(selector)
+          && (metric == null || zone.countingFor(metric).get(position))) {
         return true;
       }
     }

@@ -146,7 +146,8 @@ public final class MemberSet {
   /** Returns whether any of some positions in a zone has a member. */
   public boolean includesAny(int zoneNumber, BitSet positions) {
     int index = census.indexOf(zoneNumber);
-    return index >= 0 && census.includesAny(index, requireNonNull(roster.zone(zoneNumber)), positions);
+    return index >= 0
+        && census.includesAny(index, requireNonNull(roster.zone(zoneNumber)), positions);
   }
 
   /** Returns the same slices, of which each is found only when it is reached. */

@@ -1,10 +1,10 @@
 package io.leeway.model.roster;
 
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.model.query.Selector;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -71,7 +71,7 @@ class MemberSetTest {
         List<String> expected = searchEverySource(asked, selector);
         for (MemberSet scope : List.of(moved, scanner.findMembers(selector, asked))) {
           assertThat(askOfEachSource(scope)).isEqualTo(expected);
-assertThat(idsOf(scope)).isEqualTo(expected);
+          assertThat(idsOf(scope)).isEqualTo(expected);
           assertThat(scope.members()).isEqualTo(expected.size());
         }
       }
@@ -144,7 +144,8 @@ assertThat(idsOf(scope)).isEqualTo(expected);
     List<String> ids = new ArrayList<>();
     for (Zone zone : members.roster().zones()) {
       for (Member member : zone.members()) {
-        if (members.includesAny(zone.number(), BitSet.valueOf(new long[] {1L << zone.positionOf(member.id())}))) {
+        if (members.includesAny(
+            zone.number(), BitSet.valueOf(new long[] {1L << zone.positionOf(member.id())}))) {
           ids.add(member.id());
         }
       }

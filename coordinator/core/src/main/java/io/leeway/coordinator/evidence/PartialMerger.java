@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import static io.leeway.coordinator.evidence.SummariesByTerm.END;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -149,7 +149,9 @@ public final class PartialMerger {
 
   /** Returns whether a member of a term reported only after its lease had run out. */
   boolean hasLateMember(ResolvedTerm term, Roster roster) {
-    if (lateZones.isEmpty()) { return false; }
+    if (lateZones.isEmpty()) {
+      return false;
+    }
     MemberSet members = term.resolveMembers(roster);
     IntList zones = members.zoneNumbers();
     for (int index = 0; index < zones.size(); index++) {
@@ -161,7 +163,7 @@ public final class PartialMerger {
     return false;
   }
 
-boolean countsOnly(Roster roster) {
+  boolean countsOnly(Roster roster) {
     return countedPartials.length == 0 || countedPartials[0].rosterVersion == roster.version();
   }
 

@@ -1,13 +1,14 @@
 package io.leeway.coordinator.membership;
 
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
+
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.time.Timetable;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
@@ -25,7 +26,7 @@ public final class ZoneLists {
 
   private static final int VIEWS_KEPT = 3;
 
-/** By the zone's number, and then by instant. A zone with nothing to list is left out. */
+  /** By the zone's number, and then by instant. A zone with nothing to list is left out. */
   private final Map<Integer, NavigableMap<Long, Listed>> byZone = new HashMap<>();
 
   /** By the zone's number, the latest instant of which it has given a list. */
@@ -35,7 +36,8 @@ public final class ZoneLists {
   private final BitSet forgotten = new BitSet();
 
   /** By instant, the lists in force at the last few that were asked about, each kept up to date. */
-  private final Map<Long, SortedMap<Integer, UndescribedRuns>> views = new LinkedHashMap<>(VIEWS_KEPT, 1, true);
+  private final Map<Long, SortedMap<Integer, UndescribedRuns>> views =
+      new LinkedHashMap<>(VIEWS_KEPT, 1, true);
 
   private long changes;
 
@@ -61,9 +63,10 @@ public final class ZoneLists {
     changes += lists.lastKey() > instantUs + timetable.answerLifetimeUs() ? 1 : 0;
     forgetUnneeded(lists, instantUs, timetable);
     if (lists.values().stream().allMatch(Listed.NONE::equals)) {
-      byZone.remove(zone); }
-views.forEach((atUs, view) -> show(zone, atUs, view));
-}
+      byZone.remove(zone);
+    }
+    views.forEach((atUs, view) -> show(zone, atUs, view));
+  }
 
   /**
    * Adds the lists back to the last whole one. That one may have come after those that follow it,
@@ -110,7 +113,7 @@ views.forEach((atUs, view) -> show(zone, atUs, view));
   public void forget(int zone) {
     changes += byZone.remove(zone) == null ? 0 : 1;
     views.clear();
-forgotten.set(zone);
+    forgotten.set(zone);
   }
 
   public boolean isForgotten(int zone) {
@@ -136,7 +139,8 @@ forgotten.set(zone);
   }
 
   private void show(int zone, long instantUs, SortedMap<Integer, UndescribedRuns> view) {
-    UndescribedRuns list = inForceAt(instantUs, byZone.getOrDefault(zone, Collections.emptyNavigableMap()));
+    UndescribedRuns list =
+        inForceAt(instantUs, byZone.getOrDefault(zone, Collections.emptyNavigableMap()));
     if (list.isEmpty() && !list.hasWrongTokens()) {
       view.remove(zone);
     } else {
@@ -144,7 +148,7 @@ forgotten.set(zone);
     }
   }
 
-/** Returns the same lists, with so few names that they fit a link while a whole fleet enrols. */
+  /** Returns the same lists, with so few names that they fit a link while a whole fleet enrols. */
   public SortedMap<Integer, UndescribedRuns> toHandOn(long instantUs) {
     SortedMap<Integer, UndescribedRuns> lists = at(instantUs);
     int named = 0;

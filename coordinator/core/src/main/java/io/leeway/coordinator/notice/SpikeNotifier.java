@@ -1,6 +1,5 @@
 package io.leeway.coordinator.notice;
 
-import java.util.BitSet;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -12,12 +11,12 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Alert;
-import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.NoticeTimes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,9 +91,9 @@ public final class SpikeNotifier {
       return false;
     }
     BitSet alone = new BitSet();
-alone.set(position);
-return term.resolveMembers(roster).includesAny(zone.number(), alone)
-&& zone.member(position).givesGaugeTo(term.term());
+    alone.set(position);
+    return term.resolveMembers(roster).includesAny(zone.number(), alone)
+        && zone.member(position).givesGaugeTo(term.term());
   }
 
   /** An alert is told only of a spike that makes it fire, and a formula of none. */

@@ -65,7 +65,7 @@ final class Round {
   private LocalAggregator own;
   private final AnswerTimes times;
   private boolean begun;
-  
+
   private int namedInSharedLists;
 
   /** The least revision at which a peer has confirmed the catalog since the instant. */
@@ -198,7 +198,7 @@ final class Round {
   private void learn(List<Partial.Covered> zones) {
     context.outliers().learn(instantUs, zones, roster());
     boolean isCertain = isSettledOn(roster().version());
-    
+
     zones.forEach(covered -> learnList(covered.zone(), covered.undescribed(), isCertain));
   }
 
@@ -419,9 +419,9 @@ final class Round {
         }
       }
     }
-    }
+  }
 
-private void recount(@Nullable String newcomer) {
+  private void recount(@Nullable String newcomer) {
     if (merger.choose(roster().version(), context.catalog().placement()::owns, newcomer)) {
       learn(merger.descriptions());
       evaluator.reconsiderAll();

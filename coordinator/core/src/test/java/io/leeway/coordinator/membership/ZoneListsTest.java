@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 class ZoneListsTest {
   @Test
   void anInstantThatWasAskedAboutGetsTheListsThatComeAfterwards() {
-    UndescribedRuns one = UndescribedRuns.of(List.of(new UndescribedRun(new Member("s", new TreeMap<>()), RunState.JOINING)));
+    UndescribedRuns one =
+        UndescribedRuns.of(
+            List.of(new UndescribedRun(new Member("s", new TreeMap<>()), RunState.JOINING)));
     ZoneLists lists = new ZoneLists();
     assertThat(lists.at(20)).isEmpty();
 
