@@ -74,8 +74,8 @@ public record GroupAggregate(Aggregation.Function function, LabelChoice by, Form
   /** Takes all the values, or none if it is not known which there are. */
   private Range spread(List<Range> values, Range hull) {
     if (hull.isOpen()) {
-      // An agent reports an infinite value, whose spread is NaN, as the widest range.
-      return hull.equals(Range.ALL) ? Range.ALL : ANY_NUMBER;
+      // An open range may stand for an infinite value, whose spread is NaN.
+      return Range.ALL;
     }
     Range variance = square(hull.plus(hull.negated()));
     if (!values.isEmpty()) {

@@ -2,6 +2,8 @@ package io.leeway.coordinator.answer;
 
 import static java.util.Objects.requireNonNull;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Join;
 import io.leeway.model.formula.Labels;
@@ -174,8 +176,12 @@ final class FormulaResult {
     meter.charge(PASSES_PER_VALUE * labels.stepsToRead() + parts.size());
     Result result = resultOf(labels);
     Sample bucket = buckets.get(labels);
-    if (result.range() != null && bucket != null && !Range.ALL.equals(bucket.range())) {
-      result = result.withBucket(bucket.range());
+    if (result.range() != null && bucket != null) {
+      // A bounded value always has a bucket, though arithmetic may have left that wholly open.
+      Range edges = requireNonNullElse(bucket.range(), Range.ALL);
+      if (result.status() == Status.BOUNDED || !edges.equals(Range.ALL)) {
+        result = result.withBucket(edges);
+      }
     }
     Alert alert = query.alert();
     if (alert == null) {
