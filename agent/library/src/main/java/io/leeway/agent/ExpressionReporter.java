@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
+import java.util.Collection;
 
 /** Keeps the server expressions that relays have ordered, and reads them for reports. */
 final class ExpressionReporter {
@@ -33,8 +34,8 @@ final class ExpressionReporter {
   /** The expression is empty if this build cannot read it, and is then reported as unknown. */
   private record Decoded(EncodedExpression encoded, Optional<ServerExpression> expression) {}
 
-  /** An expression that has been ordered, and its line once the store has been told of it. */
-  private record Ordered(Decoded decoded, int token, Sheet.@Nullable Line line) {}
+  /** An expression that has been ordered, and the number of the token that it is charged to. */
+ private record Ordered(Decoded decoded, int token) {}
 
   private final SeriesStore store;
   private final GaugeSeries gauges;
@@ -42,7 +43,7 @@ final class ExpressionReporter {
 
   private final Map<Long, Ordered> byId = new LinkedHashMap<>();
 
-  private Sheet sheet = new Sheet(List.of());
+  private Sheet sheet = new Sheet();
 
   private final DroppedWindows droppedWindows = new DroppedWindows();
 
@@ -52,26 +53,33 @@ final class ExpressionReporter {
   }
 
   void obey(ExpressionOrder order) {
-    boolean hasChanged = false;
+    boolean onlyAdds = true;
     for (long id : order.dropped()) {
       Ordered dropped = byId.remove(id);
       if (dropped != null) {
         dropped.decoded().expression().ifPresent(droppedWindows::add);
-        hasChanged = true;
+        onlyAdds = false;
       }
     }
+    List<Ordered> fresh = new ArrayList<>();
     for (ExpressionOrder.Addition added : order.added()) {
-      EncodedExpression expression = added.expression();
-      Ordered known = byId.get(expression.id());
+      Ordered known = byId.get(added.expression().id());
       if (known == null
           ? byId.size() < EncodedReadings.MAX_EXPRESSIONS
           : known.token() != added.token()) {
-        byId.put(expression.id(), new Ordered(decode(expression), added.token(), null));
-        hasChanged = true;
+        Ordered ordered = new Ordered(decode(added.expression()), added.token());
+        byId.put(added.expression().id(), ordered);
+        fresh.add(ordered);
+        onlyAdds &= known == null;
       }
     }
-    if (hasChanged) {
+    if (!onlyAdds) {
       evaluateAll();
+    } else if (!fresh.isEmpty()) {
+      List<ServerExpression> expressions = expressionsOf(fresh);
+      gauges.atInstant().addExpressions(expressions);
+      store.addExpressions(expressions);
+      fresh.forEach(this::addLine);
     }
   }
 
@@ -81,33 +89,33 @@ final class ExpressionReporter {
 
   void recover() {
     encoder.startAgain();
-    takeOver(this);
+ evaluateAll();
   }
 
   void takeOver(ExpressionReporter predecessor) {
-    predecessor.byId.forEach((id, it) -> byId.put(id, new Ordered(it.decoded(), it.token(), null)));
+    byId.putAll(predecessor.byId);
     evaluateAll();
   }
 
   private void evaluateAll() {
-    List<ServerExpression> all = new ArrayList<>(byId.size());
-    byId.values().forEach(it -> it.decoded().expression().ifPresent(all::add));
+    List<ServerExpression> all = expressionsOf(byId.values());
     gauges.atInstant().setExpressions(all);
     all.addAll(droppedWindows.windows());
     store.setExpressions(all);
-    List<Sheet.Line> lines = new ArrayList<>(byId.size());
-    for (Map.Entry<Long, Ordered> entry : byId.entrySet()) {
-      Ordered it = entry.getValue();
-      Sheet.Line line = it.line();
-      if (line == null) {
-        Reader reader =
-            it.decoded().expression().map(gauges::readerOf).orElse(Reader.NOT_EVALUATED);
-        line = new Sheet.Line(entry.getKey(), it.token(), reader);
-        entry.setValue(new Ordered(it.decoded(), it.token(), line));
-      }
-      lines.add(line);
-    }
-    sheet = sheet.withLines(lines);
+    sheet = new Sheet();
+    byId.values().forEach(this::addLine);
+  }
+
+  private void addLine(Ordered ordered) {
+    Decoded decoded = ordered.decoded();
+    Reader reader = decoded.expression().map(gauges::readerOf).orElse(Reader.NOT_EVALUATED);
+    sheet.add(decoded.encoded().id(), ordered.token(), reader);
+  }
+
+  private static List<ServerExpression> expressionsOf(Collection<Ordered> some) {
+    List<ServerExpression> expressions = new ArrayList<>(some.size());
+    some.forEach(it -> it.decoded().expression().ifPresent(expressions::add));
+    return expressions;
   }
 
   /** The relay lacks names that earlier reports spelt out. */

@@ -48,8 +48,12 @@ final class GaugesAtInstant implements GaugeValues {
 
   /** Takes all the source's expressions, and keeps those that it evaluates. */
   void setExpressions(Collection<ServerExpression> expressions) {
+    store.setExpressions(expressions.stream().filter(this::evaluates).toList());
+  }
+
+  void addExpressions(Collection<ServerExpression> expressions) {
     if (!gauges.isEmpty()) {
-      store.setExpressions(expressions.stream().filter(this::evaluates).toList());
+      store.addExpressions(expressions.stream().filter(this::evaluates).toList());
     }
   }
 
@@ -80,7 +84,7 @@ final class GaugesAtInstant implements GaugeValues {
     return store.readerOf(expression).read(clock.nowUs + 1, clock.nowUs + 1, into);
   }
 
-  /** It is asked of every expression at every order, so it stops at the first part that fails. */
+  /** It is asked of every expression, so it stops at the first part that fails. */
   private boolean readsOnlyPresentGauges(ServerExpression part) {
     if (dependsOnTime(part)) {
       return false;

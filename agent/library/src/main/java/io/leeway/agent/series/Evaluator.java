@@ -89,6 +89,14 @@ final class Evaluator {
     }
   }
 
+  /** Adds expressions, and takes no lock to do so. */
+  void requestToo(List<Demand> more) {
+    List<Demand> all = new ArrayList<>(requested.demands.size() + more.size());
+    all.addAll(requested.demands);
+    all.addAll(more);
+    request(all);
+  }
+
   /** Says whether an expression needs the metric, and takes no lock to do so. */
   boolean wants(String metric) {
     return requested.metrics().contains(metric);

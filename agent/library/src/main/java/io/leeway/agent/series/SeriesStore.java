@@ -190,6 +190,15 @@ public final class SeriesStore {
     demands = next;
   }
 
+  /** Adds some expressions, in a time that hardly depends on how many there are already. */
+  public void addExpressions(Collection<ServerExpression> expressions) {
+    List<Demand> added = new ArrayList<>(expressions.size());
+    for (ServerExpression expression : expressions) {
+      added.add(demands.computeIfAbsent(expression, first -> new Demand(first, clock)));
+    }
+    evaluator.requestToo(added);
+  }
+
   /** All that the expression can have been at an instant between two monotonic times. */
   public ExpressionReading read(ServerExpression expression, long fromUs, long untilUs) {
     return readerOf(expression).between(fromUs, untilUs);

@@ -7,7 +7,7 @@ import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.keyed.Rows;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
+
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * one's results are, and so asks an expression's own reader only when that has changed.
  */
 public final class Sheet {
-  /** An expression's id, the number of the token that it is charged to, and its reader. */
-  public record Line(long id, int token, Reader reader) {}
+  
 
   /** Where a line's results are, and the numbers of their keys, or why it has none. */
   @SuppressWarnings("ArrayRecordComponent") // Places are never compared, and never changed.
@@ -31,40 +30,32 @@ public final class Sheet {
   private static final int COUNT = 3;
   private static final int FIELDS = 4;
 
-  private final Reader[] readers;
-  private final @Nullable Place[] places;
+  private int lines;
+ private Reader[] readers = {};
+ private @Nullable Place[] places = {};
   private @Nullable KeyTable table;
 
   // These repeat the lines and their places, so that a steady report reads only four arrays.
-  private final long[] fields;
-  private final @Nullable Tape[] tapes;
-  private final @Nullable Unknown[] problems;
+  private long[] fields = {};
+ private @Nullable Tape[] tapes = {};
+ private @Nullable Unknown[] problems = {};
   private int[] keys = {};
 
   private Tape[] distinctTapes = {};
 
-  public Sheet(List<Line> lines) {
-    readers = new Reader[lines.size()];
-    places = new @Nullable Place[lines.size()];
-    fields = new long[FIELDS * lines.size()];
-    tapes = new @Nullable Tape[lines.size()];
-    problems = new @Nullable Unknown[lines.size()];
-    for (int i = 0; i < readers.length; i++) {
-      fields[FIELDS * i + ID] = lines.get(i).id();
-      fields[FIELDS * i + TOKEN] = lines.get(i).token();
-      readers[i] = lines.get(i).reader();
+  /** Adds a line for an expression, given its id and the number of the token that it is charged to. */
+  public void add(long id, int token, Reader reader) {
+    if (lines == readers.length) {
+      int room = Math.max(12, 2 * lines);
+      readers = Arrays.copyOf(readers, room);
+      places = Arrays.copyOf(places, room);
+      fields = Arrays.copyOf(fields, FIELDS * room);
+      tapes = Arrays.copyOf(tapes, room);
+      problems = Arrays.copyOf(problems, room);
     }
-  }
-
-  /** Returns a sheet to replace this one, which knows the places of the lines that both have. */
-  public Sheet withLines(List<Line> lines) {
-    Sheet next = new Sheet(lines);
-    int[] origins = Origins.of(next.readers, readers);
-    Arrays.setAll(next.places, line -> origins[line] < 0 ? null : places[origins[line]]);
-    next.table = table;
-    next.keys = keys;
-    next.flatten();
-    return next;
+    fields[FIELDS * lines + ID] = id;
+    fields[FIELDS * lines + TOKEN] = token;
+    readers[lines++] = reader;
   }
 
   /** Adds a row for each line, for an instant between two readings of the monotonic clock. */
@@ -77,7 +68,7 @@ public final class Sheet {
     }
     Prefetch.keep(prefetch());
     boolean hasMoved = false;
-    for (int line = 0, at = 0, firstKey = 0; line < tapes.length; line++, at += FIELDS) {
+    for (int line = 0, at = 0, firstKey = 0; line < lines; line++, at += FIELDS) {
       Tape tape = tapes[line];
       int start = (int) fields[at + START];
       int count = (int) fields[at + COUNT];
@@ -124,7 +115,7 @@ public final class Sheet {
   private void flatten() {
     Set<Tape> distinct = new HashSet<>();
     int size = 0;
-    for (int line = 0; line < places.length; line++) {
+    for (int line = 0; line < lines; line++) {
       Place place = places[line];
       tapes[line] = place == null ? null : place.part().tape();
       problems[line] = place == null ? null : place.problem();

@@ -93,9 +93,7 @@ final class Tape {
     }
     int shift = into.nextCell() - start;
     int at = indexOf(newest);
-    for (int cell = start; cell < start + count; cell++) {
-      into.add(keys[firstKey + cell - start], endAt(at, 2 * cell), endAt(at, 2 * cell + 1), 1, 1);
-    }
+    into.addFinite(keys, firstKey, frames, at + CELLS + 2 * start, count);
     for (long frame = oldest; frame < newest; frame++) {
       at = indexOf(frame);
       for (int cell = start; cell < start + count; cell++) {

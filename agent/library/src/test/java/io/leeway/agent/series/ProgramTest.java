@@ -110,17 +110,18 @@ class ProgramTest extends StoreFixture {
     FeedConfig config = EXPORTER.withNewCounters(oneOf(FeedConfig.NewCounters.values()));
     List<Feed> feeds = List.of(running.addFeed(config), awake.addFeed(config));
 
-    List<Sheet.Line> lines = new ArrayList<>();
+    List<SeriesStore.Reader> lines = new ArrayList<>();
 
-    Sheet sheet = new Sheet(lines);
+    Sheet sheet = new Sheet();
     double[] totals = random.doubles(12, -300, 1_000).map(Math::rint).toArray();
     double unit = oneOf(1.0, 1.0, 0.01);
     for (int step = 0; step < 60; step++) {
       while (lines.size() < expressions.size() && step >= lines.size() * stepsApart) {
-        running.setExpressions(expressions.subList(0, lines.size() + 1));
-        awake.setExpressions(expressions.subList(0, lines.size() + 1));
-        lines.add(new Sheet.Line(lines.size(), 0, running.readerOf(expressions.get(lines.size()))));
-        sheet = sheet.withLines(lines);
+        ServerExpression added = expressions.get(lines.size());
+ running.addExpressions(List.of(added));
+        awake.addExpressions(List.of(added));
+        sheet.add(lines.size(), 0, running.readerOf(added));
+ lines.add(running.readerOf(added));
       }
       nowUs += random.nextInt(40) == 0 ? 2_500_000 : random.nextInt(300_000, 1_200_000);
       Scrape page = next(totals, unit);
@@ -133,7 +134,7 @@ class ProgramTest extends StoreFixture {
       long untilUs = nowUs + random.nextInt(-2_500_000, 2_100_000);
       long fromUs = untilUs - random.nextInt(200_000);
       assertSheetAgrees(sheet, lines, fromUs, untilUs);
-      for (ServerExpression one : expressions) {
+      for (ServerExpression one : expressions.subList(0, lines.size())) {
         String where = "seed %d, step %d: %s".formatted(seed, step, one.text());
         assertAgree(running.read(one, fromUs, untilUs), awake.read(one, fromUs, untilUs), where);
       }
@@ -141,11 +142,13 @@ class ProgramTest extends StoreFixture {
   }
 
   private static void assertSheetAgrees(
-      Sheet sheet, List<Sheet.Line> lines, long fromUs, long untilUs) {
+      Sheet sheet, List<SeriesStore.Reader> lines, long fromUs, long untilUs) {
     Readings together = new Readings();
     sheet.read(fromUs, untilUs, together);
     Readings apart = new Readings();
-    lines.forEach(it -> apart.close(it.id(), 0, it.reader().read(fromUs, untilUs, apart.values())));
+    for (int id = 0; id < lines.size(); id++) {
+ apart.close(id, 0, lines.get(id).read(fromUs, untilUs, apart.values()));
+}
     assertThat(new ReadingsEncoder().encode(together))
         .isEqualTo(new ReadingsEncoder().encode(apart));
   }

@@ -159,6 +159,19 @@ public final class Rows {
     nextCell++;
   }
 
+  /**
+   * Adds cells of one server, whose finite ends are given in turn as the bits of doubles. 
+   */
+  public void addFinite(int[] numbers, int firstNumber, long[] bits, int firstEnd, int count) {
+    int first = addUnset(count);
+    for (int i = 0; i < count; i++) {
+      double lo = Double.longBitsToDouble(bits[firstEnd + 2 * i]);
+      double hi = Double.longBitsToDouble(bits[firstEnd + 2 * i + 1]);
+      setKey(first + i, numbers[firstNumber + i]);
+      setValid(first + i, lo + 0.0, hi + 0.0, 1, 1);
+    }
+  }
+
   /** Adds so many cells, whose keys and values are about to be set, and returns the first. */
   int addUnset(int count) {
     makeRoom(count);

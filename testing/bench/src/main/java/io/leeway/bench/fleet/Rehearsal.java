@@ -65,15 +65,12 @@ final class Rehearsal implements Clock {
     SeriesStore store = new SeriesStore(this, server.id(), server.labels());
     input.connect(store);
     ReadingsEncoder encoder = new ReadingsEncoder();
-    List<Sheet.Line> lines = new ArrayList<>();
-    Sheet sheet = new Sheet(lines);
-    for (int step = 0; step < STEPS; step++) {
-      List<ServerExpression> some = all.subList(0, Math.min(all.size(), all.size() / 2 + step));
-      store.setExpressions(some);
-      for (int line = lines.size(); line < some.size(); line++) {
-        lines.add(new Sheet.Line(line, 0, store.readerOf(some.get(line))));
+    Sheet sheet = new Sheet();
+    for (int step = 0, next = 0; step < STEPS; step++) {
+      for (; next < Math.min(all.size(), all.size() / 2 + step); next++) {
+        store.addExpressions(List.of(all.get(next)));
+        sheet.add(next, 0, store.readerOf(all.get(next)));
       }
-      sheet = sheet.withLines(lines);
       input.advance();
       input.publish();
       nowUs += stepUs;

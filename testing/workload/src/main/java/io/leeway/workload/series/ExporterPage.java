@@ -30,16 +30,13 @@ public final class ExporterPage<L, F> {
     }
 
     void read() {
-      boolean changed = false;
+      int next = 0;
       for (int i = 0; i < values.length; i++) {
-        changed |= present[i] == Double.isNaN(values[i]);
-        present[i] = !Double.isNaN(values[i]);
-      }
-      if (changed) {
-        listSeries();
-      }
-      for (int i = 0, next = 0; i < values.length; i++) {
-        if (present[i]) {
+        if (present[i] == Double.isNaN(values[i])) {
+          listSeries();
+          read();
+          return;
+        } else if (present[i]) {
           shown[next++] = values[i];
         }
       }
@@ -48,11 +45,12 @@ public final class ExporterPage<L, F> {
     private void listSeries() {
       List<L> series = new ArrayList<>(present.length);
       for (int i = 0; i < present.length; i++) {
-        if (present[i]) {
+ present[i] = !Double.isNaN(values[i]);
+ if (present[i]) {
           series.add(labels.get(i));
         }
       }
-      shown = new double[series.size()];
+      shown = series.size() == values.length ? values : new double[series.size()];
       metrics.put(family.metric().text(), form.apply(List.copyOf(series), shown));
     }
   }
