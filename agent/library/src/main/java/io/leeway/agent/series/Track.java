@@ -83,7 +83,8 @@ final class Track {
       series = List.of();
       return;
     }
-    if (open != null && number % Timeline.SCRAPES_PER_CHUNK == 0) {
+    // Each metric ends its chunks at other scrapes, so that no one scrape pays for all.
+ if (open != null && (number + metric.hashCode()) % Timeline.SCRAPES_PER_CHUNK == 0) {
       open.chargeForGone(family.series());
       keep(open.toChunk());
       open = open.next(number);

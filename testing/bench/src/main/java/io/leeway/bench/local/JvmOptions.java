@@ -52,7 +52,7 @@ record JvmOptions(int cores, boolean hasSeries) {
           "-XX:OldPLABSize=512",
           "-XX:MetaspaceSize=128m",
           "-XX:-G1UseAdaptiveIHOP",
-          "-XX:InitiatingHeapOccupancyPercent=75");
+          "-XX:InitiatingHeapOccupancyPercent=85");
 
   /** A larger young generation makes pauses too long, and a smaller one makes them too many. */
   private static final int HEAP_PER_YOUNG_GENERATION = 28;
@@ -125,8 +125,9 @@ record JvmOptions(int cores, boolean hasSeries) {
       options.add("-Xmn" + size(Math.max(96, heapMegabytes / HEAP_PER_YOUNG_GENERATION)));
       options.addAll(hugePages());
     } else {
-      options.addAll(List.of("-XX:+UseZGC", "-XX:ConcGCThreads=" + concurrentCollectors()));
-    }
+      options.add("-XX:+UseZGC");
+}
+options.add("-XX:ConcGCThreads=" + concurrentCollectors());
     options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     return options;
   }

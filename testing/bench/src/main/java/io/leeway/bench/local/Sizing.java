@@ -61,13 +61,13 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
   private static final int SERIES_BYTES_AT_RELAY = 250;
 
   /**
-   * Agents get up to this much for each series, while the whole fleet has under 1.5 GB for each
+   * Agents get up to this much for each series, while the whole fleet has under 1.75 GB for each
    * core.
    */
   private static final int ROOMY_SERIES_BYTES_AT_AGENT = 10_000;
 
   private static final int ROOMY_ROW_SERIES_BYTES = 120_000;
-  private static final long FLEET_BYTES_PER_CORE = 3L << 29;
+  private static final long FLEET_BYTES_PER_CORE = 7L << 28;
 
   /** The threads of the collector share this work. */
   private static final long TOUCHING_US_PER_MEGABYTE = 8_000;
