@@ -231,27 +231,14 @@ final class Program {
       int to = start + 2 * i;
       if (divisor == Trace.NO_DIVISOR) {
         set(ends, to, ends[from], ends[from + 1]);
-      } else if (!divideOrdinary(ends, from, divisor, to)) {
- Operators.divideByPositive(ends, from, divisor, to);
+      } else {
+        Operators.divideByPositive(ends, from, divisor, to);
       }
       if (!Tape.canHold(ends[to], ends[to + 1])) {
         return false;
       }
     }
     return true;
-  }
-
-  /** Divides an amount by a span without a branch, if it is far from underflow and overflow. */
-  private static boolean divideOrdinary(double[] ends, int amount, int span, int to) {
-    double lo = ends[amount] + 0.0;
-    double hi = ends[amount + 1] + 0.0;
-    double least = lo / ends[span + 1];
-    double most = hi / ends[span];
-    long isTooHigh = Double.doubleToRawLongBits(Math.fma(-least, ends[span + 1], lo)) >>> 63;
-    long isTooLow = Double.doubleToRawLongBits(Math.fma(most, ends[span], -hi)) >>> 63;
-    ends[to] = Double.longBitsToDouble(Double.doubleToRawLongBits(least) - isTooHigh);
-    ends[to + 1] = Double.longBitsToDouble(Double.doubleToRawLongBits(most) + isTooLow);
-    return (lo > 1e-100 || (lo == 0 && hi == 0)) && hi < 1e100;
   }
 
   private static void set(double[] ends, int to, @Nullable Range value) {

@@ -300,18 +300,7 @@ final class Values {
    * not be {@linkplain #move moved} by its amount.
    */
   boolean previewSums(Values other, int from, double[] registers, int at) {
-    int i = 0;
-    for (; shift + other.shift == 0 && i < size; i++) {
-      double amount = registers[at + 2 * i];
-      double moved = ends[i] + amount;
-      double sum = moved + other.ends[from + i];
-      if (!isExactSum(ends[i], amount) || !isExactSum(moved, other.ends[from + i]) || sum < 0) {
-        break;
-      }
-      registers[at + 2 * i] = sum;
-      registers[at + 2 * i + 1] = sum;
-    }
-    for (; i < size; i++) {
+    for (int i = 0; i < size; i++) {
       double amount = registers[at + 2 * i];
       if (!isExactSum(lo(i), amount) || (shift == 1 && !isExactSum(hi(i), amount))) {
         return false;
