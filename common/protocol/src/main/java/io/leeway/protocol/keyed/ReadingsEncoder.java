@@ -44,6 +44,9 @@ public final class ReadingsEncoder {
   private int edition;
   private int bytesOfNames;
 
+  /** This follows a fall in the count of values slowly, so a short outage keeps the keys. */
+  private int recentValues;
+
   /** The last report's expressions, and their numbers as it wrote them. */
   private long[] lastIds = NO_IDS;
 
@@ -79,7 +82,8 @@ public final class ReadingsEncoder {
 
   public EncodedReadings encode(Readings readings) {
     int values = readings.values().cells();
-    if (sentKeys > 2 * values + SPARE_KEYS
+    recentValues = Math.max(values, recentValues * 7 / 8);
+ if (sentKeys > 2 * recentValues + SPARE_KEYS
         || bytesOfNames
             > EncodedReadings.MAX_BYTES_OF_NAMES
                 - EncodedReadings.MAX_BYTES

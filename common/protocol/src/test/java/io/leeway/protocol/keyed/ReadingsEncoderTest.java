@@ -34,6 +34,18 @@ class ReadingsEncoderTest {
         .containsValue(ExpressionReading.unknown(Unknown.TOO_MANY_KEYS));
   }
 
+  @Test
+  void keysAreSpeltAgainAfterALongOutageButNotAfterAShortOne() {
+    for (int beats : new int[] {5, 50}) {
+      ReadingsEncoder encoder = new ReadingsEncoder();
+      encoder.encode(Map.of(1L, groups(200)));
+      for (int beat = 0; beat < beats; beat++) {
+        encoder.encode(Map.of(1L, ExpressionReading.unknown(Unknown.INPUT_FAILED)));
+      }
+      assertThat(encoder.encode(Map.of(1L, groups(200))).hasNewNames()).isEqualTo(beats == 50);
+    }
+  }
+
   private static ExpressionReading groups(int count) {
     return ExpressionReading.of(
         IntStream.range(0, count)
