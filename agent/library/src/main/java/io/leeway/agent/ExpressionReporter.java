@@ -12,6 +12,7 @@ import io.leeway.protocol.keyed.ReadingsEncoder;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
-import java.util.Collection;
 
 /** Keeps the server expressions that relays have ordered, and reads them for reports. */
 final class ExpressionReporter {
@@ -35,7 +35,7 @@ final class ExpressionReporter {
   private record Decoded(EncodedExpression encoded, Optional<ServerExpression> expression) {}
 
   /** An expression that has been ordered, and the number of the token that it is charged to. */
- private record Ordered(Decoded decoded, int token) {}
+  private record Ordered(Decoded decoded, int token) {}
 
   private final SeriesStore store;
   private final GaugeSeries gauges;
@@ -89,7 +89,7 @@ final class ExpressionReporter {
 
   void recover() {
     encoder.startAgain();
- evaluateAll();
+    evaluateAll();
   }
 
   void takeOver(ExpressionReporter predecessor) {

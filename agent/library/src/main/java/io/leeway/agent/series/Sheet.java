@@ -7,7 +7,6 @@ import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.keyed.Rows;
 import java.util.Arrays;
 import java.util.HashSet;
-
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * one's results are, and so asks an expression's own reader only when that has changed.
  */
 public final class Sheet {
-  
 
   /** Where a line's results are, and the numbers of their keys, or why it has none. */
   @SuppressWarnings("ArrayRecordComponent") // Places are never compared, and never changed.
@@ -31,19 +29,21 @@ public final class Sheet {
   private static final int FIELDS = 4;
 
   private int lines;
- private Reader[] readers = {};
- private @Nullable Place[] places = {};
+  private Reader[] readers = {};
+  private @Nullable Place[] places = {};
   private @Nullable KeyTable table;
 
   // These repeat the lines and their places, so that a steady report reads only four arrays.
   private long[] fields = {};
- private @Nullable Tape[] tapes = {};
- private @Nullable Unknown[] problems = {};
+  private @Nullable Tape[] tapes = {};
+  private @Nullable Unknown[] problems = {};
   private int[] keys = {};
 
   private Tape[] distinctTapes = {};
 
-  /** Adds a line for an expression, given its id and the number of the token that it is charged to. */
+  /**
+   * Adds a line for an expression, given its id and the number of the token that it is charged to.
+   */
   public void add(long id, int token, Reader reader) {
     if (lines == readers.length) {
       int room = Math.max(12, 2 * lines);

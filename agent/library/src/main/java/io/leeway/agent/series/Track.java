@@ -84,7 +84,7 @@ final class Track {
       return;
     }
     // Each metric ends its chunks at other scrapes, so that no one scrape pays for all.
- if (open != null && (number + metric.hashCode()) % Timeline.SCRAPES_PER_CHUNK == 0) {
+    if (open != null && (number + metric.hashCode()) % Timeline.SCRAPES_PER_CHUNK == 0) {
       open.chargeForGone(family.series());
       keep(open.toChunk());
       open = open.next(number);

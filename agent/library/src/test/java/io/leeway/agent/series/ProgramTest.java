@@ -118,10 +118,10 @@ class ProgramTest extends StoreFixture {
     for (int step = 0; step < 60; step++) {
       while (lines.size() < expressions.size() && step >= lines.size() * stepsApart) {
         ServerExpression added = expressions.get(lines.size());
- running.addExpressions(List.of(added));
+        running.addExpressions(List.of(added));
         awake.addExpressions(List.of(added));
         sheet.add(lines.size(), 0, running.readerOf(added));
- lines.add(running.readerOf(added));
+        lines.add(running.readerOf(added));
       }
       nowUs += random.nextInt(40) == 0 ? 2_500_000 : random.nextInt(300_000, 1_200_000);
       Scrape page = next(totals, unit);
@@ -147,8 +147,8 @@ class ProgramTest extends StoreFixture {
     sheet.read(fromUs, untilUs, together);
     Readings apart = new Readings();
     for (int id = 0; id < lines.size(); id++) {
- apart.close(id, 0, lines.get(id).read(fromUs, untilUs, apart.values()));
-}
+      apart.close(id, 0, lines.get(id).read(fromUs, untilUs, apart.values()));
+    }
     assertThat(new ReadingsEncoder().encode(together))
         .isEqualTo(new ReadingsEncoder().encode(apart));
   }

@@ -83,7 +83,7 @@ public final class ReadingsEncoder {
   public EncodedReadings encode(Readings readings) {
     int values = readings.values().cells();
     recentValues = Math.max(values, recentValues * 7 / 8);
- if (sentKeys > 2 * recentValues + SPARE_KEYS
+    if (sentKeys > 2 * recentValues + SPARE_KEYS
         || bytesOfNames
             > EncodedReadings.MAX_BYTES_OF_NAMES
                 - EncodedReadings.MAX_BYTES

@@ -159,9 +159,7 @@ public final class Rows {
     nextCell++;
   }
 
-  /**
-   * Adds cells of one server, whose finite ends are given in turn as the bits of doubles. 
-   */
+  /** Adds cells of one server, whose finite ends are given in turn as the bits of doubles. */
   public void addFinite(int[] numbers, int firstNumber, long[] bits, int firstEnd, int count) {
     int first = addUnset(count);
     for (int i = 0; i < count; i++) {

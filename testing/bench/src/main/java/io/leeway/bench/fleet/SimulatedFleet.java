@@ -147,7 +147,8 @@ public final class SimulatedFleet implements AutoCloseable {
 
   /** Players that are behind never sleep, and must leave cores for the processes beside them. */
   private static int fairShareOfCores(Shard shard) {
-    return Math.max(FEWEST_CORES, Runtime.getRuntime().availableProcessors() * 3 / 4 / shard.count());
+    return Math.max(
+        FEWEST_CORES, Runtime.getRuntime().availableProcessors() * 3 / 4 / shard.count());
   }
 
   private void play(List<SimulatedServer> inPhaseOrder, int steps, Witness witness)

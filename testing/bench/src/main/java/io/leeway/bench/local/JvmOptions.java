@@ -126,8 +126,8 @@ record JvmOptions(int cores, boolean hasSeries) {
       options.addAll(hugePages());
     } else {
       options.add("-XX:+UseZGC");
-}
-options.add("-XX:ConcGCThreads=" + concurrentCollectors());
+    }
+    options.add("-XX:ConcGCThreads=" + concurrentCollectors());
     options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     return options;
   }

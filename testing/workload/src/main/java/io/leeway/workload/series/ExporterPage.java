@@ -45,8 +45,8 @@ public final class ExporterPage<L, F> {
     private void listSeries() {
       List<L> series = new ArrayList<>(present.length);
       for (int i = 0; i < present.length; i++) {
- present[i] = !Double.isNaN(values[i]);
- if (present[i]) {
+        present[i] = !Double.isNaN(values[i]);
+        if (present[i]) {
           series.add(labels.get(i));
         }
       }
