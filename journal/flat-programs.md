@@ -57,3 +57,4 @@ At 6,000 servers and three threads it pauses for about 25 ms each second. Shared
 - Programs were expected to give four times in real processes, and gave 1.7. They are now 12% of the fleet's time. Reports and sockets are 39%, the collector 20%, and the nodes, after a change, 13%.
 
 So a beat takes about 215 us, where 120 are allowed. The next steps are to write a report's bytes once and not four times, to free a running block's nodes, and to run a program while windows are still filling.
+[agents-from-the-first-second](agents-from-the-first-second.md) goes on from here.

@@ -47,8 +47,7 @@ public final class Source implements StateMachine {
   /** After this many unanswered requests for the time, the other relays are tried too. */
   private static final int UNANSWERED_BEATS_LIMIT = 3;
 
-  /** No answer uses an older report, and a backlog of requests for such would feed itself. */
-  private static final long USEFUL_FOR_US = 3_000_000;
+  
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -429,7 +428,7 @@ public final class Source implements StateMachine {
     if (now.monotonicUs() < dueAtUs) {
       return dueAtUs;
     }
-    boolean isOvertaken = askedForUs < lastBeatUs && now.monotonicUs() - dueAtUs > USEFUL_FOR_US;
+    boolean isOvertaken = askedForUs < lastBeatUs && now.monotonicUs() - dueAtUs > ReportTimes.STALE_REQUEST_US;
     boolean isUnderWay =
         askedForUs == reportedForUs
             && now.monotonicUs() - requestQueuedUs - reportedAtUs <= ReportTimes.SITE_ROUND_TRIP_US;
