@@ -47,8 +47,6 @@ public final class Source implements StateMachine {
   /** After this many unanswered requests for the time, the other relays are tried too. */
   private static final int UNANSWERED_BEATS_LIMIT = 3;
 
-  
-
   private static final long NEVER = Long.MAX_VALUE;
 
   private final SourceConfig config;
@@ -428,7 +426,8 @@ public final class Source implements StateMachine {
     if (now.monotonicUs() < dueAtUs) {
       return dueAtUs;
     }
-    boolean isOvertaken = askedForUs < lastBeatUs && now.monotonicUs() - dueAtUs > ReportTimes.STALE_REQUEST_US;
+    boolean isOvertaken =
+        askedForUs < lastBeatUs && now.monotonicUs() - dueAtUs > ReportTimes.STALE_REQUEST_US;
     boolean isUnderWay =
         askedForUs == reportedForUs
             && now.monotonicUs() - requestQueuedUs - reportedAtUs <= ReportTimes.SITE_ROUND_TRIP_US;

@@ -49,7 +49,9 @@ public final class ReportTimes {
   /** One that came and must be dated again is asked for longer, since its source is alive. */
   public static final long LAST_DATING_US = Timetable.PREVIOUS_EXPIRY_US + GRACE_US;
 
-  /** No relay asks this late, so such a request is from a backlog, which answers would only feed. */
+  /**
+   * No relay asks this late, so such a request is from a backlog, which answers would only feed.
+   */
   public static final long STALE_REQUEST_US = LAST_DATING_US + WIDEST_SPREAD_US;
 
   /** A zone whose slots are late in a wide spread is still asked for this long after them. */
