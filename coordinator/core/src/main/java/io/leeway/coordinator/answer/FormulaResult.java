@@ -1,7 +1,6 @@
 package io.leeway.coordinator.answer;
 
 import static java.util.Objects.requireNonNull;
-
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.model.formula.Formula;
