@@ -209,6 +209,7 @@ These explain today's design.
 | [check-of-the-redesigns](check-of-the-redesigns.md) | Eight runs of the recorder and the audit on the new membership, pages, writes and time, with the cause of each kind of breach. |
 | [check-of-the-flat-path](check-of-the-flat-path.md) | Seven runs and nine scenarios on the flat path, shared terms, checkpoints and questions, with the three faults that they found. |
 | [check-of-the-million-and-rules](check-of-the-million-and-rules.md) | The review of rule files, leases as series, partial windows and the changed oracles, with six faults and every run. |
+| [scripts-of-earlier-bugs](scripts-of-earlier-bugs.md) | The earlier bugs' scripts were run again, and each that a redesign stops has a test of the project. |
 | [changed-checks](changed-checks.md) | The reviews of the checks that changed while the bugs were mended, and those that were not as strict. |
 | [clock-steps-on-a-test-host](clock-steps-on-a-test-host.md) | Why a run of CI failed on a machine that had been restored from a snapshot. |
 | [bench-harness](bench-harness.md) | The bench's processes follow the clock, and need no central driver. |
