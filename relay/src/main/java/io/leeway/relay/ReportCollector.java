@@ -90,6 +90,12 @@ final class ReportCollector {
   /** By position, the sources whose reports have come, and must be dated again. */
   private final BitSet setAside = new BitSet();
 
+  /** By position, those that were left out as twins. They are not silent once the twin has gone. */
+  private final BitSet twins = new BitSet();
+
+  /** By position, those for which a poll came too late to ask, so that their silence shows nothing. */
+  private final BitSet neverAsked = new BitSet();
+
   private State state = State.DETACHED;
   private @Nullable Session session;
   private InstantReports filed;
@@ -168,12 +174,8 @@ final class ReportCollector {
 
   /** The coordinator wants these sources' reports. Those not yet expected are asked for. */
   void onPoll(Session current, Poll poll, long nowUs, Requester requester) {
-    BitSet sources = poll.sources();
-    BitSet added = (BitSet) sources.clone();
-    if (session == current) {
-      added.andNot(filed.expected());
-    }
-    expect(current, sources, 0, nowUs);
+    BitSet added = notYetExpected(current, poll);
+    expect(current, poll.sources(), 0, nowUs);
     digests().request(poll.wanted());
     added.and(awaited);
     added.stream().forEach(position -> requester.ask(current.roster().get(position), instantUs));
@@ -185,12 +187,22 @@ final class ReportCollector {
 
   /** A poll after the leases have ended gets what was collected, since its answers are overdue. */
   void onLatePoll(Session current, Poll poll, long nowUs) {
+    BitSet added = notYetExpected(current, poll);
     expect(current, poll.sources(), 0, nowUs);
+    neverAsked.or(added);
     digests().request(poll.wanted());
     givenUp.or(awaited);
     awaited.clear();
     transitionToAsking(nowUs);
     digestAtUs = nowUs;
+  }
+
+  private BitSet notYetExpected(Session current, Poll poll) {
+    BitSet added = (BitSet) poll.sources().clone();
+    if (session == current) {
+      added.andNot(filed.expected());
+    }
+    return added;
   }
 
   /** Takes a source's first report for this instant, and whether its lease had run out. */
@@ -292,6 +304,8 @@ final class ReportCollector {
       awaited.clear();
       givenUp.clear();
       setAside.clear();
+      twins.clear();
+      neverAsked.clear();
       retryLimiter = new RetryLimiter();
       nextBatchAtUs = nowUs;
     }
@@ -424,7 +438,8 @@ final class ReportCollector {
     SourceState source = sourceAt(position);
     awaited.clear(position);
     givenUp.clear(position);
-    if (!filed.isPresent(position) && !source.isTwinned(nowUs)) {
+    twins.set(position, !filed.isPresent(position) && source.isTwinned(nowUs));
+    if (!filed.isPresent(position) && !twins.get(position)) {
       filed.add(position, requireNonNull(reports.get(source)));
       if (late.contains(source)) {
         filed.markLate(position);
@@ -438,19 +453,18 @@ final class ReportCollector {
       digestAtUs = NEVER;
       return;
     }
-    BitSet twins = new BitSet();
     filed.expected().stream()
         .filter(position -> !filed.isPresent(position))
         .filter(position -> sourceAt(position).isTwinned(nowUs))
         .forEach(twins::set);
-    boolean complete = awaited.isEmpty();
+    boolean complete = awaited.isEmpty() && !givenUp.intersects(neverAsked);
     // A relay that has just taken over waits for every source, but one that has not said hello may
     // be dead.
     BitSet likely = new BitSet();
     awaited.stream()
         .filter(position -> sourceAt(position).incarnation() != null)
         .forEach(likely::set);
-    Presence presence = filed.presence(twins, complete);
+    Presence presence = filed.presence((BitSet) twins.clone(), complete);
     Digest digest = digests().next(presence, likely, nowUs);
     UndescribedRuns undescribed =
         session().runs().listAt(atUs, listedByUs, session().assignment().metrics(), nowUs);

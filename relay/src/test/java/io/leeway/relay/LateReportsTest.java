@@ -2,6 +2,9 @@ package io.leeway.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.link.evidence.Presence;
+import io.leeway.link.Poll;
+import io.leeway.link.Probe;
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.evidence.Digest;
@@ -127,11 +130,39 @@ class LateReportsTest {
     assertThat(asked).hasSize(1);
   }
 
+  @Test
+  void aPollThatComesTooLateToAskDoesNotDeclareTheLivingSilent() {
+    Session session = sessionWith(SOURCES);
+
+    collector.onLatePoll(session, new Poll(session.assignment().occupied(), new Probe(0, List.of())), 1_000 * MS);
+
+    assertThat(presenceAt(1_000 * MS).complete()).isFalse();
+  }
+
+  @Test
+  void aSourceThatWasLeftOutAsATwinIsNotSilentOnceItsTwinIsForgotten() {
+    open(0);
+    sourceTable.roster().get(7).twins().markTwinned(0, Timetable.DEFAULT);
+    hear(0, SOURCES, 10 * MS);
+
+    assertThat(presenceAt(60_000 * MS).twins().stream()).containsExactly(7);
+  }
+
   private void open(long lagUs) {
     open(lagUs, SOURCES);
   }
 
   private void open(long lagUs, int alive) {
+    collector.expectAll(sessionWith(alive), lagUs, 0);
+  }
+
+  private Presence presenceAt(long nowUs) {
+    List<Digest> digests = new ArrayList<>();
+    collector.onProbe(new Probe(0, List.of()), nowUs, digests::add);
+    return digests.get(0).presence();
+  }
+
+  private Session sessionWith(int alive) {
     List<Enrolled> sources =
         IntStream.range(0, SOURCES)
             .mapToObj(source -> new Enrolled("s" + source, 0, Limits.NONE))
@@ -143,7 +174,7 @@ class LateReportsTest {
     ReportSchedule slots = ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US);
     DigestChecker checker = new DigestChecker(assignment);
     checker.follow(new Plan(0, new BitSet(), List.of(), 0, List.of(), null));
-    collector.expectAll(new Session(assignment, sourceTable.roster(), slots, checker), lagUs, 0);
+    return new Session(assignment, sourceTable.roster(), slots, checker);
   }
 
   private void hear(int from, int until, long nowUs) {
