@@ -141,7 +141,7 @@ public final class AlertDeciders {
     }
 
     MissingMembers missing = rest.result().coverage().missing();
-    boolean countsSilence = requireNonNull(query.alert()).countsSilence() && !rows.isEmpty();
+    boolean countsSilence = requireNonNull(query.alert()).countsSilence() && !notListed.isEmpty();
     Set<String> silent = countsSilence ? Silence.silentAmong(missing).keySet() : Set.of();
 
     // A group that has gone keeps its own history for one window, because the shared history says
@@ -163,6 +163,9 @@ public final class AlertDeciders {
               && missing.mayInclude(labels.get(Schema.INSTANCE))) {
             Value target = valueOfMissing(query, labels, rest, silent);
             (listed.size() < TopK.MAX_K ? listed : gone).add(decide.apply(group.decider, target));
+          } else if (silent.contains(labels.get(Schema.INSTANCE))) {
+            // Until it has a row, it is not known whether the silent server still had this target.
+            gone.add(decide.apply(group.decider, new Value(labels, rest.result(), Condition.UNKNOWN)));
           } else {
             gone.add(decide.apply(group.decider, valueOfGone(labels, rest, onlyOfMissing)));
           }

@@ -3,6 +3,8 @@ package io.leeway.simulation.scenario;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.link.evidence.Digest;
 import io.leeway.simulation.world.Conditions;
@@ -40,8 +42,13 @@ class OrSilentTest {
         .doesNotContain(AlertState.FIRING);
   }
 
-  @Test
-  void theAlertIsNotClearWhileTheRowOfASilentTargetIsBeingWritten() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 1})
+  void theAlertIsNotClearWhileTheRowOfASilentTargetIsBeingWritten(double formerly) {
+    fleet.show(server, "up", "job", Map.of("node", formerly));
+    fleet.runBeats(3);
+    fleet.show(server, "up", "job", Map.of("node", 1.0));
+    fleet.runBeats(5);
     server.kill();
     List<AlertState> states = new ArrayList<>();
     fleet
