@@ -392,7 +392,8 @@ public final class QueryEvaluator {
     }
     Optional<List<LiveGroup>> groups = query.groupsIn(roster);
     if (groups.isEmpty() || isIsolated()) {
-      Reason reason = isConfirmed() ? whyNoGroups(query) : Reason.CATALOG_UNCONFIRMED;
+      Reason ifConfirmed = groups.isEmpty() ? whyNoGroups(query) : Reason.ZONE_SILENT;
+      Reason reason = isConfirmed() ? ifConfirmed : Reason.CATALOG_UNCONFIRMED;
       latestAnswers.offer(Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason));
     } else if (isWorthDrafting(query)) {
       AnswerBuilder.Draft draft = draft(standing, groups.get(), builder);
@@ -446,10 +447,11 @@ public final class QueryEvaluator {
 
   /**
    * With no word from the catalog, a peer or a relay, a coordinator has nothing to tell. One that
-   * still hears its own region's relays gives what their servers report.
+   * still hears its own region's relays gives what their servers report. The catalog alone is not
+   enough after a start, since only the others know who has been heard beyond its roster.
    */
   private boolean isIsolated() {
-    return !isConfirmed() && context.isCutOffSince(instantUs);
+    return (!isConfirmed() || context.zoneLists().hasLearntNothing()) && context.isCutOffSince(instantUs);
   }
 
   private Reason whyNoGroups(LiveQuery query) {

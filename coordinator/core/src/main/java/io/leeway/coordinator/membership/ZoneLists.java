@@ -104,6 +104,11 @@ public final class ZoneLists {
     forgotten.set(zone);
   }
 
+  /** Returns whether no zone's list has come since this coordinator started. */
+  public boolean hasLearntNothing() {
+    return latestUs.isEmpty();
+  }
+
   public boolean isForgotten(int zone) {
     return forgotten.get(zone);
   }

@@ -5,6 +5,7 @@ import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.simulation.world.Host;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Answer;
@@ -165,6 +166,21 @@ class SharedIdTest {
     scene.run(300 * SECOND_US);
 
     assertThat(scene.read(scene.ownerOf("b"), "all").missingSources()).containsExactly("b1", "b2");
+  }
+
+  @Test
+  void aCoordinatorThatHasHeardOnlyTheCatalogSinceItsStartDoesNotAnswerWithoutAClaimant() {
+    scene.startRun("a1", "b", 1);
+    scene.run(3 * BEAT_US);
+    Host restarted = scene.world.coordinators().get(0);
+    scene.world.network().impair((from, to) -> from == restarted || to == restarted, Conditions.CUT);
+    restarted.kill();
+    restarted.start();
+
+    assertThat(scene.run(5 * BEAT_US))
+        .filteredOn(told -> told.by() == restarted)
+        .extracting(told -> told.answer().status())
+        .containsOnly(Status.UNAVAILABLE);
   }
 
   @Test
