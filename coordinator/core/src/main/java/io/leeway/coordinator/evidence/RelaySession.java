@@ -60,6 +60,7 @@ public final class RelaySession {
   private final Set<Subject> withoutRoom = new HashSet<>();
   private Layout.Listener listener = Layout.Listener.NONE;
   private long instantUs;
+  private long firstInstantUs = Long.MAX_VALUE;
 
   private Zone zone;
 
@@ -86,6 +87,11 @@ public final class RelaySession {
     this.digestedZone = zone;
     this.terms = new ZoneTerms(zone);
     this.layout = new Layout(zone.slots(), zone.size());
+  }
+
+  /** Returns the earliest instant of which it has had a digest. */
+  long firstInstantUs() {
+    return firstInstantUs;
   }
 
   public long id() {
@@ -211,6 +217,7 @@ public final class RelaySession {
     require(layout.plans() == digest.changes().plans(), "a digest is of an unknown plan");
     check(digest);
     instantUs = digest.instantUs();
+    firstInstantUs = Math.min(firstInstantUs, instantUs);
     layout.scale(digest.changes().factors());
     layout.renewKeys(MAX_SPARE_KEY_BYTES);
     Tallies claims = layout.roomFor(digest.covered());

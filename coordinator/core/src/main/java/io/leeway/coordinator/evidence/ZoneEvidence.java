@@ -367,8 +367,10 @@ public final class ZoneEvidence {
       return allMissing(sources, Reason.ZONE_SILENT, true);
     }
     Presence presence = latest.presence();
-    return allMissing(
-        sources, presence.hasSettled(sources) ? Reason.WARMING_UP : Reason.SOURCE_SILENT, true);
+    // A new session has yet to be told of old queries too, which are not warming up.
+    Reason untallied =
+        latest.instantUs() == relaySession.firstInstantUs() ? Reason.ZONE_SILENT : Reason.WARMING_UP;
+    return allMissing(sources, presence.hasSettled(sources) ? untallied : Reason.SOURCE_SILENT, true);
   }
 
   /**
