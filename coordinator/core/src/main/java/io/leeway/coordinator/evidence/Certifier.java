@@ -634,9 +634,11 @@ public final class Certifier {
       }
       List<MemberSet> members =
           terms.stream().map(term -> term.resolveMembers(answeredBy)).toList();
+      List<Term> asked = terms.stream().map(ResolvedTerm::term).toList();
+      boolean anyHasNone = all.stream().anyMatch(result -> result.summary().withNone() > 0);
       return (widest >= 0 ? members.get(widest).members() : MemberSet.countInAny(members))
-          - Reporters.countWithNone(all, members)
-          + undescribed.countInAny(terms.stream().map(ResolvedTerm::term).toList());
+          - (anyHasNone ? Reporters.countWithNone(all, members, answeredBy, undescribed.dividing(asked)) : 0)
+          + undescribed.countInAny(asked);
     }
   }
 }

@@ -93,7 +93,14 @@ final class Overlaps {
       TermResult.Counts counts = own.of.counts();
       // A mean of a gauge is one term, while a mean of series is a sum and then a count.
       if (term.term().isOfGauge() && expression.uses().get(index).aggregate() == Aggregate.AVG) {
-        for (Share count : sharesOf(lenders, lent++, group, keys)) {
+        List<Share> ofCounts = sharesOf(lenders, lent++, group, keys);
+        for (int lender = 0; lender < loans.size(); lender++) {
+          Share sum = loans.get(lender);
+          Share count = ofCounts.get(lender);
+          if (count.of.missing() > sum.of.missing()) {
+            // The mean misses the members that only its count lacks too.
+            loans.set(lender, new Share(count.of, sum.overAll, sum.overReported));
+          }
           counts =
               new TermResult.Counts(
                   counts.overAll().plus(countIn(count.overAll)),

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.roster.Roster;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.MissingMembers.Part;
@@ -51,8 +52,10 @@ final class Reporters {
   /**
    * Returns how many sources have said to all the terms that they are members of that they have
    * none.
+   *
+   * @param missedAsRuns the ids of those that some term misses all the same, by another of their runs
    */
-  static int countWithNone(List<TermResult> terms, List<MemberSet> members) {
+  static int countWithNone(List<TermResult> terms, List<MemberSet> members, Roster roster, List<String> missedAsRuns) {
     Map<Integer, BitSet> withNone = new HashMap<>();
     terms.forEach(term -> addThoseWithNone(term, withNone));
     for (int term = 0; term < terms.size() && !withNone.isEmpty(); term++) {
@@ -62,6 +65,12 @@ final class Reporters {
         removeMembers(zone, members.get(term), own);
       }
     }
+    withNone.forEach(
+        (zone, sources) ->
+            missedAsRuns.stream()
+                .mapToInt(roster.zones().get(zone)::positionOf)
+                .filter(position -> position >= 0)
+                .forEach(sources::clear));
     return withNone.values().stream().mapToInt(BitSet::cardinality).sum();
   }
 

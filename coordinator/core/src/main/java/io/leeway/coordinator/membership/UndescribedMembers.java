@@ -285,7 +285,17 @@ public final class UndescribedMembers {
 
   /** Returns whether one of these terms misses a server that another counts by its record. */
   public boolean divide(List<Term> terms) {
-    return hasRecords() && missedByAny(terms).intersects(countedBy(terms));
+    return !dividing(terms).isEmpty();
+  }
+
+  /** Returns the ids of the servers that {@link #divide} these terms. */
+  public List<String> dividing(List<Term> terms) {
+    if (!hasRecords()) {
+      return List.of();
+    }
+    BitSet both = missedByAny(terms);
+    both.and(countedBy(terms));
+    return both.stream().mapToObj(position -> listed.get(position).server().id()).toList();
   }
 
   /**
