@@ -45,18 +45,13 @@ final class OwnRanges implements Invariant {
         "it does not allow for all that a missing member may hold",
         claim);
     for (Part part : claim.answer().result().coverage().missing().parts()) {
-      require(
-          claim
-              .matching()
-              .flatMap(MemberValues::sums)
-              .anyMatch(sum -> assumesNoMore(part, sum, claim.answer().timestampUs())),
-          "it assumes more of "
-              + part
-              + " than their limits: "
-              + IntStream.range(0, part.sources().size())
-                  .mapToObj(part.assumed()::rangeOf)
-                  .toList(),
-          claim);
+      List<List<String>> excesses =
+          claim.matching().flatMap(MemberValues::sums)
+              .filter(sum -> sum.metric().name().equals(part.assumed().name()))
+              .map(sum -> excessesOf(part, sum, claim.answer().timestampUs()))
+              .distinct()
+              .toList();
+      require(excesses.contains(List.of()), "it assumes more than the limits of " + excesses, claim);
     }
   }
 
@@ -65,10 +60,11 @@ final class OwnRanges implements Invariant {
         && claim.assuming(unknown).anyMatch(assumed -> assumed.isAtMost(range.hi()));
   }
 
-  private boolean assumesNoMore(Part part, MemberValues sum, long instantUs) {
-    return sum.metric().name().equals(part.assumed().name())
-        && IntStream.range(0, part.sources().size())
-            .allMatch(member -> assumesNoMore(part, member, sum, instantUs));
+  private List<String> excessesOf(Part part, MemberValues sum, long instantUs) {
+    return IntStream.range(0, part.sources().size())
+        .filter(member -> !assumesNoMore(part, member, sum, instantUs))
+        .mapToObj(member -> part.id(member) + " in " + part.assumed().rangeOf(member))
+        .toList();
   }
 
   /** Between beats, a higher limit that counts from the next beat is allowed for too. */
@@ -137,8 +133,7 @@ final class OwnRanges implements Invariant {
       // it.
       return true;
     }
-    if (part.zone().isOfUnenrolled()
-        && declarationsOfLists(part, id, metric, instantUs)
+    if (declarationsOfLists(part, id, metric, instantUs)
             .anyMatch(declared -> wasRunHeardAbove(id, declared))) {
       // The list that is in force may have been made under an earlier declaration.
       return true;
@@ -182,8 +177,11 @@ final class OwnRanges implements Invariant {
     return fromUs;
   }
 
+  /** A successor inherits what was heard, which is then compared with its own limit. */
   private boolean wasRunHeardAbove(String id, Metric metric) {
-    return truth.fleet().runsOf(id).stream().anyMatch(run -> run.wasHeardAboveItsLimit(metric));
+    List<Biography> runs = truth.fleet().runsOf(id);
+    return runs.stream()
+        .anyMatch(run -> runs.stream().anyMatch(other -> run.wasHeardAboveLimitOf(other, metric)));
   }
 
   /** A run with inputs that lacks the gauge or a label may have any number of series instead. */

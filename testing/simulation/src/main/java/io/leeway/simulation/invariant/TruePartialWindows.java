@@ -63,8 +63,10 @@ public final class TruePartialWindows implements Invariant {
         && truth
             .fleet()
             .aliveAt(id, instantUs)
-            .filter(run -> wasLacked(id, run.startedUs(), instantUs))
-            .anyMatch(run -> holdsRiseSoFar(range, pages.tailMap(run.startedUs(), true)));
+            .filter(run -> wasLacked(id, run.startedUs(), instantUs) || truth.fleet().mayHaveMetAStaleRoster(run))
+            .anyMatch(run -> 
+ // A page of the very microsecond of the start may have come before it or after.
+ holdsRiseSoFar(range, pages.tailMap(run.startedUs(), true)) || holdsRiseSoFar(range, pages.tailMap(run.startedUs(), false)));
   }
 
   private static boolean holdsRiseSoFar(Range range, NavigableMap<Long, Page> samples) {
@@ -84,7 +86,9 @@ public final class TruePartialWindows implements Invariant {
         && rate * Math.min(1, least) * (1 - DRIFT) <= range.hi();
   }
 
-  private boolean wasLacked(String id, long fromUs, long untilUs) {
+  /** Over a long link, a relay's roster may be a beat behind the one that counts. */
+  private boolean wasLacked(String id, long startedUs, long untilUs) {
+    long fromUs = startedUs - truth.catalogHistory().slowestTimetableSince(startedUs).beatUs();
     return truth.catalogHistory().rostersBetween(fromUs, untilUs).stream()
         .anyMatch(
             roster ->

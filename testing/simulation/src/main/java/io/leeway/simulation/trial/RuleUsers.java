@@ -55,14 +55,14 @@ final class RuleUsers {
 
   /** In a cluster that has recovered, the dead servers come to have pages, and no others do. */
   void awaitPagesOfTheDead() {
-    context
-        .timeline()
-        .runUntil(context.nowUs() + PAGED_WITHIN_US + 2 * context.timetable().beatUs());
+    long beatUs = context.timetable().beatAfter(context.nowUs() + PAGED_WITHIN_US + context.timetable().beatUs());
+    // Just before the next beat, the pages of this one have been written over the longest links.
+    context.timeline().runUntil(beatUs + context.timetable().beatUs() - 1);
     List<String> dead =
         fleet.servers().stream()
             .filter(server -> server.isStaying() && !server.host().isRunning())
             .map(Server::id)
-            .filter(context.catalog().rosters()::isEnrolled)
+            .filter(this::wasLatelyEnrolled)
             .sorted()
             .toList();
     for (String alert : ALERTS) {
@@ -77,6 +77,13 @@ final class RuleUsers {
             this, "the dead are " + dead + ", yet " + alert + " pages for " + paged);
       }
     }
+  }
+
+  /** A dead server that is retired for its silence keeps its page until that counts. */
+  private boolean wasLatelyEnrolled(String id) {
+    long beatUs = context.timetable().beatAtOrBefore(context.nowUs());
+    return requireNonNull(context.catalog().rosters().at(beatUs)).zones().stream()
+        .anyMatch(zone -> !zone.isOfUnenrolled() && zone.positionOf(id) >= 0);
   }
 
   private void put(String id) {

@@ -1,5 +1,8 @@
 package io.leeway.simulation.truth;
 
+import org.jspecify.annotations.Nullable;
+import io.leeway.simulation.world.Timeline;
+import io.leeway.protocol.time.Dating;
 import io.leeway.link.evidence.Digest;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.wire.MessageCodec;
@@ -13,15 +16,23 @@ import java.util.Set;
 
 /** Which servers' reports of each instant reached which relays, as seen on the wire. */
 public final class Attendance implements Wiretap {
+  /** A datagram crosses a healthy site within this. */
+  private static final long PROMPT_US = 500;
+
   private record ZoneAt(String zone, long instantUs) {}
 
   private record RelayAt(Biography.RelayLife relay, long instantUs) {}
 
+  private final Timeline timeline;
   private final Map<Long, Set<String>> heardAnywhere = new HashMap<>();
   private final Map<RelayAt, Set<String>> heardByRelay = new HashMap<>();
 
   /** The servers that had been heard by each relay that ended a zone's wait for an instant. */
   private final Map<ZoneAt, Set<String>> heardInTime = new HashMap<>();
+
+  Attendance(Timeline timeline) {
+    this.timeline = timeline;
+  }
 
   @Override
   public void onReceived(Host from, Host to, MessageCodec.Message message) {
@@ -29,7 +40,10 @@ public final class Attendance implements Wiretap {
       heardAnywhere
           .computeIfAbsent(report.instantUs(), first -> new HashSet<>())
           .add(report.source());
-      heardBy(relay, report.instantUs()).add(report.source());
+      // A relay whose own clock has jumped since an instant may be unable to place any report of it.
+      if (isPrompt(report.dating()) && relay.clock().disturbedAtUs() < report.instantUs()) {
+        heardBy(relay, report.instantUs()).add(report.source());
+      }
     }
   }
 
@@ -55,6 +69,14 @@ public final class Attendance implements Wiretap {
   public boolean mayBeSilent(String source, String zone, long instantUs) {
     Set<String> heard = heardInTime.get(new ZoneAt(zone, instantUs));
     return heard != null && !heard.contains(source);
+  }
+
+  /** A relay may set aside a report that was delayed, or whose agent doubts its clock. */
+  private boolean isPrompt(@Nullable Dating dating) {
+    return dating != null
+        && dating.basis() != Dating.Basis.DOUBTED
+        && dating.sent().earliestUs() <= timeline.nowUs()
+        && timeline.nowUs() <= dating.sent().latestUs() + PROMPT_US;
   }
 
   private Set<String> heardBy(RelayHost relay, long instantUs) {

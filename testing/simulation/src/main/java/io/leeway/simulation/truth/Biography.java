@@ -1,5 +1,7 @@
 package io.leeway.simulation.truth;
 
+import org.jspecify.annotations.Nullable;
+import io.leeway.protocol.datagram.Order;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
 import io.leeway.protocol.datagram.Move;
@@ -38,6 +40,9 @@ public final class Biography {
   long lastNamedUs = Long.MIN_VALUE;
 
   long goodbyeHeardUs = NEVER;
+
+  /** The first order that the agent was given, or null if it has had none. */
+  @Nullable Order firstOrder;
 
   /** Whether a relay has been told that the run's id belongs to another server. */
   boolean wasRefused;
@@ -83,10 +88,10 @@ public final class Biography {
     return run.config().labels();
   }
 
-  /** Returns whether a relay has had a value above the run's own limit. Successors inherit that. */
-  public boolean wasHeardAboveItsLimit(Metric metric) {
+  /** Returns whether a relay has had a value of this run above the limit of some run. */
+  public boolean wasHeardAboveLimitOf(Biography other, Metric metric) {
     return highest.getOrDefault(metric.name(), Double.NEGATIVE_INFINITY)
-        > metric.assumedRange(run.config().limits()).hi();
+        > metric.assumedRange(other.run.config().limits()).hi();
   }
 
   void noteMove(Move move, long nowUs) {

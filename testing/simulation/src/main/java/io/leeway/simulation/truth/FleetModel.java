@@ -2,6 +2,7 @@ package io.leeway.simulation.truth;
 
 import static io.leeway.simulation.truth.Biography.NEVER;
 
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
@@ -148,6 +149,10 @@ public final class FleetModel implements Wiretap {
           .flatMap(refusal -> Stream.ofNullable(byIncarnation.get(refusal.run().number())))
           .forEach(run -> run.wasRefused = true);
     } else if (message instanceof Order order) {
+      Biography ordered = byIncarnation.get(order.incarnation());
+      if (ordered != null && ordered.firstOrder == null) {
+        ordered.firstOrder = order;
+      }
       // A wiretap sees a message just before the agent does.
       timeline.after(0, () -> runsOf(order.source()).forEach(run -> run.noteReadiness(nowUs)));
     }
@@ -230,6 +235,13 @@ public final class FleetModel implements Wiretap {
     return byId.getOrDefault(id, List.of());
   }
 
+  /** Returns whether a fault may have left the first relay of a run with a roster that lacked it. */
+  public boolean mayHaveMetAStaleRoster(Biography run) {
+    return run.firstOrder != null
+        && run.firstOrder.isToNewSource()
+        && disturbances.endOfCalmUs(run.startedUs(), timeline.nowUs() - run.startedUs()) > timeline.nowUs();
+  }
+
   /** Returns whether any run has been refused this id. */
   boolean wasRefused(String id) {
     return runsOf(id).stream().anyMatch(run -> run.wasRefused);
@@ -265,10 +277,18 @@ public final class FleetModel implements Wiretap {
                 greeting ->
                     (wasServing(greeting.getKey(), greeting.getValue())
                             && !silentZones.contains(greeting.getKey().host().zone())
+                            && !isListOverdue(greeting.getKey().host().zone(), beatUs)
                             && disturbances.wereHostsHealthy(greeting.getValue(), timeline.nowUs()))
                         || (run.run.endedUs() == NEVER
                             && evidentZones.contains(greeting.getKey().host().zone())
                             && spokeAlone(greeting.getKey(), instantUs)));
+  }
+
+  /** An answer gives a zone as silent only if it has members there. */
+  private boolean isListOverdue(String zone, long beatUs) {
+    return timeline.nowUs() >= beatUs + AnswerTimes.LATEST_DEADLINE_US
+        && digested.getOrDefault(beatUs, Set.of()).stream()
+            .noneMatch(relay -> relay.host().zone().equals(zone));
   }
 
   private boolean wasServing(RelayLife relay, long atUs) {

@@ -13,6 +13,7 @@ public final class HostClock implements Clock {
   private long wallOffsetUs;
   private long wallDriftPpm;
   private boolean wasHalted;
+  private long disturbedAtUs;
 
   HostClock(Timeline timeline, long monotonicAtBirthUs) {
     this.timeline = timeline;
@@ -38,6 +39,7 @@ public final class HostClock implements Clock {
 
   public void stepWall(long byUs) {
     wallOffsetUs += byUs;
+    disturbedAtUs = timeline.nowUs();
   }
 
   /** The host sleeps. Returns what wakes it, with its monotonic clock where it was left. */
@@ -45,6 +47,11 @@ public final class HostClock implements Clock {
     wasHalted = true;
     long haltedAtUs = monotonicUs();
     return () -> restartMonotonicAt(haltedAtUs);
+  }
+
+  /** Returns the true time at which either clock last jumped. */
+  public long disturbedAtUs() {
+    return disturbedAtUs;
   }
 
   /** Returns whether the host has ever slept or been frozen. */
@@ -82,6 +89,7 @@ public final class HostClock implements Clock {
 
   void restartMonotonicAt(long readingUs) {
     monotonicAtBirthUs += readingUs - monotonicUs();
+    disturbedAtUs = timeline.nowUs();
   }
 
   /** The true time by which the monotonic clock will show a reading, looking an hour ahead. */

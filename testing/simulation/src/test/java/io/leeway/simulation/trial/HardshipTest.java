@@ -13,7 +13,7 @@ class HardshipTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"FROZEN_CLOCKS", "RULES"})
+      names = "FROZEN_CLOCKS")
   void everyPromiseHoldsAndTheClusterRecovers(Hardship hardship) throws InterruptedException {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
     Inputs inputs = hardship == Hardship.DRIFTING_SERIES ? Inputs.GAUGES_AND_SERIES : Inputs.GAUGES;

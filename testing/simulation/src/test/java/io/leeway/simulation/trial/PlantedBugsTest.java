@@ -81,6 +81,21 @@ class PlantedBugsTest {
             "Stream.of(listed, rests,",
             "Stream.of(listed.isEmpty() ? rests : listed,")),
 
+    AN_AWAITED_SERVER_IS_TAKEN_TO_BE_SILENT(
+        "TrueDeadHosts",
+        new Patch(
+            "coordinator.evidence.LeaseSeries",
+            "Reason.SOURCE_SILENT && !absence.awaited();",
+            "Reason.SOURCE_SILENT;")),
+
+    A_RESTART_COUNTS_WITH_PARTIAL_WINDOWS(
+        "TruePartialWindows",
+        new Patch("agent.Source", "order.isToNewSource() && !wasOnTheRoster", "!wasOnTheRoster")),
+
+    A_PAGE_IS_NOT_KEPT_FIRING(
+        "KeptPages",
+        new Patch("coordinator.page.PageRules", "sinceWrittenUs < alert.keepUs()", "false")),
+
     A_FORMULA_ADDS_ONLY_THE_LOW_END(
         "TrueFormulas",
         new Patch(
@@ -628,6 +643,8 @@ reports[source] = said = new SourceReport(
   private static Set<Hardship> hardshipsFor(Bug bug) {
     if (bug == Bug.A_DIGEST_COUNTS_WITHOUT_A_PROOF_OF_ITS_TIME) {
       return Set.of(Hardship.FROZEN_RELAYS);
+    } else if (bug.caughtBy.matches("TrueDeadHosts|TruePartialWindows|KeptPages")) {
+      return Set.of(Hardship.CHURN, Hardship.RULES);
     }
     return bug.caughtBy.equals("WhoCounts") ? Set.of(Hardship.CHURN) : Set.of();
   }
