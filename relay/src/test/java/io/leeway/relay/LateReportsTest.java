@@ -9,9 +9,15 @@ import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Subject;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
@@ -23,6 +29,8 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a relay asks again for the reports of a beat, which is at time zero. */
 class LateReportsTest {
@@ -148,6 +156,54 @@ class LateReportsTest {
     assertThat(presenceAt(60_000 * MS).twins().stream()).containsExactly(7);
   }
 
+  @Test
+  void aSlowZoneIsAskedOnlyForItsLastFewReports() {
+    collector.expectLateReports();
+    open(0);
+    hear(0, SOURCES / 2, 40 * MS);
+
+    advance(125 * MS);
+    advance(150 * MS);
+    assertThat(asked).isEmpty();
+
+    hear(SOURCES / 2, SOURCES - 2, 160 * MS);
+    advance(175 * MS);
+    assertThat(asked).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 4", "true, 1"})
+  void aSlowZoneIsTalliedOnlyOnce(boolean isSlow, int tallies) {
+    List<Digest> digests = new ArrayList<>();
+    if (isSlow) {
+      collector.expectLateReports();
+    }
+    open(0);
+    collector.advance(125 * MS, requester, digests::add);
+
+    for (int third = 1; third <= 3; third++) {
+      long nowUs = (400 + 250 * third) * MS;
+      hear((third - 1) * SOURCES / 3, third * SOURCES / 3, nowUs);
+      collector.advance(nowUs, requester, digests::add);
+    }
+
+    assertThat(digests).filteredOn(digest -> digest.covered().get(0)).hasSize(tallies);
+    assertThat(digests.get(digests.size() - 1).covered().get(0)).isTrue();
+  }
+
+  @Test
+  void aZoneIsSlowFromItsSecondLateBeatUntilItsFirstOnTime() {
+    SlowZone zone = new SlowZone();
+    List<Boolean> verdicts = new ArrayList<>();
+
+    for (int late : new int[] {50, 0, 50, 50, 50, 12, 12}) {
+      IntStream.range(0, late).forEach(zone::onLateReport);
+      verdicts.add(zone.openBeat(SOURCES));
+    }
+
+    assertThat(verdicts).containsExactly(false, false, false, true, true, false, false);
+  }
+
   private void open(long lagUs) {
     open(lagUs, SOURCES);
   }
@@ -173,7 +229,11 @@ class LateReportsTest {
     sourceTable.roster().subList(0, alive).forEach(state -> state.await(0, Timetable.DEFAULT));
     ReportSchedule slots = ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US);
     DigestChecker checker = new DigestChecker(assignment);
-    checker.follow(new Plan(0, new BitSet(), List.of(), 0, List.of(), null));
+    Question sum =
+        new Question(EncodedExpression.of(SeriesSelector.of("load")), Combination.SUM, null);
+    Subject ofAll = new Subject(sum, Positions.of(assignment.occupied()));
+    checker.follow(
+        new Plan(0, new BitSet(), List.of(new Plan.Addition(0, ofAll)), 0, List.of(), null));
     return new Session(assignment, sourceTable.roster(), slots, checker);
   }
 
