@@ -1,5 +1,6 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.protocol.datagram.ReportRequest;
 import org.jspecify.annotations.Nullable;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.protocol.time.Dating;
@@ -21,6 +22,8 @@ public final class Attendance implements Wiretap {
 
   private record ZoneAt(String zone, long instantUs) {}
 
+  private record SourceAt(String source, long instantUs) {}
+
   private record RelayAt(Biography.RelayLife relay, long instantUs) {}
 
   private final Timeline timeline;
@@ -29,6 +32,9 @@ public final class Attendance implements Wiretap {
 
   /** The servers that had been heard by each relay that ended a zone's wait for an instant. */
   private final Map<ZoneAt, Set<String>> heardInTime = new HashMap<>();
+
+  /** The reports that a relay could not use as they were, since it asked for them again. */
+  private final Set<SourceAt> setAside = new HashSet<>();
 
   Attendance(Timeline timeline) {
     this.timeline = timeline;
@@ -41,7 +47,7 @@ public final class Attendance implements Wiretap {
           .computeIfAbsent(report.instantUs(), first -> new HashSet<>())
           .add(report.source());
       // A relay whose own clock has jumped since an instant may be unable to place any report of it.
-      if (isPrompt(report.dating()) && relay.clock().disturbedAtUs() < report.instantUs()) {
+      if (isPrompt(report.dating()) && !setAside.contains(new SourceAt(report.source(), report.instantUs())) && relay.clock().disturbedAtUs() < report.instantUs()) {
         heardBy(relay, report.instantUs()).add(report.source());
       }
     }
@@ -49,7 +55,10 @@ public final class Attendance implements Wiretap {
 
   @Override
   public void onSent(Host from, Host to, MessageCodec.Message message) {
-    if (from instanceof RelayHost relay
+    if (message instanceof ReportRequest request && mayBeHeard(request.source(), request.instantUs())) {
+      setAside.add(new SourceAt(request.source(), request.instantUs()));
+      heardBy((RelayHost) from, request.instantUs()).remove(request.source());
+    } else if (from instanceof RelayHost relay
         && message instanceof Digest digest
         && digest.presence().complete()) {
       Set<String> heard = heardBy(relay, digest.instantUs());
