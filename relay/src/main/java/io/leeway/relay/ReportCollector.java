@@ -93,7 +93,9 @@ final class ReportCollector {
   /** By position, those that were left out as twins. They are not silent once the twin has gone. */
   private final BitSet twins = new BitSet();
 
-  /** By position, those for which a poll came too late to ask, so that their silence shows nothing. */
+  /**
+   * By position, those for which a poll came too late to ask, so that their silence shows nothing.
+   */
   private final BitSet neverAsked = new BitSet();
 
   private State state = State.DETACHED;

@@ -2,13 +2,13 @@ package io.leeway.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.link.evidence.Presence;
-import io.leeway.link.Poll;
-import io.leeway.link.Probe;
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
+import io.leeway.link.Poll;
+import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.Subject;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Question;
@@ -142,7 +142,8 @@ class LateReportsTest {
   void aPollThatComesTooLateToAskDoesNotDeclareTheLivingSilent() {
     Session session = sessionWith(SOURCES);
 
-    collector.onLatePoll(session, new Poll(session.assignment().occupied(), new Probe(0, List.of())), 1_000 * MS);
+    collector.onLatePoll(
+        session, new Poll(session.assignment().occupied(), new Probe(0, List.of())), 1_000 * MS);
 
     assertThat(presenceAt(1_000 * MS).complete()).isFalse();
   }

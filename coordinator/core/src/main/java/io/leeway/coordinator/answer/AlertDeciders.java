@@ -165,7 +165,8 @@ public final class AlertDeciders {
             (listed.size() < TopK.MAX_K ? listed : gone).add(decide.apply(group.decider, target));
           } else if (silent.contains(labels.get(Schema.INSTANCE))) {
             // Until it has a row, it is not known whether the silent server still had this target.
-            gone.add(decide.apply(group.decider, new Value(labels, rest.result(), Condition.UNKNOWN)));
+            gone.add(
+                decide.apply(group.decider, new Value(labels, rest.result(), Condition.UNKNOWN)));
           } else {
             gone.add(decide.apply(group.decider, valueOfGone(labels, rest, onlyOfMissing)));
           }

@@ -448,10 +448,11 @@ public final class QueryEvaluator {
   /**
    * With no word from the catalog, a peer or a relay, a coordinator has nothing to tell. One that
    * still hears its own region's relays gives what their servers report. The catalog alone is not
-   enough after a start, since only the others know who has been heard beyond its roster.
+   * enough after a start, since only the others know who has been heard beyond its roster.
    */
   private boolean isIsolated() {
-    return (!isConfirmed() || context.zoneLists().hasLearntNothing()) && context.isCutOffSince(instantUs);
+    return (!isConfirmed() || context.zoneLists().hasLearntNothing())
+        && context.isCutOffSince(instantUs);
   }
 
   private Reason whyNoGroups(LiveQuery query) {

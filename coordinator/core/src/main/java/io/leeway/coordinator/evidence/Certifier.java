@@ -637,7 +637,9 @@ public final class Certifier {
       List<Term> asked = terms.stream().map(ResolvedTerm::term).toList();
       boolean anyHasNone = all.stream().anyMatch(result -> result.summary().withNone() > 0);
       return (widest >= 0 ? members.get(widest).members() : MemberSet.countInAny(members))
-          - (anyHasNone ? Reporters.countWithNone(all, members, answeredBy, undescribed.dividing(asked)) : 0)
+          - (anyHasNone
+              ? Reporters.countWithNone(all, members, answeredBy, undescribed.dividing(asked))
+              : 0)
           + undescribed.countInAny(asked);
     }
   }

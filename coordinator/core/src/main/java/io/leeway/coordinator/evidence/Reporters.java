@@ -1,12 +1,12 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.roster.Roster;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Roster;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -53,9 +53,11 @@ final class Reporters {
    * Returns how many sources have said to all the terms that they are members of that they have
    * none.
    *
-   * @param missedAsRuns the ids of those that some term misses all the same, by another of their runs
+   * @param missedAsRuns the ids of those that some term misses all the same, by another of their
+   *     runs
    */
-  static int countWithNone(List<TermResult> terms, List<MemberSet> members, Roster roster, List<String> missedAsRuns) {
+  static int countWithNone(
+      List<TermResult> terms, List<MemberSet> members, Roster roster, List<String> missedAsRuns) {
     Map<Integer, BitSet> withNone = new HashMap<>();
     terms.forEach(term -> addThoseWithNone(term, withNone));
     for (int term = 0; term < terms.size() && !withNone.isEmpty(); term++) {

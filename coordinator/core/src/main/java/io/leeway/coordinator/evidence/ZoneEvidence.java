@@ -369,8 +369,11 @@ public final class ZoneEvidence {
     Presence presence = latest.presence();
     // A new session has yet to be told of old queries too, which are not warming up.
     Reason untallied =
-        latest.instantUs() == relaySession.firstInstantUs() ? Reason.ZONE_SILENT : Reason.WARMING_UP;
-    return allMissing(sources, presence.hasSettled(sources) ? untallied : Reason.SOURCE_SILENT, true);
+        latest.instantUs() == relaySession.firstInstantUs()
+            ? Reason.ZONE_SILENT
+            : Reason.WARMING_UP;
+    return allMissing(
+        sources, presence.hasSettled(sources) ? untallied : Reason.SOURCE_SILENT, true);
   }
 
   /**

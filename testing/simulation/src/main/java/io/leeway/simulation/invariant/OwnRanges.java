@@ -46,12 +46,15 @@ final class OwnRanges implements Invariant {
         claim);
     for (Part part : claim.answer().result().coverage().missing().parts()) {
       List<List<String>> excesses =
-          claim.matching().flatMap(MemberValues::sums)
+          claim
+              .matching()
+              .flatMap(MemberValues::sums)
               .filter(sum -> sum.metric().name().equals(part.assumed().name()))
               .map(sum -> excessesOf(part, sum, claim.answer().timestampUs()))
               .distinct()
               .toList();
-      require(excesses.contains(List.of()), "it assumes more than the limits of " + excesses, claim);
+      require(
+          excesses.contains(List.of()), "it assumes more than the limits of " + excesses, claim);
     }
   }
 
@@ -134,7 +137,7 @@ final class OwnRanges implements Invariant {
       return true;
     }
     if (declarationsOfLists(part, id, metric, instantUs)
-            .anyMatch(declared -> wasRunHeardAbove(id, declared))) {
+        .anyMatch(declared -> wasRunHeardAbove(id, declared))) {
       // The list that is in force may have been made under an earlier declaration.
       return true;
     }

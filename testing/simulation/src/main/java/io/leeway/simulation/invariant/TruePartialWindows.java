@@ -63,10 +63,15 @@ public final class TruePartialWindows implements Invariant {
         && truth
             .fleet()
             .aliveAt(id, instantUs)
-            .filter(run -> wasLacked(id, run.startedUs(), instantUs) || truth.fleet().mayHaveMetAStaleRoster(run))
-            .anyMatch(run -> 
- // A page of the very microsecond of the start may have come before it or after.
- holdsRiseSoFar(range, pages.tailMap(run.startedUs(), true)) || holdsRiseSoFar(range, pages.tailMap(run.startedUs(), false)));
+            .filter(
+                run ->
+                    wasLacked(id, run.startedUs(), instantUs)
+                        || truth.fleet().mayHaveMetAStaleRoster(run))
+            .anyMatch(
+                run ->
+                    // A page of the very microsecond of the start may have come before it or after.
+                    holdsRiseSoFar(range, pages.tailMap(run.startedUs(), true))
+                        || holdsRiseSoFar(range, pages.tailMap(run.startedUs(), false)));
   }
 
   private static boolean holdsRiseSoFar(Range range, NavigableMap<Long, Page> samples) {

@@ -55,7 +55,10 @@ final class RuleUsers {
 
   /** In a cluster that has recovered, the dead servers come to have pages, and no others do. */
   void awaitPagesOfTheDead() {
-    long beatUs = context.timetable().beatAfter(context.nowUs() + PAGED_WITHIN_US + context.timetable().beatUs());
+    long beatUs =
+        context
+            .timetable()
+            .beatAfter(context.nowUs() + PAGED_WITHIN_US + context.timetable().beatUs());
     // Just before the next beat, the pages of this one have been written over the longest links.
     context.timeline().runUntil(beatUs + context.timetable().beatUs() - 1);
     List<String> dead =

@@ -1,19 +1,19 @@
 package io.leeway.simulation.truth;
 
-import io.leeway.protocol.datagram.ReportRequest;
-import org.jspecify.annotations.Nullable;
-import io.leeway.simulation.world.Timeline;
-import io.leeway.protocol.time.Dating;
 import io.leeway.link.evidence.Digest;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.datagram.ReportRequest;
+import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.RelayHost;
+import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.Wiretap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Which servers' reports of each instant reached which relays, as seen on the wire. */
 public final class Attendance implements Wiretap {
@@ -46,8 +46,11 @@ public final class Attendance implements Wiretap {
       heardAnywhere
           .computeIfAbsent(report.instantUs(), first -> new HashSet<>())
           .add(report.source());
-      // A relay whose own clock has jumped since an instant may be unable to place any report of it.
-      if (isPrompt(report.dating()) && !setAside.contains(new SourceAt(report.source(), report.instantUs())) && relay.clock().disturbedAtUs() < report.instantUs()) {
+      // A relay whose own clock has jumped since an instant may be unable to place any report of
+      // it.
+      if (isPrompt(report.dating())
+          && !setAside.contains(new SourceAt(report.source(), report.instantUs()))
+          && relay.clock().disturbedAtUs() < report.instantUs()) {
         heardBy(relay, report.instantUs()).add(report.source());
       }
     }
@@ -55,7 +58,8 @@ public final class Attendance implements Wiretap {
 
   @Override
   public void onSent(Host from, Host to, MessageCodec.Message message) {
-    if (message instanceof ReportRequest request && mayBeHeard(request.source(), request.instantUs())) {
+    if (message instanceof ReportRequest request
+        && mayBeHeard(request.source(), request.instantUs())) {
       setAside.add(new SourceAt(request.source(), request.instantUs()));
       heardBy((RelayHost) from, request.instantUs()).remove(request.source());
     } else if (from instanceof RelayHost relay

@@ -1,10 +1,9 @@
 package io.leeway.simulation.truth;
 
-import org.jspecify.annotations.Nullable;
-import io.leeway.protocol.datagram.Order;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
 import io.leeway.protocol.datagram.Move;
+import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.simulation.world.AgentRun;
 import io.leeway.simulation.world.RelayHost;
@@ -13,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** What one run of an agent has said and been told, as seen on the wire. */
 public final class Biography {

@@ -2,7 +2,6 @@ package io.leeway.simulation.truth;
 
 import static io.leeway.simulation.truth.Biography.NEVER;
 
-import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
@@ -13,6 +12,7 @@ import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
@@ -235,11 +235,14 @@ public final class FleetModel implements Wiretap {
     return byId.getOrDefault(id, List.of());
   }
 
-  /** Returns whether a fault may have left the first relay of a run with a roster that lacked it. */
+  /**
+   * Returns whether a fault may have left the first relay of a run with a roster that lacked it.
+   */
   public boolean mayHaveMetAStaleRoster(Biography run) {
     return run.firstOrder != null
         && run.firstOrder.isToNewSource()
-        && disturbances.endOfCalmUs(run.startedUs(), timeline.nowUs() - run.startedUs()) > timeline.nowUs();
+        && disturbances.endOfCalmUs(run.startedUs(), timeline.nowUs() - run.startedUs())
+            > timeline.nowUs();
   }
 
   /** Returns whether any run has been refused this id. */

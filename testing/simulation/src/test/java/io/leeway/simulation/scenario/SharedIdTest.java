@@ -5,7 +5,6 @@ import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.simulation.world.Host;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Answer;
@@ -14,6 +13,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
@@ -173,7 +173,10 @@ class SharedIdTest {
     scene.startRun("a1", "b", 1);
     scene.run(3 * BEAT_US);
     Host restarted = scene.world.coordinators().get(0);
-    scene.world.network().impair((from, to) -> from == restarted || to == restarted, Conditions.CUT);
+    scene
+        .world
+        .network()
+        .impair((from, to) -> from == restarted || to == restarted, Conditions.CUT);
     restarted.kill();
     restarted.start();
 

@@ -11,9 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Every promise holds in harsher trials too. {@link TrialTest} has those with frozen clocks. */
 class HardshipTest {
   @ParameterizedTest
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = "FROZEN_CLOCKS")
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "FROZEN_CLOCKS")
   void everyPromiseHoldsAndTheClusterRecovers(Hardship hardship) throws InterruptedException {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
     Inputs inputs = hardship == Hardship.DRIFTING_SERIES ? Inputs.GAUGES_AND_SERIES : Inputs.GAUGES;
