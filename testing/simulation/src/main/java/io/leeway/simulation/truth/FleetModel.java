@@ -2,6 +2,7 @@ package io.leeway.simulation.truth;
 
 import static io.leeway.simulation.truth.Biography.NEVER;
 
+import java.util.Objects;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
@@ -270,8 +271,9 @@ public final class FleetModel implements Wiretap {
       Set<String> evidentZones,
       Set<String> silentZones) {
     // A refused run leaves its relay's list after two leases of silence.
+    long heardUs = Objects.requireNonNullElse(run.heardUs.floor(beatUs), run.lastNamedUs);
     boolean mayBeDropped =
-        run.wasRefused && run.lastNamedUs + 2 * shortestLeaseUs <= timeline.nowUs();
+        run.wasRefused && heardUs + 2 * shortestLeaseUs <= timeline.nowUs();
     return !mayBeDropped
         && !mayBeRetiredSince(run, run.run.startedUs())
         && run.greetedUs.entrySet().stream()

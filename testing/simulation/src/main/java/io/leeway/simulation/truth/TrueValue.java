@@ -1,5 +1,6 @@
 package io.leeway.simulation.truth;
 
+import java.math.RoundingMode;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.metric.Threshold;
@@ -17,7 +18,6 @@ import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.expression.Operator;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -32,10 +32,10 @@ import java.util.stream.Stream;
 /** What a query means, worked out by brute force and with none of the system's arithmetic. */
 public final class TrueValue {
   /**
-   * Holds any quotient that a double can equal, and tells every other one from a double. A double
+   * So many digits hold any quotient that a double can equal, and tell every other one from a double. A double
    * has up to 767 significant digits, and a sum of doubles spans about 640 powers of ten.
    */
-  private static final MathContext QUOTIENTS = new MathContext(1000);
+  private static final int DIGITS_OF_A_QUOTIENT = 1000;
 
   private TrueValue() {}
 
@@ -178,9 +178,15 @@ public final class TrueValue {
   }
 
   static Optional<BigDecimal> quotient(BigDecimal dividend, BigDecimal divisor) {
+    // Dividing to a scale is far cheaper than to a precision, which strips zeros one at a time.
+    int scale = DIGITS_OF_A_QUOTIENT - magnitudeOf(dividend) + magnitudeOf(divisor);
     return divisor.signum() == 0
         ? Optional.empty()
-        : Optional.of(dividend.divide(divisor, QUOTIENTS));
+        : Optional.of(dividend.divide(divisor, scale, RoundingMode.HALF_UP));
+  }
+
+  private static int magnitudeOf(BigDecimal number) {
+    return number.precision() - number.scale();
   }
 
   /** Whether the query, or the numerator of a ratio, selects any source in any group. */
