@@ -386,7 +386,7 @@ public final class QueryEvaluator {
     Expression expression = standing.query().expression();
     if (lists.holds(query, roster, context.catalog())) {
       return;
-    } else if (certifier.runs().changeMembersOf(expression)) {
+    } else if (certifier.runs().changeMembersOf(expression) || lists.hasGainedAMember(query, certifier.runs().members())) {
       // Members change only at a beat, so the query's next answer is that beat's.
       return;
     }
@@ -412,6 +412,9 @@ public final class QueryEvaluator {
         queue.markHeld(query.number());
       } else if (mayGive(query, draft)) {
         latestAnswers.offer(draft.answer());
+        if (isConfirmed()) {
+          lists.onAnswered(query, certifier.runs().members());
+        }
       }
       if (draft.narrowable()) {
         queue.markTooWide(query.number());
