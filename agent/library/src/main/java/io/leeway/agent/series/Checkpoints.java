@@ -132,9 +132,13 @@ final class Checkpoints {
   /** Follows a change in the list of series. A new series is absent from every row. */
   void rearrange(int[] origins) {
     int nextWidth = origins.length * fields;
-    Values next = new Values(capacity() * nextWidth);
+    // A series that goes only moves to the end, for which the rows need no new memory.
+    Values next = nextWidth == width ? cells : new Values(capacity() * nextWidth);
+    Values one = new Values(nextWidth);
     for (int row = 0; row < size; row++) {
-      next.gather(slot(row) * nextWidth, cells, slot(row) * width, origins, fields);
+      one.clear();
+      one.gather(0, cells, slot(row) * width, origins, fields);
+      next.copy(slot(row) * nextWidth, one, 0, nextWidth);
     }
     cells = next;
     width = nextWidth;

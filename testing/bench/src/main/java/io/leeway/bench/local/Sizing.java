@@ -56,7 +56,7 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
   private static final double SERIES_US = 1.5;
 
   /** Twice what was found live for each series: windows at its agent, and reports at a relay. */
-  private static final int SERIES_BYTES_AT_AGENT = 3_300;
+  private static final int SERIES_BYTES_AT_AGENT = 4_000;
 
   private static final int SERIES_BYTES_AT_RELAY = 250;
 
