@@ -52,7 +52,7 @@ public final class ReportTimes {
   /**
    * No relay asks this late, so such a request is from a backlog, which answers would only feed.
    */
-  public static final long STALE_REQUEST_US = LAST_DATING_US + WIDEST_SPREAD_US;
+  public static final long STALE_REQUEST_US = 2 * LAST_DATING_US + GRACE_US;
 
   /** A zone whose slots are late in a wide spread is still asked for this long after them. */
   public static final long SHORTEST_ASKING_US = 130_000;
