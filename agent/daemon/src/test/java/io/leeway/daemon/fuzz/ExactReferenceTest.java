@@ -46,8 +46,10 @@ class ExactReferenceTest {
   private boolean isAlone;
   private boolean maySplit = true;
 
- /** Whether a history without an OTLP sender is left to the second pass, in which it is the same. */
- private boolean isOnlyOfSplits;
+  /**
+   * Whether a history without an OTLP sender is left to the second pass, in which it is the same.
+   */
+  private boolean isOnlyOfSplits;
 
   private long readings;
   private long checked;
@@ -138,11 +140,11 @@ class ExactReferenceTest {
    * good, so the share that is known is counted only in the histories without splits.
    */
   private void playWithAndWithoutSplits(long seeds, LongConsumer history) {
- isOnlyOfSplits = true;
+    isOnlyOfSplits = true;
     LongStream.range(FIRST_SEED, FIRST_SEED + seeds).forEach(history);
     readings = checked = values = narrow = asked = answered = 0;
     maySplit = false;
- isOnlyOfSplits = false;
+    isOnlyOfSplits = false;
     LongStream.range(FIRST_SEED, FIRST_SEED + seeds).forEach(history);
     System.out.printf(
         "Of %d readings, %d were known. Of their %d values, %d were narrow.%n",
@@ -162,9 +164,9 @@ class ExactReferenceTest {
     SeriesProbe agent = new SeriesProbe();
     List<MessyInput> inputs = new ArrayList<>();
     int kind = wild.random.nextInt(5);
- if (isOnlyOfSplits && kind != 1 && kind != 2) {
- return;
- } else if (kind == 0) {
+    if (isOnlyOfSplits && kind != 1 && kind != 2) {
+      return;
+    } else if (kind == 0) {
       inputs.add(new MessyStatsd(wild, agent.store));
     } else if (kind <= 2) {
       inputs.add(new MessyOtlp(wild, kind == 2, agent.store).splitting(maySplit));

@@ -37,7 +37,8 @@ record JvmOptions(int cores, boolean hasSeries) {
   /**
    * Agents with series hold too many objects for ZGC to mark again and again. G1 scans changed
    * cards only once, in the pause, and small promotion buffers let it find a card's first object
-   * quickly. Marking and the collections after it take a third of the time, so they begin late and go slowly. Later JDKs lack some of these options. See journal/agents-from-the-first-second.md.
+   * quickly. Marking and the collections after it take a third of the time, so they begin late and
+   * go slowly. Later JDKs lack some of these options. See journal/agents-from-the-first-second.md.
    */
   private static final List<String> OF_A_FLEET_WITH_SERIES =
       List.of(
@@ -52,7 +53,8 @@ record JvmOptions(int cores, boolean hasSeries) {
           "-XX:OldPLABSize=512",
           "-XX:MetaspaceSize=128m",
           "-XX:-G1UseAdaptiveIHOP",
-          "-XX:InitiatingHeapOccupancyPercent=90", "-XX:G1MixedGCCountTarget=32");
+          "-XX:InitiatingHeapOccupancyPercent=90",
+          "-XX:G1MixedGCCountTarget=32");
 
   /** A larger young generation makes pauses too long, and a smaller one makes them too many. */
   private static final int HEAP_PER_YOUNG_GENERATION = 28;
