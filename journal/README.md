@@ -221,6 +221,7 @@ These explain today's design.
 | [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
 | [far-machines](far-machines.md) | Long, lossy links, power failures and cut regions, on two dozen separate machines. |
 | [a-million-living-servers](a-million-living-servers.md) | Four runs of a million servers on separate machines. They now enrol, but changes and queries still sink the coordinators. |
+| [one-coordinator-of-a-million](one-coordinator-of-a-million.md) | A rig times one coordinator of 16. A beat with most zones silent no longer costs more than a calm one, but both cost too much. |
 | [busy-coordinators](busy-coordinators.md) | What set off the collapses at scale, and what fed them: lazy indexes, far coordinators that shared nothing, and standing down while busy. |
 | [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. *Replaced by one-version.* |
 | [one-version](one-version.md) | Coordinators and relays speak one version, and one converter opens old catalogs and backups. |
