@@ -46,11 +46,8 @@ public final class Attendance implements Wiretap {
       heardAnywhere
           .computeIfAbsent(report.instantUs(), first -> new HashSet<>())
           .add(report.source());
-      // A relay whose own clock has jumped since an instant may be unable to place any report of
-      // it.
       if (isPrompt(report.dating())
-          && !setAside.contains(new SourceAt(report.source(), report.instantUs()))
-          && relay.clock().disturbedAtUs() < report.instantUs()) {
+          && !setAside.contains(new SourceAt(report.source(), report.instantUs()))) {
         heardBy(relay, report.instantUs()).add(report.source());
       }
     }
@@ -65,7 +62,8 @@ public final class Attendance implements Wiretap {
     } else if (from instanceof RelayHost relay
         && message instanceof Digest digest
         && digest.presence().complete()) {
-      Set<String> heard = heardBy(relay, digest.instantUs());
+      // A relay whose own clock has jumped since an instant may be unable to use any report of it.
+ Set<String> heard = relay.clock().disturbedAtUs() < digest.instantUs() ? heardBy(relay, digest.instantUs()) : Set.of();
       heardInTime
           .computeIfAbsent(
               new ZoneAt(relay.zone(), digest.instantUs()), first -> new HashSet<>(heard))
