@@ -2,6 +2,7 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.model.membership.RunId;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -571,6 +572,14 @@ public final class Relay implements StateMachine, Link.Listener {
     }
   }
 
+  /** A new server is told so at once, since it needs to know before its first evaluation. */
+  private void tellIfFirst(RunId record, @Nullable TimeFix now) {
+    SourceState source = sourceTable.find(record.source());
+    if (source != null && runs.isFirst(record.source(), record.number()) && source.noteFirstRun(record.number()) && now != null && isActive()) {
+      order(source, requireNonNull(assignment), now);
+    }
+  }
+
   private ReportSchedule slots(Assignment assigned) {
     return ReportSchedule.of(zone, assigned.sources().size(), assigned.spreadUs());
   }
@@ -617,6 +626,7 @@ public final class Relay implements StateMachine, Link.Listener {
         sourceTable.learn(addresses, clock.monotonicUs());
       } else if (frame instanceof RunRecords records) {
         runs.onRecords(records, now, clock.monotonicUs());
+        records.records().forEach(record -> tellIfFirst(record, now));
       } else if (frame instanceof OverheardRuns overheard && now != null) {
         runs.onOverheard(overheard, now);
       } else if (session != null) {

@@ -2,6 +2,7 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.model.membership.RunId;
 import io.leeway.link.Assignment;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Hello;
@@ -82,6 +83,7 @@ final class SourceState {
   private boolean canEcho;
   private boolean leaving;
   private boolean ready;
+  private long firstRun = RunId.UNKNOWN;
 
   private int position = -1;
   private long enrolledSalt;
@@ -355,6 +357,13 @@ final class SourceState {
     ready = isReady;
   }
 
+  /** Takes the run for which the catalog has made the source's first record, and returns whether that is news. */
+  boolean noteFirstRun(long number) {
+    boolean isNews = firstRun != number;
+    firstRun = number;
+    return isNews;
+  }
+
   /** An agent that is leaving must go on reporting for as long as the roster has its source. */
   private boolean counts() {
     return leaving ? position >= 0 : ready;
@@ -373,7 +382,7 @@ final class SourceState {
             assignment.spreadUs(),
             counts(),
             twins.isTwinned(heardAtUs));
-    return Integer.toUnsignedLong(terms) | (position < 0 ? Order.SOURCE_IS_NEW : 0);
+    return Integer.toUnsignedLong(terms) | (isCurrent(firstRun) ? Order.SOURCE_IS_NEW : 0);
   }
 
   /**

@@ -93,8 +93,6 @@ public final class Source implements StateMachine {
   private long usualUncertaintyUs;
   private int unansweredBeats;
 
-  /** Whether any relay's roster has had its id. A later one that lacks it may only be stale. */
-  private boolean wasOnTheRoster;
 
   private boolean twinned;
   private long leftAtUs = NEVER;
@@ -354,11 +352,10 @@ public final class Source implements StateMachine {
     enrolled = order.enrolled();
     // Between beats a relay may already hold the next roster, which no answer goes by yet.
     ready = enrolled && (ready || order.echo().askedAtUs() == reportedBeatAtUs);
-    if (order.isToNewSource() && !wasOnTheRoster && !leaving) {
+    if (order.isToNewSource() && !wasEnrolled && !leaving) {
       expressions.onNewId();
     }
     wasEnrolled |= enrolled;
-    wasOnTheRoster |= !order.isToNewSource();
     retired = wasEnrolled && !enrolled && order.echo().askedAtUs() >= leftAtUs;
     answered = true;
     offsetUs = order.offsetUs();

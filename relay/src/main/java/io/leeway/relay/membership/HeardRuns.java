@@ -133,6 +133,7 @@ public final class HeardRuns {
     run.onHeard(nowUs, timetable);
     run.noteLeaving(leaving, sentAtUs);
     run.isServed = isServing();
+    run.wasHeardUnrecorded |= isServing() && !ofId.hasRecord() && !run.isDescribed();
     if (!ofId.isSettled(nowUs, timetable)) {
       unsettled.add(ofId);
     }
@@ -285,6 +286,13 @@ public final class HeardRuns {
     RunsOfId ofId = byId.get(id);
     Run run = ofId == null ? null : ofId.find(number);
     return ofId != null && run != null && ofId.isReady(run, nowUs);
+  }
+
+  /** Returns whether the catalog has made the first record of an id for this run. */
+  public boolean isFirst(String id, long number) {
+    RunsOfId ofId = byId.get(id);
+    Run run = ofId == null ? null : ofId.find(number);
+    return run != null && run.isFirst;
   }
 
   /** Returns whether a living run that is not described has yet to be heard since a time. */

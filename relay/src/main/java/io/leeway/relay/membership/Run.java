@@ -21,6 +21,12 @@ final class Run {
   /** What it last told of its gauges while it did not count. */
   final LastHeard values = new LastHeard();
 
+  /** Whether the active relay has heard it while it knew of no record of its id. */
+  boolean wasHeardUnrecorded;
+
+  /** Whether the catalog has since made the first record of its id, for this run. */
+  boolean isFirst;
+
   long firstHeardAtUs;
   long heardAtUs;
 

@@ -94,8 +94,12 @@ final class RunsOfId {
       return null;
     }
     Run ended = recorded == RunId.UNKNOWN ? null : find(recorded);
+    Run next = number == RunId.UNKNOWN ? null : find(number);
+    if (next != null) {
+      // A claim must name the run that it replaces, so any earlier record would be known here.
+      next.isFirst = recorded == RunId.UNKNOWN && next.wasHeardUnrecorded;
+    }
     if (ended != null) {
-      Run next = find(number);
       if (next != null && !ended.leaving) {
         next.followOn(ended);
       }
@@ -230,6 +234,10 @@ final class RunsOfId {
     }
     Run only = runs.get(0);
     return isRecorded(only) && !only.leaving && only.describedFromUs <= nowUs - timetable.leaseUs();
+  }
+
+  boolean hasRecord() {
+    return recorded != RunId.UNKNOWN;
   }
 
   boolean isUnused() {

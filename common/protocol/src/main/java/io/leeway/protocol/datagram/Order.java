@@ -30,7 +30,7 @@ public record Order(
     boolean twinned)
     implements Datagram {
   /**
-   * This bit of the id says that the zone's roster lacks the source, so that no earlier run's
+   * This bit of the id says that the source's first record is of this run, so that no earlier run's
    * samples count. It is in the id because an agent that does not know it just repeats it there.
    */
   public static final long SOURCE_IS_NEW = 1L << 32;

@@ -65,8 +65,7 @@ public final class TruePartialWindows implements Invariant {
             .aliveAt(id, instantUs)
             .filter(
                 run ->
-                    wasLacked(id, run.startedUs(), instantUs)
-                        || truth.fleet().mayHaveMetAStaleRoster(run))
+                    wasLacked(id, run.startedUs(), instantUs))
             .anyMatch(
                 run ->
                     // A page of the very microsecond of the start may have come before it or after.
@@ -91,9 +90,7 @@ public final class TruePartialWindows implements Invariant {
         && rate * Math.min(1, least) * (1 - DRIFT) <= range.hi();
   }
 
-  /** Over a long link, a relay's roster may be a beat behind the one that counts. */
-  private boolean wasLacked(String id, long startedUs, long untilUs) {
-    long fromUs = startedUs - truth.catalogHistory().slowestTimetableSince(startedUs).beatUs();
+  private boolean wasLacked(String id, long fromUs, long untilUs) {
     return truth.catalogHistory().rostersBetween(fromUs, untilUs).stream()
         .anyMatch(
             roster ->

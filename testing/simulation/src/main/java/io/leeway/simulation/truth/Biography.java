@@ -41,8 +41,6 @@ public final class Biography {
 
   long goodbyeHeardUs = NEVER;
 
-  /** The first order that the agent was given, or null if it has had none. */
-  @Nullable Order firstOrder;
 
   /** Whether a relay has been told that the run's id belongs to another server. */
   boolean wasRefused;

@@ -150,10 +150,6 @@ public final class FleetModel implements Wiretap {
           .flatMap(refusal -> Stream.ofNullable(byIncarnation.get(refusal.run().number())))
           .forEach(run -> run.wasRefused = true);
     } else if (message instanceof Order order) {
-      Biography ordered = byIncarnation.get(order.incarnation());
-      if (ordered != null && ordered.firstOrder == null) {
-        ordered.firstOrder = order;
-      }
       // A wiretap sees a message just before the agent does.
       timeline.after(0, () -> runsOf(order.source()).forEach(run -> run.noteReadiness(nowUs)));
     }
@@ -234,16 +230,6 @@ public final class FleetModel implements Wiretap {
 
   public List<Biography> runsOf(String id) {
     return byId.getOrDefault(id, List.of());
-  }
-
-  /**
-   * Returns whether a fault may have left the first relay of a run with a roster that lacked it.
-   */
-  public boolean mayHaveMetAStaleRoster(Biography run) {
-    return run.firstOrder != null
-        && run.firstOrder.isToNewSource()
-        && disturbances.endOfCalmUs(run.startedUs(), timeline.nowUs() - run.startedUs())
-            > timeline.nowUs();
   }
 
   /** Returns whether any run has been refused this id. */

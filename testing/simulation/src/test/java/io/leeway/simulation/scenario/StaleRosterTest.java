@@ -2,6 +2,12 @@ package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.link.Heartbeat;
+import io.leeway.link.Assignment;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.RelayHost;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.link.RunClaims;
@@ -20,39 +26,24 @@ class StaleRosterTest {
     fleet.show(server, "heat", "core", Map.of("0", 95.0));
     fleet.put("peak", "max(max_over_time(heat[2m])) within 1 allow partial windows");
     fleet.show(server, "heat", "core", Map.of("0", 5.0));
-    // The restart is not recorded meanwhile, so its agent is never told that it is enrolled.
-    fleet
-        .world
-        .network()
-        .corrupt(
-            fleet.world.relaysOf("ams").get(0),
-            message -> message instanceof RunClaims ? List.of() : List.of(message));
-    server.kill();
-    server.start();
+    RelayHost relay = fleet.world.relaysOf("ams").get(0);
+    CoordinatorHost owner = fleet.world.coordinators().get(0);
+    fleet.world.network().corrupt(owner, StaleRosterTest::asBeforeAnyEnrolment);
+    List.of(relay, server).forEach(Host::kill);
+    List.of(relay, server).forEach(Host::start);
     fleet.runBeats(3);
 
-    fleet
-        .world
-        .network()
-        .corrupt(
-            fleet.world.relaysOf("ams").get(0),
-            message -> List.of(message instanceof Order order ? asToANewSource(order) : message));
+    fleet.world.network().corrupt(owner, List::of);
+    fleet.world.network().resetLinks(relay);
+    fleet.runBeats(5);
 
-    assertThat(fleet.answers("peak", 20))
-        .extracting(Answer::reason)
-        .containsOnly(Reason.WARMING_UP);
+    assertThat(fleet.answers("peak", 20)).extracting(Answer::reason).containsOnly(Reason.WARMING_UP);
   }
 
-  private static Order asToANewSource(Order order) {
-    return new Order(
-        order.source(),
-        order.incarnation(),
-        order.echo(),
-        order.timetable(),
-        order.offsetUs(),
-        false,
-        order.id() | Order.SOURCE_IS_NEW,
-        order.rules(),
-        order.twinned());
+  private static List<MessageCodec.Message> asBeforeAnyEnrolment(MessageCodec.Message message) {
+    if (message instanceof Assignment given) {
+      return List.of(new Assignment(given.session(), given.active(), given.timetable(), given.spreadUs(), given.metrics(), List.of()));
+    }
+    return message instanceof Heartbeat ? List.of(message) : List.of();
   }
 }

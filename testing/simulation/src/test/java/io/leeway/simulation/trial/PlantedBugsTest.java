@@ -90,7 +90,7 @@ class PlantedBugsTest {
 
     A_RESTART_COUNTS_WITH_PARTIAL_WINDOWS(
         "TruePartialWindows",
-        new Patch("agent.Source", "order.isToNewSource() && !wasOnTheRoster", "!wasOnTheRoster")),
+        new Patch("agent.Source", "order.isToNewSource() && !wasEnrolled", "!wasEnrolled")),
 
     A_PAGE_IS_NOT_KEPT_FIRING(
         "KeptPages",
