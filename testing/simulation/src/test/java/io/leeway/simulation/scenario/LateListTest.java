@@ -17,13 +17,16 @@ class LateListTest {
 
   LateListTest() {
     scene.put("q", "sum(load) within 1% tolerate 1 missing");
+    // A query that already lacks a member waits for the catalog.
+    scene.source("a1").kill();
     scene.run(3 * BEAT_US);
     scene.runPastBeat(BEAT_US - 100_000);
     scene.startRun("b3", "b", 1);
     scene.run(100_000);
-    scene.world.network().impair(
+    Runnable lift = scene.world.network().impair(
         (from, to) -> scene.world.relaysOf("b").contains(from) && to instanceof CoordinatorHost,
         Conditions.delayed(600_000, 0));
+ scene.world.timeline().after(550_000, lift);
   }
 
   @Test
