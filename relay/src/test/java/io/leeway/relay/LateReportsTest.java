@@ -151,6 +151,7 @@ class LateReportsTest {
   @Test
   void aZoneWhoseLeasesHaveAllEndedIsAskedBeforeItIsDeclaredSilent() {
     Session session = sessionWith(0);
+    collector.expectAll(session, 0, 300 * MS);
 
     collector.onPoll(session, new Poll(session.assignment().occupied(), new Probe(0, List.of())), 300 * MS, requester);
 
