@@ -48,7 +48,7 @@ G1 was kept, since the parallel collector must stop for many seconds when a long
 
 The rehearsal plays 600 throwaway stores before the first step. A real server interprets its first scrapes on its own processor, but one process of the fleet would interpret thousands at once. It changes no value and no time of the workload.
 
-## Two runs of 60,000 on 24 cores
+## Three runs of 60,000 on 24 cores
 
 **The first collapsed, and the young generation of 96 MB was the cause.** It had been chosen at 6,000 servers. At 30,000 a process allocated 1 GB a second, which is 12 pauses, and each had to stop 48 threads on cores that were full.
 The players were always behind, and yet ran or waited for a core in only 27 s of 150. The agents' sockets filled with old requests, and each was answered by the slow path, which promoted an object for each expression, until the heap was full.
@@ -57,7 +57,14 @@ So the young generation now follows the heap, there are fewer players than cores
 
 **The second recovered** once its queries were put, at 80 s. It also had changes to the relays, and another run shared four of its cores until about step 30.
 The fleet took 7 to 8 cores until then, and 5 to 7 afterwards. It was 5 s behind at step 0 and 12 s at step 19, and at most 0.53 s in the measured part.
-Young collections were 4 to 8% of its steady time, but two concurrent marks took up to 30% while they lasted. The heap is now a sixth larger, and marking begins at 85%.
+Young collections were 4 to 8% of its steady time, but two concurrent marks took up to 30% while they lasted.
+
+**The third had eight coordinators, and all its queries before the first step.** It was 7 s behind at step 0, 3.7 s at step 6 and 1.5 s at step 17, and then on time with 4.6 cores. From 130 s on two things spoilt it.
+
+- Marking and the mixed collections after it took a quarter of the time. An agent promotes about 610 KB in a run of 133 steps, and marking began at 510. The heap now has at least 820 KB for each, and marking begins at 90%.
+  A ring is rearranged in place when a series goes, which saves 22 KB. A run of much over 300 s will still be marked.
+- One query with a new window over the whole fleet put the players 10 s behind. A new window is played from before any series went, and the search for that place decoded five minutes of the recording.
+  A track now notes its first and last loss, and results are written only for the last scrape. On one thread such a beat went from 5.4 times a steady one to 3.6. All 60,000 agents still take it in the same step.
 
 ## What did not help, or was not built
 

@@ -19,11 +19,13 @@ final class SampleNotes {
   private final String metric;
   private final Family family;
   private final int[] indexes;
-  private @Nullable Map<Labels, Double> creations;
+  private final boolean needsResults;
+ private @Nullable Map<Labels, Double> creations;
 
   /** Takes the index that each selected series has in its metric's family. */
-  SampleNotes(Scrape scrape, String metric, int[] indexes) {
-    this.scrape = scrape;
+  SampleNotes(Scrape scrape, String metric, int[] indexes, boolean needsResults) {
+ this.needsResults = needsResults;
+ this.scrape = scrape;
     this.metric = metric;
     this.family = scrape.family(metric);
     this.indexes = indexes;
@@ -33,6 +35,11 @@ final class SampleNotes {
   static String creationMetricOf(String metric) {
     int suffix = SUFFIXES.stream().filter(metric::endsWith).findAny().orElse("").length();
     return metric.substring(0, metric.length() - suffix) + "_created";
+  }
+
+  /** Returns false if the scrape only fills a window, whose results at it nothing will read. */
+  boolean needsResults() {
+    return needsResults;
   }
 
   boolean hasResiduals() {

@@ -228,11 +228,10 @@ final class SelectedSeries {
         return false;
       }
       giveUp(Unknown.NOT_EVALUATED);
-      takeNext(samples, scrape);
-      needed = UP_TO_DATE;
+      takeNext(samples, scrape, true); needed = UP_TO_DATE;
       return true;
     }
-    return takeNext(samples, scrape);
+    return takeNext(samples, scrape, true);
   }
 
   /** An older recording might reach back to a feed that has closed and been forgotten. */
@@ -271,8 +270,7 @@ final class SelectedSeries {
         (samples, scrape) -> {
           int count = Math.max(series.length, samples.family(metric).series().size());
           Labels[] before = series;
-          takeNext(samples, scrape);
-          boolean isRearranged = series != before;
+          takeNext(samples, scrape, needed + 1 == recording.next()); boolean isRearranged = series != before;
           needed++;
           budget.spendOnFilling(
               SAMPLES_PER_SCRAPE + count * (isRearranged ? SAMPLES_PER_SCRAPE : 1));
@@ -347,7 +345,7 @@ final class SelectedSeries {
   }
 
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
-  private boolean takeNext(Scrape samples, ScrapeContext scrape) {
+  private boolean takeNext(Scrape samples, ScrapeContext scrape, boolean isNewest) {
     Family family = samples.family(metric);
     if (family.isWithheld()) {
       problem = family.problem();
@@ -377,7 +375,7 @@ final class SelectedSeries {
     if (keepsSpans && stages.length > 0) {
       values.keepSpans();
     }
-    sample(family, scrape, new SampleNotes(samples, metric, indexes));
+    sample(family, scrape, new SampleNotes(samples, metric, indexes, isNewest || stages.length > 1));
     return !same || isRelevant() || feed.config().gainsMetricsUnread();
   }
 

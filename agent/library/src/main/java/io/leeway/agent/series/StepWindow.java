@@ -104,8 +104,7 @@ final class StepWindow implements Stage {
     }
     lastAtUs = scrape.atUs();
     followStamps(notes, keepTotals());
-    if (problem == null) {
-      writeResults(values, scrape);
+    if (problem == null && (notes.needsResults() || lengthUs == 0)) { writeResults(values, scrape);
     }
     return problem;
   }

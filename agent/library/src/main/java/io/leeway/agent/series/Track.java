@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /**
  * The part of a {@link Recording} that is about one metric. It knows every scrape from some number
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Track {
   private static final int OVERHEAD_BYTES = 200;
 
+  /** So many samples can be skimmed in the time that a window needs to take one. */
+  private static final int SKIMMED_PER_SAMPLE = 4;
+
   private final String metric;
   private final List<Chunk> chunks = new ArrayList<>(0);
   private Chunk.@Nullable Writer open;
@@ -26,8 +30,12 @@ final class Track {
   /** The number of the last scrape in which the metric had series, or may have had. */
   private long lastUsed;
 
-  /** The number of the last scrape that withheld its series, or had others than the one before. */
-  private long lastChanged;
+  // Only scrapes from the first of these to the last lack a series that the one before had.
+  private long firstLoss = Long.MAX_VALUE;
+  private long lastLoss = -1;
+
+  /** An earlier run recorded series until this scrape, and its losses are not noted. */
+  private long restoredUntil = -1;
 
   private long closedWeight;
   private volatile List<Labels> series = List.of();
@@ -41,7 +49,7 @@ final class Track {
   static Track read(WireReader in, Iterator<byte[]> parts) {
     Track track = new Track(in.text(), in.unsigned());
     track.lastUsed = in.unsigned();
-    track.lastChanged = track.lastUsed;
+    track.restoredUntil = track.lastUsed;
     in.list(one -> Chunk.read(one, parts)).forEach(track::keep);
     return track;
   }
@@ -92,23 +100,28 @@ final class Track {
       open = new Chunk.Writer(number);
     }
     open.add(family, mayBeOld);
-    if (family.isWithheld()) {
-      lastChanged = number;
-    } else if (series != open.series()) {
-      lastChanged = series.equals(open.series()) ? lastChanged : number;
+    if (family.isWithheld() || (series != open.series() && lacksAny(open.series()))) {
+      firstLoss = Math.min(firstLoss, number);
+      lastLoss = number;
+    }
+    if (!family.isWithheld() && series != open.series()) {
       series = open.series();
     }
   }
 
-  boolean hasChangedSince(long number) {
-    return lastChanged >= number;
+  private boolean lacksAny(List<Labels> next) {
+    return Arrays.stream(Origins.of(series, next)).anyMatch(place -> place < 0);
   }
 
   /**
-   * Moves a window's first scrape back to the last sample of each series that was away then. One
+   * Moves a window's first scrape back to the last sample of each series that was away then, or further. One
    * that comes back would otherwise pass for a new one.
    */
-  long startBeforeAbsences(long earliest, long start) {
+  long startBeforeAbsences(long earliest, long start, WorkBudget budget) {
+    if (restoredUntil < earliest) {
+      return lastLoss <= earliest ? start : Math.min(start, Math.max(earliest, firstLoss - 1));
+    }
+    budget.spendOnFilling((start - earliest) * series.size() / SKIMMED_PER_SAMPLE);
     Cursor cursor = new Cursor();
     Map<Labels, Long> lastSeen = new HashMap<>();
     List<Labels> before = List.of();
@@ -129,7 +142,8 @@ final class Track {
     while (chunks.size() > 1 && chunks.get(1).first() <= number) {
       dropOldestChunk();
     }
-    return lastUsed < number;
+    firstLoss = lastLoss < number ? Long.MAX_VALUE : firstLoss;
+ return lastUsed < number;
   }
 
   /** Frees its oldest samples, and returns false if it has none. */
