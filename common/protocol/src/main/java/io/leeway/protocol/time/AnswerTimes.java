@@ -91,6 +91,11 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
     return Math.min(runs / 100 * 2_000L, 2 * PROBE_WORK_US);
   }
 
+  /** Returns how much longer a first partial that takes so long waits for the last digests. */
+  public static long patienceForUs(long costUs) {
+    return Math.max(0, Math.min(2 * costUs - DIGEST_GAP_US, PROBE_WORK_US));
+  }
+
   /** The round trip of the farthest zone that is summarised together with one at this distance. */
   public static long batchReachUs(long roundTripUs) {
     return roundTripUs * 5 / 4 + DIGEST_GAP_US;

@@ -137,6 +137,11 @@ public final class LocalAggregator {
     }
   }
 
+  /** Takes how long the first partial of the last beat took. */
+  public void expectToTake(long costUs) {
+    schedule.expectToTake(costUs);
+  }
+
   public long dueAtUs() {
     return schedule.dueAtUs();
   }

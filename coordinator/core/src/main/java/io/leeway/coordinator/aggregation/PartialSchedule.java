@@ -26,6 +26,7 @@ final class PartialSchedule {
   private long changedAtUs = NEVER;
   private long lastArrivalAtUs = Long.MIN_VALUE;
   private long restUntilUs = Long.MIN_VALUE;
+  private long patienceUs;
 
   PartialSchedule(int zones) {
     this.roundTripUs = new long[zones];
@@ -44,6 +45,11 @@ final class PartialSchedule {
       roundTripUs[zone] = zoneRoundTripUs;
       waitUntilUs[zone] = fromUs + AnswerTimes.digestWaitUs(zoneRoundTripUs);
     }
+  }
+
+  /** A partial waits for stragglers about as long again as it would take to make another. */
+  void expectToTake(long costUs) {
+    patienceUs = AnswerTimes.patienceForUs(costUs);
   }
 
   void onDigest(int zone, long nowUs) {
@@ -88,7 +94,7 @@ final class PartialSchedule {
 
   /** While other zones' digests are still arriving, a late one is probably only queued. */
   private long prolonged(long untilUs) {
-    long gapEndsAtUs = lastArrivalAtUs + AnswerTimes.DIGEST_GAP_US;
-    return Math.max(untilUs, Math.min(gapEndsAtUs, untilUs + AnswerTimes.LONGEST_PROLONGATION_US));
+    long gapEndsAtUs = lastArrivalAtUs + AnswerTimes.DIGEST_GAP_US + patienceUs;
+    return Math.max(untilUs, Math.min(gapEndsAtUs, untilUs + AnswerTimes.LONGEST_PROLONGATION_US + patienceUs));
   }
 }

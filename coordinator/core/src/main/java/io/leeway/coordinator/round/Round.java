@@ -65,6 +65,7 @@ final class Round {
   private LocalAggregator own;
   private final AnswerTimes times;
   private boolean begun;
+  private long firstPartialTookUs;
 
   private int namedInSharedLists;
 
@@ -91,6 +92,11 @@ final class Round {
     this.evaluator =
         new QueryEvaluator(queries, own, merger, deadline, context, registry, latestAnswers);
     registry.admit(roster);
+  }
+
+  /** Takes the beat before this one, whose costs are a forecast of its own. */
+  void follow(Round earlier) {
+    own.expectToTake(earlier.firstPartialTookUs);
   }
 
   long instantUs() {
@@ -317,7 +323,9 @@ final class Round {
       context.subscribers().sendToSubscribers(partial);
     }
     onPartial(context.self(), partial);
-    if (!partial.first()) {
+    if (partial.first()) {
+      firstPartialTookUs = context.monotonicUs() - begunAtUs;
+    } else {
       own.onAmendmentSent(begunAtUs, context.monotonicUs());
     }
     if (isBeat() && times.isShortOfTime() && !zoneTimeouts.isWaiting()) {

@@ -322,6 +322,10 @@ public final class Rounds {
         summariser = timetable().isBeat(instantUs) ? summariser.forNextBeat() : summariser;
         round = new Round(instantUs, roster, context, registry, summariser, latestAnswers);
         rounds.put(instantUs, round);
+        Round earlier = rounds.get(instantUs - timetable().beatUs());
+        if (round.isBeat() && earlier != null) {
+          round.follow(earlier);
+        }
         if (round.isBeat()) {
           registry.keepOnly(rounds.values().stream().map(Round::roster).toList());
         }

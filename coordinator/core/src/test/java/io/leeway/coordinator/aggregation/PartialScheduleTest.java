@@ -1,5 +1,7 @@
 package io.leeway.coordinator.aggregation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,15 @@ class PartialScheduleTest {
     busy.onAmended(80_000, 380_000);
     busy.onChange(381_000);
     assertThat(busy.dueAtUs()).isEqualTo(510_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 240", "20, 240", "60, 320", "900, 370"})
+  void aCostlyPartialWaitsLongerForAStraggler(long costMs, long dueMs) {
+    schedule.expectToTake(costMs * MS);
+    schedule.onDigest(0, 200 * MS);
+
+    assertThat(schedule.dueAtUs()).isEqualTo(dueMs * MS);
   }
 
   @Test
