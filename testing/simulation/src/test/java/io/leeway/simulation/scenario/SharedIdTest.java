@@ -13,6 +13,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,6 +166,24 @@ class SharedIdTest {
     scene.run(300 * SECOND_US);
 
     assertThat(scene.read(scene.ownerOf("b"), "all").missingSources()).containsExactly("b1", "b2");
+  }
+
+  @Test
+  void aCoordinatorThatHasHeardOnlyTheCatalogSinceItsStartDoesNotAnswerWithoutAClaimant() {
+    scene.startRun("a1", "b", 1);
+    scene.run(3 * BEAT_US);
+    Host restarted = scene.world.coordinators().get(0);
+    scene
+        .world
+        .network()
+        .impair((from, to) -> from == restarted || to == restarted, Conditions.CUT);
+    restarted.kill();
+    restarted.start();
+
+    assertThat(scene.run(5 * BEAT_US))
+        .filteredOn(told -> told.by() == restarted)
+        .extracting(told -> told.answer().status())
+        .containsOnly(Status.UNAVAILABLE);
   }
 
   @Test
