@@ -95,6 +95,7 @@ final class PartialSchedule {
   /** While other zones' digests are still arriving, a late one is probably only queued. */
   private long prolonged(long untilUs) {
     long gapEndsAtUs = lastArrivalAtUs + AnswerTimes.DIGEST_GAP_US + patienceUs;
-    return Math.max(untilUs, Math.min(gapEndsAtUs, untilUs + AnswerTimes.LONGEST_PROLONGATION_US + patienceUs));
+    return Math.max(
+        untilUs, Math.min(gapEndsAtUs, untilUs + AnswerTimes.LONGEST_PROLONGATION_US + patienceUs));
   }
 }

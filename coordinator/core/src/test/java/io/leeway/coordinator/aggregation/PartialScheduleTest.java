@@ -1,10 +1,10 @@
 package io.leeway.coordinator.aggregation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The beat is at time zero. Two zones are near, and two are 200 and 220 ms away. */
 class PartialScheduleTest {
