@@ -28,8 +28,6 @@ final class Recording {
   /** This is enough for the shortest interval at which the daemon reads. */
   private static final int MOST_SCRAPES = 10_240;
 
-  
-
   /** The same tracks twice: for any thread to look up, and for each scrape to walk. */
   private final Map<String, Track> byMetric = new ConcurrentHashMap<>();
 
@@ -191,10 +189,12 @@ final class Recording {
     long start = startFor(metric, reachUs, feed);
     Track track = byMetric.get(metric);
     long earliest = reachUs == 0 ? start : startFor(metric, reachUs + absenceUs, feed);
-    return earliest == start || track == null ? start : track.startBeforeAbsences(earliest, start, budget);
-}
+    return earliest == start || track == null
+        ? start
+        : track.startBeforeAbsences(earliest, start, budget);
+  }
 
- private long startFor(String metric, long reachUs, Feed feed) {
+  private long startFor(String metric, long reachUs, Feed feed) {
     long start =
         timeline.lastUntil(
             timeline.lastAtUs() - Math.min(reachUs, KEPT_US), knownFrom(metric), feed);

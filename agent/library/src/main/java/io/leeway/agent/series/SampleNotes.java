@@ -20,12 +20,12 @@ final class SampleNotes {
   private final Family family;
   private final int[] indexes;
   private final boolean needsResults;
- private @Nullable Map<Labels, Double> creations;
+  private @Nullable Map<Labels, Double> creations;
 
   /** Takes the index that each selected series has in its metric's family. */
   SampleNotes(Scrape scrape, String metric, int[] indexes, boolean needsResults) {
- this.needsResults = needsResults;
- this.scrape = scrape;
+    this.needsResults = needsResults;
+    this.scrape = scrape;
     this.metric = metric;
     this.family = scrape.family(metric);
     this.indexes = indexes;

@@ -228,7 +228,8 @@ final class SelectedSeries {
         return false;
       }
       giveUp(Unknown.NOT_EVALUATED);
-      takeNext(samples, scrape, true); needed = UP_TO_DATE;
+      takeNext(samples, scrape, true);
+      needed = UP_TO_DATE;
       return true;
     }
     return takeNext(samples, scrape, true);
@@ -270,7 +271,8 @@ final class SelectedSeries {
         (samples, scrape) -> {
           int count = Math.max(series.length, samples.family(metric).series().size());
           Labels[] before = series;
-          takeNext(samples, scrape, needed + 1 == recording.next()); boolean isRearranged = series != before;
+          takeNext(samples, scrape, needed + 1 == recording.next());
+          boolean isRearranged = series != before;
           needed++;
           budget.spendOnFilling(
               SAMPLES_PER_SCRAPE + count * (isRearranged ? SAMPLES_PER_SCRAPE : 1));
@@ -375,7 +377,8 @@ final class SelectedSeries {
     if (keepsSpans && stages.length > 0) {
       values.keepSpans();
     }
-    sample(family, scrape, new SampleNotes(samples, metric, indexes, isNewest || stages.length > 1));
+    sample(
+        family, scrape, new SampleNotes(samples, metric, indexes, isNewest || stages.length > 1));
     return !same || isRelevant() || feed.config().gainsMetricsUnread();
   }
 

@@ -104,7 +104,8 @@ final class StepWindow implements Stage {
     }
     lastAtUs = scrape.atUs();
     followStamps(notes, keepTotals());
-    if (problem == null && (notes.needsResults() || lengthUs == 0)) { writeResults(values, scrape);
+    if (problem == null && (notes.needsResults() || lengthUs == 0)) {
+      writeResults(values, scrape);
     }
     return problem;
   }

@@ -4,12 +4,12 @@ import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 
 /**
  * The part of a {@link Recording} that is about one metric. It knows every scrape from some number
@@ -114,8 +114,8 @@ final class Track {
   }
 
   /**
-   * Moves a window's first scrape back to the last sample of each series that was away then, or further. One
-   * that comes back would otherwise pass for a new one.
+   * Moves a window's first scrape back to the last sample of each series that was away then, or
+   * further. One that comes back would otherwise pass for a new one.
    */
   long startBeforeAbsences(long earliest, long start, WorkBudget budget) {
     if (restoredUntil < earliest) {
@@ -143,7 +143,7 @@ final class Track {
       dropOldestChunk();
     }
     firstLoss = lastLoss < number ? Long.MAX_VALUE : firstLoss;
- return lastUsed < number;
+    return lastUsed < number;
   }
 
   /** Frees its oldest samples, and returns false if it has none. */
