@@ -2,6 +2,7 @@ package io.leeway.simulation.invariant;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.TreeMap;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.number.Range;
@@ -73,7 +74,9 @@ public final class TruePartialWindows implements Invariant {
                         || holdsRiseSoFar(range, pages.tailMap(run.startedUs(), false)));
   }
 
-  private static boolean holdsRiseSoFar(Range range, NavigableMap<Long, Page> samples) {
+  private static boolean holdsRiseSoFar(Range range, NavigableMap<Long, Page> pages) {
+    NavigableMap<Long, Page> samples = new TreeMap<>(pages);
+    samples.values().removeIf(page -> !page.readable());
     if (samples.size() < 2) {
       return false;
     }
