@@ -125,9 +125,9 @@ final class SmallCluster implements AnswerListener {
   @Override
   public void onAnswers(List<Answer> answers) {
     for (Answer answer : answers) {
-      Range range = answer.result().range();
+      Range range = missesOnlyClaimants(answer) ? answer.reported() : answer.range();
       if (answer.query().equals(HONEST_QUERY)
-          && answer.status() == Status.BOUNDED
+          && (answer.status() == Status.BOUNDED || missesOnlyClaimants(answer))
           && !liarWasFirst()) {
         if (range == null || range.lo() > HONEST_VALUE || range.hi() < HONEST_VALUE) {
           throw new AssertionError("a wrong answer about the honest zone: " + answer);
@@ -142,6 +142,13 @@ final class SmallCluster implements AnswerListener {
 
   @Override
   public void onDeleted(String query) {}
+
+  /** A run that claims the honest server's id in another zone is missing beside that server. */
+  private static boolean missesOnlyClaimants(Answer answer) {
+    return answer.missing() > 0
+        && answer.members() == answer.missing() + 1
+        && answer.result().coverage().missing().parts().stream().allMatch(part -> part.zone().isOfUnenrolled());
+  }
 
   private void register(List<String> queries) {
     Query honest = Query.parse("sum(load{id=\"b1\"}) within 1");
