@@ -188,11 +188,6 @@ final class ReportCollector {
     BitSet added = notYetExpected(current, poll);
     expect(current, poll.sources(), 0, nowUs);
     digests().request(poll.wanted());
-    if (state == State.LISTENING && awaited.isEmpty() && filed.present().isEmpty() && current.assignment().timetable().isBeat(instantUs)) {
-      // If every lease has ended, it is more likely this relay that could take no reports.
-      poll.sources().stream().filter(position -> !hasReportFrom(sourceAt(position))).forEach(awaited::set);
-      added.or(awaited);
-    }
     added.and(awaited);
     added.stream().forEach(position -> requester.ask(current.roster().get(position), instantUs));
     transitionToAsking(Math.max(nowUs, slotsEndAtUs));

@@ -149,17 +149,6 @@ class LateReportsTest {
   }
 
   @Test
-  void aZoneWhoseLeasesHaveAllEndedIsAskedBeforeItIsDeclaredSilent() {
-    Session session = sessionWith(0);
-    collector.expectAll(session, 0, 300 * MS);
-
-    collector.onPoll(session, new Poll(session.assignment().occupied(), new Probe(0, List.of())), 300 * MS, requester);
-
-    assertThat(asked).hasSize(SOURCES);
-    assertThat(presenceAt(300 * MS).complete()).isFalse();
-  }
-
-  @Test
   void aSourceThatWasLeftOutAsATwinIsNotSilentOnceItsTwinIsForgotten() {
     open(0);
     sourceTable.roster().get(7).twins().markTwinned(0, Timetable.DEFAULT);
