@@ -2,7 +2,6 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.model.membership.RunId;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -15,6 +14,7 @@ import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Recall;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
@@ -477,7 +477,10 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     sourceTable.assign(next.sources(), nowUs);
     // If every lease has ended while it had no owner, it is more likely this relay that was deaf.
-    if (takingOver || (next.active() && !assignedOnThisLink && sourceTable.roster().stream().noneMatch(source -> source.isAwaited(nowUs)))) {
+    if (takingOver
+        || (next.active()
+            && !assignedOnThisLink
+            && sourceTable.roster().stream().noneMatch(source -> source.isAwaited(nowUs)))) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
     }
     if (takingOver) {
@@ -578,7 +581,11 @@ public final class Relay implements StateMachine, Link.Listener {
   /** A new server is told so at once, since it needs to know before its first evaluation. */
   private void tellIfFirst(RunId record, @Nullable TimeFix now) {
     SourceState source = sourceTable.find(record.source());
-    if (source != null && runs.isFirst(record.source(), record.number()) && source.noteFirstRun(record.number()) && now != null && isActive()) {
+    if (source != null
+        && runs.isFirst(record.source(), record.number())
+        && source.noteFirstRun(record.number())
+        && now != null
+        && isActive()) {
       order(source, requireNonNull(assignment), now);
     }
   }

@@ -2,8 +2,8 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.model.membership.RunId;
 import io.leeway.link.Assignment;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveRule;
@@ -357,7 +357,10 @@ final class SourceState {
     ready = isReady;
   }
 
-  /** Takes the run for which the catalog has made the source's first record, and returns whether that is news. */
+  /**
+   * Takes the run for which the catalog has made the source's first record, and returns whether
+   * that is news.
+   */
   boolean noteFirstRun(long number) {
     boolean isNews = firstRun != number;
     firstRun = number;

@@ -93,7 +93,6 @@ public final class Source implements StateMachine {
   private long usualUncertaintyUs;
   private int unansweredBeats;
 
-
   private boolean twinned;
   private long leftAtUs = NEVER;
   private boolean wasEnrolled;

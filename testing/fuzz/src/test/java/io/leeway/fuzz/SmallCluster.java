@@ -147,7 +147,8 @@ final class SmallCluster implements AnswerListener {
   private static boolean missesOnlyClaimants(Answer answer) {
     return answer.missing() > 0
         && answer.members() == answer.missing() + 1
-        && answer.result().coverage().missing().parts().stream().allMatch(part -> part.zone().isOfUnenrolled());
+        && answer.result().coverage().missing().parts().stream()
+            .allMatch(part -> part.zone().isOfUnenrolled());
   }
 
   private void register(List<String> queries) {

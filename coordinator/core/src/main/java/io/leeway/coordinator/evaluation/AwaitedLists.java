@@ -1,17 +1,17 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.coordinator.membership.UndescribedMembers;
-import io.leeway.model.query.Term;
-import java.util.List;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.evidence.PartialMerger;
+import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.TimeFix;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,10 @@ final class AwaitedLists {
 
   private final BitSet dark = new BitSet();
 
-  /** By the number of each query that may have been answered without some list, the runs that it went by. */
+  /**
+   * By the number of each query that may have been answered without some list, the runs that it
+   * went by.
+   */
   private final Int2ObjectMap<UndescribedMembers> answeredBy = new Int2ObjectOpenHashMap<>();
 
   private Roster roster = Roster.EMPTY;
@@ -73,7 +76,8 @@ final class AwaitedLists {
    * not answered again, since its members change only at a beat.
    */
   boolean hasGainedAMember(LiveQuery query, UndescribedMembers runs) {
-    UndescribedMembers before = dark.isEmpty() ? runs : answeredBy.getOrDefault(query.number(), runs);
+    UndescribedMembers before =
+        dark.isEmpty() ? runs : answeredBy.getOrDefault(query.number(), runs);
     List<Term> terms = query.standing().query().expression().terms();
     return before != runs && runs.countFrom(dark, terms) > before.countFrom(dark, terms);
   }

@@ -386,7 +386,8 @@ public final class QueryEvaluator {
     Expression expression = standing.query().expression();
     if (lists.holds(query, roster, context.catalog())) {
       return;
-    } else if (certifier.runs().changeMembersOf(expression) || lists.hasGainedAMember(query, certifier.runs().members())) {
+    } else if (certifier.runs().changeMembersOf(expression)
+        || lists.hasGainedAMember(query, certifier.runs().members())) {
       // Members change only at a beat, so the query's next answer is that beat's.
       return;
     }

@@ -86,8 +86,8 @@ public final class ZoneLists {
   }
 
   /**
-   * Takes a list that has come after answers may have been given by the zone's last one. It ends
-   * no run until the next instant, so that those answers can be bettered without losing a member.
+   * Takes a list that has come after answers may have been given by the zone's last one. It ends no
+   * run until the next instant, so that those answers can be bettered without losing a member.
    */
   public void learnLate(int zone, long instantUs, UndescribedRuns list, Timetable timetable) {
     learn(zone, instantUs, list.asAddition(), timetable);

@@ -2,13 +2,13 @@ package io.leeway.simulation.invariant;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.TreeMap;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.truth.Page;
 import io.leeway.simulation.truth.Truth;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * A server's rate is that of a whole window. Only if the query allows it, the answer says so, and
@@ -64,9 +64,7 @@ public final class TruePartialWindows implements Invariant {
         && truth
             .fleet()
             .aliveAt(id, instantUs)
-            .filter(
-                run ->
-                    wasLacked(id, run.startedUs(), instantUs))
+            .filter(run -> wasLacked(id, run.startedUs(), instantUs))
             .anyMatch(
                 run ->
                     // A page of the very microsecond of the start may have come before it or after.

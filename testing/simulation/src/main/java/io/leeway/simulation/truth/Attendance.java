@@ -63,7 +63,10 @@ public final class Attendance implements Wiretap {
         && message instanceof Digest digest
         && digest.presence().complete()) {
       // A relay whose own clock has jumped since an instant may be unable to use any report of it.
- Set<String> heard = relay.clock().disturbedAtUs() < digest.instantUs() ? heardBy(relay, digest.instantUs()) : Set.of();
+      Set<String> heard =
+          relay.clock().disturbedAtUs() < digest.instantUs()
+              ? heardBy(relay, digest.instantUs())
+              : Set.of();
       heardInTime
           .computeIfAbsent(
               new ZoneAt(relay.zone(), digest.instantUs()), first -> new HashSet<>(heard))

@@ -3,7 +3,6 @@ package io.leeway.simulation.truth;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
 import io.leeway.protocol.datagram.Move;
-import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.simulation.world.AgentRun;
 import io.leeway.simulation.world.RelayHost;
@@ -12,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** What one run of an agent has said and been told, as seen on the wire. */
 public final class Biography {
@@ -40,7 +38,6 @@ public final class Biography {
   long lastNamedUs = Long.MIN_VALUE;
 
   long goodbyeHeardUs = NEVER;
-
 
   /** Whether a relay has been told that the run's id belongs to another server. */
   boolean wasRefused;

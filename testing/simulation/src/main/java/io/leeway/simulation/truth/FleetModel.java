@@ -2,7 +2,6 @@ package io.leeway.simulation.truth;
 
 import static io.leeway.simulation.truth.Biography.NEVER;
 
-import java.util.Objects;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
@@ -30,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -258,8 +258,7 @@ public final class FleetModel implements Wiretap {
       Set<String> silentZones) {
     // A refused run leaves its relay's list after two leases of silence.
     long heardUs = Objects.requireNonNullElse(run.heardUs.floor(beatUs), run.lastNamedUs);
-    boolean mayBeDropped =
-        run.wasRefused && heardUs + 2 * shortestLeaseUs <= timeline.nowUs();
+    boolean mayBeDropped = run.wasRefused && heardUs + 2 * shortestLeaseUs <= timeline.nowUs();
     return !mayBeDropped
         && !mayBeRetiredSince(run, run.run.startedUs())
         && run.greetedUs.entrySet().stream()

@@ -1,6 +1,5 @@
 package io.leeway.simulation.truth;
 
-import java.math.RoundingMode;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.metric.Threshold;
@@ -18,6 +17,7 @@ import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.expression.Operator;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -32,8 +32,9 @@ import java.util.stream.Stream;
 /** What a query means, worked out by brute force and with none of the system's arithmetic. */
 public final class TrueValue {
   /**
-   * So many digits hold any quotient that a double can equal, and tell every other one from a double. A double
-   * has up to 767 significant digits, and a sum of doubles spans about 640 powers of ten.
+   * So many digits hold any quotient that a double can equal, and tell every other one from a
+   * double. A double has up to 767 significant digits, and a sum of doubles spans about 640 powers
+   * of ten.
    */
   private static final int DIGITS_OF_A_QUOTIENT = 1000;
 

@@ -5,10 +5,9 @@ import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Reason;
-import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
 import org.junit.jupiter.api.Test;
 
 /** A zone's digest has a new server on its list, and comes after the zone was given up. */
@@ -23,10 +22,15 @@ class LateListTest {
     scene.runPastBeat(BEAT_US - 100_000);
     scene.startRun("b3", "b", 1);
     scene.run(100_000);
-    Runnable lift = scene.world.network().impair(
-        (from, to) -> scene.world.relaysOf("b").contains(from) && to instanceof CoordinatorHost,
-        Conditions.delayed(600_000, 0));
- scene.world.timeline().after(550_000, lift);
+    Runnable lift =
+        scene
+            .world
+            .network()
+            .impair(
+                (from, to) ->
+                    scene.world.relaysOf("b").contains(from) && to instanceof CoordinatorHost,
+                Conditions.delayed(600_000, 0));
+    scene.world.timeline().after(550_000, lift);
   }
 
   @Test
@@ -40,6 +44,7 @@ class LateListTest {
 
     assertThat(answersTo("q", scene.run(BEAT_US - 1)))
         .last()
-        .matches(answer -> answer.status() == Status.WIDENED && answer.missingSources().contains("b3"));
+        .matches(
+            answer -> answer.status() == Status.WIDENED && answer.missingSources().contains("b3"));
   }
 }

@@ -3,12 +3,12 @@ package io.leeway.simulation.scenario;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.coordinator.answer.Answer;
-import io.leeway.simulation.world.Host;
-import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.link.evidence.Digest;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +51,10 @@ class OrSilentTest {
     List<Answer> answers = new ArrayList<>();
     for (long backAfterUs = 0; backAfterUs < BEAT_US; backAfterUs += BEAT_US / 9) {
       Runnable mend =
-          fleet.world.network().impair((from, to) -> from == relay && to instanceof CoordinatorHost, Conditions.CUT);
+          fleet
+              .world
+              .network()
+              .impair((from, to) -> from == relay && to instanceof CoordinatorHost, Conditions.CUT);
       // The step makes the relay forget the time, which nobody can tell it meanwhile.
       relay.clock().stepWall(60_000_000);
       fleet.runBeats(3);
@@ -59,7 +62,10 @@ class OrSilentTest {
       answers.addAll(fleet.answers("down", 8));
     }
 
-    assertThat(answers).extracting(answer -> answer.result().alert()).doesNotContain(AlertState.FIRING).endsWith(AlertState.CLEAR);
+    assertThat(answers)
+        .extracting(answer -> answer.result().alert())
+        .doesNotContain(AlertState.FIRING)
+        .endsWith(AlertState.CLEAR);
   }
 
   @ParameterizedTest

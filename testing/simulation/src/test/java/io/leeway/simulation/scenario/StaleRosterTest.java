@@ -2,16 +2,14 @@ package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.link.Heartbeat;
-import io.leeway.link.Assignment;
-import io.leeway.simulation.world.Host;
-import io.leeway.simulation.world.CoordinatorHost;
-import io.leeway.simulation.world.RelayHost;
-import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.link.RunClaims;
-import io.leeway.protocol.datagram.Order;
+import io.leeway.link.Assignment;
+import io.leeway.link.Heartbeat;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.Map;
@@ -37,12 +35,21 @@ class StaleRosterTest {
     fleet.world.network().resetLinks(relay);
     fleet.runBeats(5);
 
-    assertThat(fleet.answers("peak", 20)).extracting(Answer::reason).containsOnly(Reason.WARMING_UP);
+    assertThat(fleet.answers("peak", 20))
+        .extracting(Answer::reason)
+        .containsOnly(Reason.WARMING_UP);
   }
 
   private static List<MessageCodec.Message> asBeforeAnyEnrolment(MessageCodec.Message message) {
     if (message instanceof Assignment given) {
-      return List.of(new Assignment(given.session(), given.active(), given.timetable(), given.spreadUs(), given.metrics(), List.of()));
+      return List.of(
+          new Assignment(
+              given.session(),
+              given.active(),
+              given.timetable(),
+              given.spreadUs(),
+              given.metrics(),
+              List.of()));
     }
     return message instanceof Heartbeat ? List.of(message) : List.of();
   }
