@@ -14,6 +14,7 @@ import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Recall;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
@@ -475,8 +476,14 @@ public final class Relay implements StateMachine, Link.Listener {
       sourceTable.onOwnerChanged(nowUs);
     }
     sourceTable.assign(next.sources(), nowUs);
-    if (takingOver) {
+    // If every lease has ended while it had no owner, it is more likely this relay that was deaf.
+    if (takingOver
+        || (next.active()
+            && !assignedOnThisLink
+            && sourceTable.roster().stream().noneMatch(source -> source.isAwaited(nowUs)))) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
+    }
+    if (takingOver) {
       sourceTable.all().forEach(source -> source.lastHeard().forget());
     }
     runs.onAssignment(next, takingOver, nextBeatAtUs(next.timetable(), nowUs), nowUs);
@@ -571,6 +578,18 @@ public final class Relay implements StateMachine, Link.Listener {
     }
   }
 
+  /** A new server is told so at once, since it needs to know before its first evaluation. */
+  private void tellIfFirst(RunId record, @Nullable TimeFix now) {
+    SourceState source = sourceTable.find(record.source());
+    if (source != null
+        && runs.isFirst(record.source(), record.number())
+        && source.noteFirstRun(record.number())
+        && now != null
+        && isActive()) {
+      order(source, requireNonNull(assignment), now);
+    }
+  }
+
   private ReportSchedule slots(Assignment assigned) {
     return ReportSchedule.of(zone, assigned.sources().size(), assigned.spreadUs());
   }
@@ -617,6 +636,7 @@ public final class Relay implements StateMachine, Link.Listener {
         sourceTable.learn(addresses, clock.monotonicUs());
       } else if (frame instanceof RunRecords records) {
         runs.onRecords(records, now, clock.monotonicUs());
+        records.records().forEach(record -> tellIfFirst(record, now));
       } else if (frame instanceof OverheardRuns overheard && now != null) {
         runs.onOverheard(overheard, now);
       } else if (session != null) {

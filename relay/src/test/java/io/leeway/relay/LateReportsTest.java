@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
+import io.leeway.link.Poll;
+import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.Subject;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Question;
@@ -136,6 +139,25 @@ class LateReportsTest {
   }
 
   @Test
+  void aPollThatComesTooLateToAskDoesNotDeclareTheLivingSilent() {
+    Session session = sessionWith(SOURCES);
+
+    collector.onLatePoll(
+        session, new Poll(session.assignment().occupied(), new Probe(0, List.of())), 1_000 * MS);
+
+    assertThat(presenceAt(1_000 * MS).complete()).isFalse();
+  }
+
+  @Test
+  void aSourceThatWasLeftOutAsATwinIsNotSilentOnceItsTwinIsForgotten() {
+    open(0);
+    sourceTable.roster().get(7).twins().markTwinned(0, Timetable.DEFAULT);
+    hear(0, SOURCES, 10 * MS);
+
+    assertThat(presenceAt(60_000 * MS).twins().stream()).containsExactly(7);
+  }
+
+  @Test
   void aSlowZoneIsAskedOnlyForItsLastFewReports() {
     collector.expectLateReports();
     open(0);
@@ -188,6 +210,16 @@ class LateReportsTest {
   }
 
   private void open(long lagUs, int alive) {
+    collector.expectAll(sessionWith(alive), lagUs, 0);
+  }
+
+  private Presence presenceAt(long nowUs) {
+    List<Digest> digests = new ArrayList<>();
+    collector.onProbe(new Probe(0, List.of()), nowUs, digests::add);
+    return digests.get(0).presence();
+  }
+
+  private Session sessionWith(int alive) {
     List<Enrolled> sources =
         IntStream.range(0, SOURCES)
             .mapToObj(source -> new Enrolled("s" + source, 0, Limits.NONE))
@@ -203,7 +235,7 @@ class LateReportsTest {
     Subject ofAll = new Subject(sum, Positions.of(assignment.occupied()));
     checker.follow(
         new Plan(0, new BitSet(), List.of(new Plan.Addition(0, ofAll)), 0, List.of(), null));
-    collector.expectAll(new Session(assignment, sourceTable.roster(), slots, checker), lagUs, 0);
+    return new Session(assignment, sourceTable.roster(), slots, checker);
   }
 
   private void hear(int from, int until, long nowUs) {

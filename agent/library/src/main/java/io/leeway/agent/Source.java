@@ -92,6 +92,7 @@ public final class Source implements StateMachine {
   private long timeCheckAtUs;
   private long usualUncertaintyUs;
   private int unansweredBeats;
+
   private boolean twinned;
   private long leftAtUs = NEVER;
   private boolean wasEnrolled;

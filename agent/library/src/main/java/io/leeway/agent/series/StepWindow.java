@@ -104,7 +104,7 @@ final class StepWindow implements Stage {
     }
     lastAtUs = scrape.atUs();
     followStamps(notes, keepTotals());
-    if (problem == null) {
+    if (problem == null && (notes.needsResults() || lengthUs == 0)) {
       writeResults(values, scrape);
     }
     return problem;

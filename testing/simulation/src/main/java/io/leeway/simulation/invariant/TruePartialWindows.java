@@ -8,6 +8,7 @@ import io.leeway.protocol.number.Range;
 import io.leeway.simulation.truth.Page;
 import io.leeway.simulation.truth.Truth;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * A server's rate is that of a whole window. Only if the query allows it, the answer says so, and
@@ -64,10 +65,16 @@ public final class TruePartialWindows implements Invariant {
             .fleet()
             .aliveAt(id, instantUs)
             .filter(run -> wasLacked(id, run.startedUs(), instantUs))
-            .anyMatch(run -> holdsRiseSoFar(range, pages.tailMap(run.startedUs(), true)));
+            .anyMatch(
+                run ->
+                    // A page of the very microsecond of the start may have come before it or after.
+                    holdsRiseSoFar(range, pages.tailMap(run.startedUs(), true))
+                        || holdsRiseSoFar(range, pages.tailMap(run.startedUs(), false)));
   }
 
-  private static boolean holdsRiseSoFar(Range range, NavigableMap<Long, Page> samples) {
+  private static boolean holdsRiseSoFar(Range range, NavigableMap<Long, Page> pages) {
+    NavigableMap<Long, Page> samples = new TreeMap<>(pages);
+    samples.values().removeIf(page -> !page.readable());
     if (samples.size() < 2) {
       return false;
     }

@@ -4,13 +4,18 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.link.evidence.Digest;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rule with "or silent" fires for a server whose lease has run out, and for no other. */
 class OrSilentTest {
@@ -41,7 +46,35 @@ class OrSilentTest {
   }
 
   @Test
-  void theAlertIsNotClearWhileTheRowOfASilentTargetIsBeingWritten() {
+  void aRelayThatCouldTakeNoReportsAsksItsServersBeforeCallingThemSilent() {
+    Host relay = fleet.world.relaysOf("ams").get(0);
+    List<Answer> answers = new ArrayList<>();
+    for (long backAfterUs = 0; backAfterUs < BEAT_US; backAfterUs += BEAT_US / 9) {
+      Runnable mend =
+          fleet
+              .world
+              .network()
+              .impair((from, to) -> from == relay && to instanceof CoordinatorHost, Conditions.CUT);
+      // The step makes the relay forget the time, which nobody can tell it meanwhile.
+      relay.clock().stepWall(60_000_000);
+      fleet.runBeats(3);
+      fleet.world.timeline().after(backAfterUs, mend);
+      answers.addAll(fleet.answers("down", 8));
+    }
+
+    assertThat(answers)
+        .extracting(answer -> answer.result().alert())
+        .doesNotContain(AlertState.FIRING)
+        .endsWith(AlertState.CLEAR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 1})
+  void theAlertIsNotClearWhileTheRowOfASilentTargetIsBeingWritten(double formerly) {
+    fleet.show(server, "up", "job", Map.of("node", formerly));
+    fleet.runBeats(3);
+    fleet.show(server, "up", "job", Map.of("node", 1.0));
+    fleet.runBeats(5);
     server.kill();
     List<AlertState> states = new ArrayList<>();
     fleet
