@@ -67,6 +67,7 @@ A model completed the cut ones, so those may differ from the original. None is k
 | --- | --- | --- | --- |
 | at first | 149 (76% of those left) | 48 | 47 |
 | with `irate` bounded by 25% and compared to within 25%, and with matching on one server | 179 (91%) | 18 | 47 |
+| at e156716a, where absent hardware has no series | 182 (96%) | 7 | 55 |
 
 The guess had been that most of them needed more of PromQL. That was wrong: only five were refused, for matching `on (chip)`. The main loss was 35 that were too wide, all for `irate`.
 Its two samples are under a second apart, and the page may have been sampled at any time while it was read. Reading `irate` as a short `rate` would have been sharper, but would answer another question.
