@@ -476,14 +476,8 @@ public final class Relay implements StateMachine, Link.Listener {
       sourceTable.onOwnerChanged(nowUs);
     }
     sourceTable.assign(next.sources(), nowUs);
-    // If every lease has ended while it had no owner, it is more likely this relay that was deaf.
-    if (takingOver
-        || (next.active()
-            && !assignedOnThisLink
-            && sourceTable.roster().stream().noneMatch(source -> source.isAwaited(nowUs)))) {
-      sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
-    }
     if (takingOver) {
+      sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
       sourceTable.all().forEach(source -> source.lastHeard().forget());
     }
     runs.onAssignment(next, takingOver, nextBeatAtUs(next.timetable(), nowUs), nowUs);

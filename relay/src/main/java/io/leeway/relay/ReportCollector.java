@@ -201,6 +201,9 @@ final class ReportCollector {
     BitSet added = notYetExpected(current, poll);
     expect(current, poll.sources(), 0, nowUs);
     neverAsked.or(added);
+    if (state == State.LISTENING) {
+      neverAsked.or(awaited);
+    }
     digests().request(poll.wanted());
     givenUp.or(awaited);
     awaited.clear();

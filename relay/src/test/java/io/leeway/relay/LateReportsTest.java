@@ -149,6 +149,17 @@ class LateReportsTest {
   }
 
   @Test
+  void aRelayThatTakesOverTooLateToAskDoesNotDeclareTheLivingSilent() {
+    Session session = sessionWith(SOURCES);
+    collector.expectAll(session, 0, 300 * MS);
+
+    collector.onLatePoll(
+        session, new Poll(session.assignment().occupied(), new Probe(0, List.of())), 300 * MS);
+
+    assertThat(presenceAt(300 * MS).complete()).isFalse();
+  }
+
+  @Test
   void aSourceThatWasLeftOutAsATwinIsNotSilentOnceItsTwinIsForgotten() {
     open(0);
     sourceTable.roster().get(7).twins().markTwinned(0, Timetable.DEFAULT);

@@ -45,29 +45,6 @@ class OrSilentTest {
         .doesNotContain(AlertState.FIRING);
   }
 
-  @Test
-  void aRelayThatCouldTakeNoReportsAsksItsServersBeforeCallingThemSilent() {
-    Host relay = fleet.world.relaysOf("ams").get(0);
-    List<Answer> answers = new ArrayList<>();
-    for (long backAfterUs = 0; backAfterUs < BEAT_US; backAfterUs += BEAT_US / 9) {
-      Runnable mend =
-          fleet
-              .world
-              .network()
-              .impair((from, to) -> from == relay && to instanceof CoordinatorHost, Conditions.CUT);
-      // The step makes the relay forget the time, which nobody can tell it meanwhile.
-      relay.clock().stepWall(60_000_000);
-      fleet.runBeats(3);
-      fleet.world.timeline().after(backAfterUs, mend);
-      answers.addAll(fleet.answers("down", 8));
-    }
-
-    assertThat(answers)
-        .extracting(answer -> answer.result().alert())
-        .doesNotContain(AlertState.FIRING)
-        .endsWith(AlertState.CLEAR);
-  }
-
   @ParameterizedTest
   @ValueSource(doubles = {0, 1})
   void theAlertIsNotClearWhileTheRowOfASilentTargetIsBeingWritten(double formerly) {
