@@ -4,11 +4,8 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.AlertState;
-import io.leeway.coordinator.answer.Answer;
 import io.leeway.link.evidence.Digest;
 import io.leeway.simulation.world.Conditions;
-import io.leeway.simulation.world.CoordinatorHost;
-import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
