@@ -198,6 +198,7 @@ These explain today's design.
 | entry | decision |
 | --- | --- |
 | [model-of-the-fleet](model-of-the-fleet.md) | The simulation says who must and who may be in an answer from what agents did, and not from the catalog. |
+| [sweeping-seeds](sweeping-seeds.md) | A warm JVM runs a seed in a second or two. The sweeps, a hardship of rules, and the wrong answers that they found. |
 | [simulation](simulation.md) | The production classes run in a seeded simulation. This lists the bugs that it found. |
 | [audit-history](audit-history.md) | The audit's first runs, what they found, and the reviews of changes to fault tests. |
 | [audit-in-the-field](audit-in-the-field.md) | The audit of missing members, membership and long lossy links, with its findings and reviews. |

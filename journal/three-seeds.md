@@ -27,10 +27,11 @@ Seeds 2100128 with `--series` at `f152507e`, and 2300030 with freezes at `f40e68
 The first had slept for 21 ms, and so allowed for either time. The second had been told a wrong time by a relay that lagged, which refuted its clock for good. The guarantees state both.
 The check now allows the doubt of round trips to an agent whose host or relay has stood still. That one pause of a relay costs its agents their declared clocks until they restart is a real loss of sharpness, and is not mended.
 
-Seed 3102021 with `--large` fails `Recovery` at `6a1438a2`, with true answers, and is **not mended**. An alert with a tolerance began to fire at the very beat that the check reads. It is unknown until the catalog has its page, and over those long links that took until after the read, 1.2 s past the beat.
+Seed 3102021 with `--large` fails `Recovery` at `6a1438a2`, with true answers, and the check was wrong. An alert with a tolerance began to fire at the very beat that the check reads. It is unknown until the catalog has its page, and over those long links that took until after the read, 1.2 s past the beat.
+The check now allows that for the one beat, and the seed passes at that commit.
 
-Seed 3102082 fails `AlertsEndOnEvidence` at `6a1438a2`, and the check is **left as it is**. With the dead server counted as it was last heard, the ratio was 3.53 against a threshold of 3.3, so the alert was clear by the documented rule.
-The check counts the value that the server's signal had reached 27 s after its death, which gives 3.27.
+Seed 3102082 fails `AlertsEndOnEvidence` at `6a1438a2`, and the check was wrong. With the dead server counted as it was last heard, the ratio was 3.53 against a threshold of 3.3, so the alert was clear by the documented rule.
+The check counted the value that the server's signal had reached 27 s after its death, which gives 3.27. It now counts the last that was heard, and the seed passes at that commit.
 
 ## Seed 3402000 `--large`: a fault outside the assumptions
 

@@ -1,5 +1,6 @@
 package io.leeway.simulation.invariant;
 
+import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
@@ -27,8 +28,10 @@ import java.util.stream.Stream;
 final class WhoCounts {
   private final FleetModel fleet;
   private final CatalogHistory history;
+  private final CoordinatorHost host;
 
-  WhoCounts(Truth truth) {
+  WhoCounts(Truth truth, CoordinatorHost host) {
+    this.host = host;
     this.fleet = truth.fleet();
     this.history = truth.catalogHistory();
   }
@@ -86,6 +89,8 @@ final class WhoCounts {
                           run ->
                               missing.contains(run.id()) && lacksGroupOf(run, answer, expression)))
           .filter(runs -> !missingEverywhere.contains(runs.get(0).id()))
+          .filter(
+              runs -> instantUs != beatUs || !fleet.isNewsOverdue(runs.get(0), beatUs, host, roster))
           .filter(runs -> !isInMaintenance(runs.get(0), roster, instantUs))
           .filter(
               runs ->

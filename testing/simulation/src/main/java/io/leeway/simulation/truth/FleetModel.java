@@ -2,6 +2,7 @@ package io.leeway.simulation.truth;
 
 import static io.leeway.simulation.truth.Biography.NEVER;
 
+import io.leeway.model.roster.Roster;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
@@ -60,6 +61,8 @@ public final class FleetModel implements Wiretap {
     }
   }
 
+  private record Digested(long instantUs, String zone, Host coordinator) {}
+
   private final Timeline timeline;
   private final Disturbances disturbances = new Disturbances();
   private final Map<String, List<Biography>> byId = new TreeMap<>();
@@ -70,6 +73,11 @@ public final class FleetModel implements Wiretap {
 
   /** By instant, the relays whose digests of it have reached a coordinator. */
   private final NavigableMap<Long, Set<RelayLife>> digested = new TreeMap<>();
+
+  private final Set<Digested> digestedBy = new HashSet<>();
+
+  /** By instant and coordinator, the numbers of the zones that the peers' partials have covered. */
+  private final Map<Long, Map<Host, BitSet>> passedOn = new HashMap<>();
 
   private long longestBeatUs = Timetable.DEFAULT.beatUs();
   private long shortestLeaseUs = Timetable.DEFAULT.leaseUs();
@@ -144,6 +152,9 @@ public final class FleetModel implements Wiretap {
       digested
           .computeIfAbsent(digest.instantUs(), first -> new HashSet<>())
           .add(RelayLife.of(relay));
+      digestedBy.add(new Digested(digest.instantUs(), relay.zone(), to));
+    } else if (message instanceof Partial partial) {
+      partial.zones().forEach(covered -> passedOn(partial.instantUs(), to).set(covered.zone()));
     } else if (message instanceof RunRecords records) {
       records.refusals().stream()
           .filter(refusal -> refusal.state() == RunState.ID_TAKEN)
@@ -174,6 +185,34 @@ public final class FleetModel implements Wiretap {
         .map(run -> withSuccessors(run, instantUs))
         .filter(runs -> runs.stream().noneMatch(one -> one.run.isLeaving()))
         .toList();
+  }
+
+  /**
+   * Returns whether a run is new since the beat before, and a coordinator's deadline has come ahead
+   * of the first list that has it.
+   */
+  public boolean isNewsOverdue(Biography run, long beatUs, Host coordinator, Roster roster) {
+    long deadlineUs = new AnswerTimes(Long.MAX_VALUE, Long.MAX_VALUE, 0).deadlineUs();
+    return timeline.nowUs() >= beatUs + deadlineUs
+        && !wasReady(run, beatUs)
+        && run.greetedUs.entrySet().stream()
+            .allMatch(
+                greeting ->
+                    greeting.getValue() >= beatUs - longestBeatUs
+                        && !hasHeard(coordinator, greeting.getKey().host().zone(), beatUs, roster));
+  }
+
+  private boolean hasHeard(Host coordinator, String zone, long beatUs, Roster roster) {
+    return digestedBy.contains(new Digested(beatUs, zone, coordinator))
+        || roster.zones().stream()
+            .anyMatch(
+                one -> one.name().equals(zone) && passedOn(beatUs, coordinator).get(one.number()));
+  }
+
+  private BitSet passedOn(long instantUs, Host coordinator) {
+    return passedOn
+        .computeIfAbsent(instantUs, first -> new HashMap<>())
+        .computeIfAbsent(coordinator, first -> new BitSet());
   }
 
   /** Returns whether an operator has asked for maintenance that may hold a server at an instant. */
