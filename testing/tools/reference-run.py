@@ -22,7 +22,7 @@ FIGURES = [
 WHILE_MISSING = [
     "large_sums_in_bound_share", "in_bound_share", "usable_share", "bounded_share_unaffected", "missing_without_cause",
 ]
-OF_A_FAULT = ["flagged_s", "recovered_s", "bounded_share_dependent", "bounded_share_independent"]
+OF_A_FAULT = ["flagged_s", "recovered_s", "settled_s", "bounded_share_dependent", "bounded_share_independent"]
 
 
 def main():
@@ -94,7 +94,7 @@ def report(name, figures, workload, record):
     show(figures, FIGURES)
     if figures["offences_total"]:
         print({kind: count for kind, count in figures["offences"].items() if count})
-    if name == "weathered":
+    if name in ("weathered", "restless"):
         show(figures, WHILE_MISSING)
     elif figures["faults"]:
         print(*OF_A_FAULT)
