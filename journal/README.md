@@ -9,9 +9,11 @@ the reference workloads, with 60,000 sources. The *referee* is a judge written o
 promise. Other words are in the [glossary](../docs/glossary.md). Older entries speak of *the deadline* when it was a fixed 550 ms after the beat.
 
 Entries that [cells](cells.md) supersedes describe the code at `4751128b`, and their commands need it checked out. They speak of *ticks*, the integers in which
-gauges were held, and of *pools*, a sum's members in one zone. [../docs/allocation.md](../docs/allocation.md) says how width is allocated today.
+gauges were held, and of *pools*, a sum's members in one zone. [../docs/internals/allocation.md](../docs/internals/allocation.md) says how width is allocated today.
 
-An entry with no command was decided by argument, or measured with a temporary patch or script that was not kept.
+An entry with no command was decided by argument, or measured with a temporary patch or script that was not kept. A command that names
+`../shared` needs the reference workloads and the referee, which are kept beside the checkout. A review or a test is called *independent* if
+it was made apart from the work on the code that it checks.
 
 ## Begin here
 
@@ -70,6 +72,7 @@ These explain today's design.
 | [agent-memory](agent-memory.md) | Exact arithmetic cost the fleet its time through the collector, so series share their server's labels and exact values keep one end. |
 | [split-collections](split-collections.md) | An OTLP collection is used once its requests have stopped, and a series that it leaves out is awaited. *Superseded by otlp-without-guesses.* |
 | [flat-programs](flat-programs.md) | While its series stay the same, an agent runs its expressions as a flat program. Those whose metrics it lacks sleep. |
+| [agents-from-the-first-second](agents-from-the-first-second.md) | Programs run while windows fill, an order changes only what it names, and an agent prefetches its state. |
 | [agents-remember](agents-remember.md) | An agent records its scrapes without loss and plays them to a new window. A checkpoint is that recording, and a restart is a gap in it. |
 | [flat-agent](flat-agent.md) | An agent's results go to the wire as rows, and a window with matchers borrows from the one over its whole metric. What is left is cache misses. |
 | [agent-budgets](agent-budgets.md) | An agent suspends the expression that takes too much memory or work, and not the selector that it shares. |
@@ -218,11 +221,13 @@ These explain today's design.
 | [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
 | [far-machines](far-machines.md) | Long, lossy links, power failures and cut regions, on two dozen separate machines. |
 | [a-million-living-servers](a-million-living-servers.md) | Four runs of a million servers on separate machines. They now enrol, but changes and queries still sink the coordinators. |
+| [busy-coordinators](busy-coordinators.md) | What set off the collapses at scale, and what fed them: lazy indexes, far coordinators that shared nothing, and standing down while busy. |
 | [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. *Replaced by one-version.* |
 | [one-version](one-version.md) | Coordinators and relays speak one version, and one converter opens old catalogs and backups. |
 | [what-a-release-contains](what-a-release-contains.md) | Testing commands are an extension, which a release leaves out. |
 | [packages-and-reloading](packages-and-reloading.md) | Two Debian packages share one command, and a changed config replaces the service inside its process. |
-| [newcomer-read](newcomer-read.md) | Twice a newcomer followed three questions from the README into the code, and what misled was mended. |
+| [newcomer-read](newcomer-read.md) | Twice a fresh review followed three questions from the README into the code, and what misled was mended. |
+| [the-manual](the-manual.md) | The manual is arranged by reader and gives rules in plain words. A walk through it on a fresh clone found three faults in the product. |
 | [reviewing-cells](reviewing-cells.md) | A second reading of the cell pipeline found six faults, and a zone's digests now have a budget of work. |
 | [ci-side-by-side](ci-side-by-side.md) | CI builds once, and runs shards of the tests and the real programs side by side, in namespaces. |
 

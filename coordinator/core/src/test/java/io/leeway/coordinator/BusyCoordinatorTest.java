@@ -81,6 +81,32 @@ class BusyCoordinatorTest {
   }
 
   @Test
+  void doesNotStandDownForAConfirmationThatItWasTooBusyToRead() {
+    rig.logConfirms = false;
+    rig.freeze(1_800 * MS);
+    rig.coordinator.poll();
+
+    rig.freeze(1_000 * MS);
+    rig.coordinator.poll();
+    assertThat(rig.coordinator.coordinatorApi().problem()).isNull();
+
+    rig.freeze(1_100 * MS);
+    rig.run(20 * MS);
+    assertThat(rig.coordinator.coordinatorApi().problem()).contains("catalog");
+  }
+
+  @Test
+  void showsOtherThreadsThatItIsAtWorkButNotForEver() {
+    CoordinatorApi api = rig.coordinator.coordinatorApi();
+    submitQueries(500);
+    long beganAtUs = rig.monotonicUs();
+
+    assertThat(rig.commitSlowly(20 * MS)).isGreaterThan(10_000 * MS);
+
+    assertThat(api.workedAtUs() - beganAtUs).isBetween(2_500 * MS, 3_100 * MS);
+  }
+
+  @Test
   void isNotExcusedByWritesThatCostItNothing() {
     rig.logConfirms = false;
 

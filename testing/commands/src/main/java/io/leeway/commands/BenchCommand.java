@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     description = {
       "Replay a workload against real processes, check every answer, and measure.",
-      "Its commands are the steps of a run, for use by hand on several machines: see docs/bench.md."
+      "Its commands are the steps of a run, for use by hand on several machines: see docs/internals/bench.md."
     },
     abbreviateSynopsis = true,
     sortOptions = false,
@@ -101,6 +101,8 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Give this to every child's JVM, for instance to profile it. May be repeated.")
   List<String> javaOptions = new ArrayList<>();
 
+  // Without security, 60,000 sources enrolled 5 to 15 s sooner. This is off by default because real
+  // clusters have security. Turn it on only to measure that cost. See journal/tls-and-rotation.md.
   @Option(
       names = "--no-security",
       description = "Run without sealed datagrams, TLS and tokens, to see what they cost.")

@@ -6,13 +6,13 @@ import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,6 +63,8 @@ final class Evaluator {
   private Block[] blocks = {};
   private volatile Request requested = new Request(List.of());
   private @Nullable Request adopted = requested;
+  private long requests = 1;
+  private long ranks;
   private LostTime lost;
   private volatile boolean isIdNew;
 
@@ -146,6 +148,7 @@ final class Evaluator {
     change(
         () -> {
           if (!feed.isClosed()) {
+            Prefetch.keep(feed.prefetch() + Block.prefetch(blocks, feed));
             graph.beforeScrape(feed);
             if (!feed.keepsItsMetricsIn(scrape)) {
               wakeAll();
@@ -246,7 +249,7 @@ final class Evaluator {
       }
     }
     if (!due.isEmpty()) {
-      due.sort(Comparator.comparingInt(root -> root.rank));
+      due.sort(Comparator.comparingLong(Root::rank));
       evaluate(due, feed, change);
       awake.forEach(block -> block.tryToCompile(lost, clock));
     }
@@ -342,20 +345,23 @@ final class Evaluator {
     }
     boolean hasUnusedNodes = adopted == null;
     adopted = request;
-    Set<ResultLog> running = roots.stream().map(Root::log).collect(Collectors.toSet());
-    Set<ResultLog> wanted = new HashSet<>();
+    long number = ++requests;
+    List<Root> added = new ArrayList<>();
+    int kept = 0;
     for (Demand demand : request.demands) {
-      if (wanted.add(demand.log()) && !running.contains(demand.log())) {
-        roots.add(
-            new Root(
-                demand.expression(), graph.nodesOf(demand.expression()), server, demand.log()));
+      if (demand.lastRequest == number - 1 && !hasUnusedNodes) {
+        kept++;
+      } else if (demand.lastRequest != number) {
+        added.add(new Root(demand, graph.nodesOf(demand.expression()), server, ranks++));
       }
+      demand.lastRequest = number;
     }
-    hasUnusedNodes |= roots.removeIf(root -> !wanted.contains(root.log()));
-    for (int rank = 0; rank < roots.size(); rank++) {
-      roots.get(rank).rank = rank;
-    }
-    blocks = Block.divide(roots, blocks);
+    Predicate<Root> isDropped = root -> root.demand().lastRequest != number;
+    List<Root> dropped =
+        kept == roots.size() ? List.of() : roots.stream().filter(isDropped).toList();
+    hasUnusedNodes |= !dropped.isEmpty() && roots.removeIf(isDropped);
+    roots.addAll(added);
+    blocks = Block.divide(blocks, added, dropped);
     if (hasUnusedNodes) {
       graph.keepOnly(roots);
     }

@@ -234,12 +234,11 @@ public final class RelayManager {
 
   /** A command to retire these sources as of a time has been applied. */
   public void onRetired(List<String> sources, long atUs) {
+    List<String> unenrolled =
+        sources.stream().filter(id -> !replica.catalog().rosters().isEnrolled(id)).toList();
     for (OwnedZone ownedZone : ownedZones.values()) {
-      List<String> gone =
-          sources.stream()
-              .filter(ownedZone::mayKnow)
-              .filter(id -> !replica.catalog().rosters().isEnrolled(id))
-              .toList();
+      List<String> gone = new ArrayList<>(unenrolled);
+      gone.removeIf(id -> !ownedZone.mayKnow(id, latest(ownedZone)));
       if (!gone.isEmpty()) {
         ownedZone.forget(gone);
         untold.add(
@@ -519,7 +518,14 @@ public final class RelayManager {
     OwnedZone ownedZone =
         ownedZones.computeIfAbsent(
             zone.name(),
-            absent -> new OwnedZone(zone.number(), spreadUs, () -> ++sessions, decisions, nowUs));
+            absent ->
+                new OwnedZone(
+                    zone.number(),
+                    spreadUs,
+                    () -> ++sessions,
+                    rosterUpdater::wasRetired,
+                    decisions,
+                    nowUs));
     if (relay.hasSentStatus() && !ownedZone.relays().contains(relay)) {
       ownedZone.add(relay);
     }

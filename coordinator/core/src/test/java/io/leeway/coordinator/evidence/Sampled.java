@@ -146,7 +146,7 @@ final class Sampled {
             roster,
             UndescribedMembers.NONE,
             merger,
-            outliers,
+            new CommonRanges(outliers),
             Certifier.AbsentZones.SILENT)
         .of(term);
   }

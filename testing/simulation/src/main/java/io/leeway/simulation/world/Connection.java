@@ -22,7 +22,7 @@ final class Connection {
     this.dialling = program.host();
     this.accepting = accepting;
     this.near = Socket.dialling(program, listener, accepting);
-    this.far = near.acceptingEnd(accepting::coordinator);
+    this.far = near.acceptingEnd(accepting::listener);
   }
 
   static Link dial(

@@ -120,6 +120,11 @@ public final class CoordinatorGateway {
                 askCostly(request, coordinatorApi -> question.apply(coordinatorApi.catalog())));
   }
 
+  /** Returns {@link CoordinatorApi#workedAtUs}, without waiting for the coordinator's thread. */
+  public long workedAtUs() {
+    return frontCoordinatorApi.workedAtUs();
+  }
+
   public Future<ClusterOverview> overview() {
     return overview.ask();
   }
