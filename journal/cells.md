@@ -79,7 +79,7 @@ Fewer frames cost accuracy between beats almost in proportion to the delay. No o
 
 ## What it measured
 
-The [benchmarks](../docs/benchmarks.md#one-pipeline) have the runs, beside those of `three-pipelines`. In short:
+The [benchmarks](figures-up-to-the-flat-path.md#one-pipeline) have the runs, beside those of `three-pipelines`. In short:
 
 - **Gauges cost 3 to 6% more reports** on `kestrel` and `noisy`, and 10% more on `weathered`. `spikes` and `lockstep` cost a half and a third of what they did.
 - **Series have filters.** With 12,000 servers and 5,000 queries, reports are 8.37 against 10.65, and 7.45 with bounds four times as loose. Partials are now the largest part, and no bound shrinks them.

@@ -80,7 +80,7 @@ The two lone relays took 0.060 cores for 226 servers. Even after 160 s, compilin
 
 ## The baseline
 
-**The baseline is `527fb20b`.** [The benchmarks](../docs/benchmarks.md#the-baseline) have its figures for `kestrel`. It ran alternately with `6b929a23`, the first commit of this bench, on 32 cores. No run had an offence, or fell over 0.11 s behind.
+**The baseline is `527fb20b`.** [The benchmarks](figures-up-to-the-flat-path.md#the-baseline) have its figures for `kestrel`. It ran alternately with `6b929a23`, the first commit of this bench, on 32 cores. No run had an offence, or fell over 0.11 s behind.
 
 | | bounded | reports | sources send | age, p50 | central cores | withheld by the host |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -6,7 +6,7 @@ Found by the reviews of the limits that the documents admitted and of the promis
 
 **Cause.** That cluster keeps one server dead on purpose, and the example had no tolerance.
 
-**Fix.** The example, and the one that `up` prints, tolerate one missing server. The changelog is corrected. The README's figures are [measured again](../../docs/benchmarks.md#what-the-fixes-cost), and those of an earlier design say so.
+**Fix.** The example, and the one that `up` prints, tolerate one missing server. The changelog is corrected. The README's figures are [measured again](../figures-up-to-the-flat-path.md#what-the-fixes-cost), and those of an earlier design say so.
 
 **Test.** `DocumentsTest.theReadmesExampleToleratesADeadServer` and `theReadmesFiguresAreNotOfAReplacedDesign`.
 

@@ -32,7 +32,7 @@ and did not grow during the run or in any fault. `Sizing` gave that thread 10,00
 
 **Fix.** `Sizing` gives such a thread at most 4,000 of those rows, if the machine has the cores: 3 processes for 10,000 sources, and 15 for 60,000.
 
-**Test.** `SizingTest`. **The fix is not enough:** at `7820bf40`, on 32 cores, [the replay still fell behind](../../docs/benchmarks.md#what-the-fixes-cost) by 1.4 s with 10,000 sources, 0.9 s with 20,000 and 6.6 s with 60,000, with no offence. That has not been traced. The run on two shared cores fell 2.5 s behind while its processes started, for plain lack of cores.
+**Test.** `SizingTest`. **The fix is not enough:** at `7820bf40`, on 32 cores, [the replay still fell behind](../figures-up-to-the-flat-path.md#what-the-fixes-cost) by 1.4 s with 10,000 sources, 0.9 s with 20,000 and 6.6 s with 60,000, with no offence. That has not been traced. The run on two shared cores fell 2.5 s behind while its processes started, for plain lack of cores.
 
 **Cost.** At full size the fleet's heaps may take 10 GB in place of 8.
 
