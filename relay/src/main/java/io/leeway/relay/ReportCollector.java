@@ -90,6 +90,14 @@ final class ReportCollector {
   /** By position, the sources whose reports have come, and must be dated again. */
   private final BitSet setAside = new BitSet();
 
+  /** By position, those that were left out as twins. They are not silent once the twin has gone. */
+  private final BitSet twins = new BitSet();
+
+  /**
+   * By position, those for which a poll came too late to ask, so that their silence shows nothing.
+   */
+  private final BitSet neverAsked = new BitSet();
+
   private State state = State.DETACHED;
   private @Nullable Session session;
   private InstantReports filed;
@@ -104,6 +112,7 @@ final class ReportCollector {
   private long lastReportAtUs = Long.MIN_VALUE;
   private long giveUpDatingAtUs;
   private @Nullable Begun begun;
+  private boolean isZoneSlow;
 
   /**
    * Whether a digest is held back for the session's first plan, without which it could cover
@@ -128,6 +137,14 @@ final class ReportCollector {
 
   long atUs() {
     return atUs;
+  }
+
+  /**
+   * The zone is {@linkplain SlowZone slow}. Each subject is then tallied once, when all its living
+   * members have reported, and only the last few of them are asked again.
+   */
+  void expectLateReports() {
+    isZoneSlow = true;
   }
 
   /** Takes when the readings of a report had begun. */
@@ -168,12 +185,8 @@ final class ReportCollector {
 
   /** The coordinator wants these sources' reports. Those not yet expected are asked for. */
   void onPoll(Session current, Poll poll, long nowUs, Requester requester) {
-    BitSet sources = poll.sources();
-    BitSet added = (BitSet) sources.clone();
-    if (session == current) {
-      added.andNot(filed.expected());
-    }
-    expect(current, sources, 0, nowUs);
+    BitSet added = notYetExpected(current, poll);
+    expect(current, poll.sources(), 0, nowUs);
     digests().request(poll.wanted());
     added.and(awaited);
     added.stream().forEach(position -> requester.ask(current.roster().get(position), instantUs));
@@ -185,12 +198,25 @@ final class ReportCollector {
 
   /** A poll after the leases have ended gets what was collected, since its answers are overdue. */
   void onLatePoll(Session current, Poll poll, long nowUs) {
+    BitSet added = notYetExpected(current, poll);
     expect(current, poll.sources(), 0, nowUs);
+    neverAsked.or(added);
+    if (state == State.LISTENING) {
+      neverAsked.or(awaited);
+    }
     digests().request(poll.wanted());
     givenUp.or(awaited);
     awaited.clear();
     transitionToAsking(nowUs);
     digestAtUs = nowUs;
+  }
+
+  private BitSet notYetExpected(Session current, Poll poll) {
+    BitSet added = (BitSet) poll.sources().clone();
+    if (session == current) {
+      added.andNot(filed.expected());
+    }
+    return added;
   }
 
   /** Takes a source's first report for this instant, and whether its lease had run out. */
@@ -292,6 +318,8 @@ final class ReportCollector {
       awaited.clear();
       givenUp.clear();
       setAside.clear();
+      twins.clear();
+      neverAsked.clear();
       retryLimiter = new RetryLimiter();
       nextBatchAtUs = nowUs;
     }
@@ -378,6 +406,9 @@ final class ReportCollector {
   }
 
   private void askAgain(BitSet positions, Requester requester) {
+    if (isZoneSlow && areMany(countAbsent())) {
+      return;
+    }
     positions.stream()
         .filter(position -> !filed.isPresent(position))
         .mapToObj(this::sourceAt)
@@ -398,8 +429,11 @@ final class ReportCollector {
    * many leases have ended, it is more likely the relay that was cut off.
    */
   private boolean areOnlyTheDeadAbsent() {
-    return awaited.isEmpty()
-        && !areMany(filed.expected().cardinality() - filed.present().cardinality());
+    return awaited.isEmpty() && !areMany(countAbsent());
+  }
+
+  private int countAbsent() {
+    return filed.expected().cardinality() - filed.present().cardinality();
   }
 
   private boolean isAnyLeftToAsk() {
@@ -407,7 +441,11 @@ final class ReportCollector {
   }
 
   private boolean areMany(int sources) {
-    return sources > Math.max(FEW_OVERDUE, filed.expected().cardinality() / MANY_OVERDUE_ONE_IN);
+    return areMany(sources, filed.expected().cardinality());
+  }
+
+  static boolean areMany(int sources, int ofAll) {
+    return sources > Math.max(FEW_OVERDUE, ofAll / MANY_OVERDUE_ONE_IN);
   }
 
   /** The last awaited report is passed on at once, and any other waits for a batch. */
@@ -424,7 +462,8 @@ final class ReportCollector {
     SourceState source = sourceAt(position);
     awaited.clear(position);
     givenUp.clear(position);
-    if (!filed.isPresent(position) && !source.isTwinned(nowUs)) {
+    twins.set(position, !filed.isPresent(position) && source.isTwinned(nowUs));
+    if (!filed.isPresent(position) && !twins.get(position)) {
       filed.add(position, requireNonNull(reports.get(source)));
       if (late.contains(source)) {
         filed.markLate(position);
@@ -438,24 +477,31 @@ final class ReportCollector {
       digestAtUs = NEVER;
       return;
     }
-    BitSet twins = new BitSet();
     filed.expected().stream()
         .filter(position -> !filed.isPresent(position))
         .filter(position -> sourceAt(position).isTwinned(nowUs))
         .forEach(twins::set);
-    boolean complete = awaited.isEmpty();
+    boolean complete = awaited.isEmpty() && !givenUp.intersects(neverAsked);
     // A relay that has just taken over waits for every source, but one that has not said hello may
     // be dead.
     BitSet likely = new BitSet();
     awaited.stream()
         .filter(position -> sourceAt(position).incarnation() != null)
         .forEach(likely::set);
-    Presence presence = filed.presence(twins, complete);
+    if (isZoneSlow) {
+      long lastBeatAtUs = atUs - session().assignment().timetable().beatUs();
+      filed.expected().stream()
+          .filter(position -> !hasReportFrom(sourceAt(position)))
+          .filter(position -> sourceAt(position).isAwaited(lastBeatAtUs))
+          .forEach(likely::set);
+    }
+    Presence presence = filed.presence((BitSet) twins.clone(), complete);
     Digest digest = digests().next(presence, likely, nowUs);
     UndescribedRuns undescribed =
         session().runs().listAt(atUs, listedByUs, session().assignment().metrics(), nowUs);
     uplink.accept(digest.withBegun(begun).withUndescribed(undescribed));
-    nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
+    nextBatchAtUs =
+        nowUs + (isZoneSlow ? ReportTimes.SLOW_SUPPLEMENT_US : ReportTimes.SUPPLEMENT_US);
     digestAtUs = NEVER;
     if (complete && givenUp.isEmpty()) {
       askAtUs = NEVER;

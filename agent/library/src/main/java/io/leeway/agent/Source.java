@@ -82,6 +82,7 @@ public final class Source implements StateMachine {
   private long lastBeatUs = Long.MIN_VALUE;
   private long lastBeatPassedAtUs;
   private long askedForUs = NEVER;
+  private long requestQueuedUs;
   private long reportedForUs = NEVER;
   private long reportedAtUs;
   private long reportedBeatAtUs = Long.MIN_VALUE;
@@ -91,6 +92,7 @@ public final class Source implements StateMachine {
   private long timeCheckAtUs;
   private long usualUncertaintyUs;
   private int unansweredBeats;
+
   private boolean twinned;
   private long leftAtUs = NEVER;
   private boolean wasEnrolled;
@@ -247,7 +249,13 @@ public final class Source implements StateMachine {
   }
 
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
+    onDatagram(from, datagram, 0);
+  }
+
+  /** Takes a datagram that may have waited for so long behind others. */
+  void onDatagram(InetSocketAddress from, Datagram datagram, long queuedUs) {
     if (datagram instanceof ReportRequest request) {
+      requestQueuedUs = queuedUs;
       onReportRequest(from, request);
     } else if (datagram instanceof Order order && order.incarnation() == incarnation) {
       // Any other relay is replying to a greeting, and may not know that it has been replaced.
@@ -419,8 +427,12 @@ public final class Source implements StateMachine {
     if (now.monotonicUs() < dueAtUs) {
       return dueAtUs;
     }
-    if (askedForUs != reportedForUs
-        || now.monotonicUs() - reportedAtUs > ReportTimes.SITE_ROUND_TRIP_US) {
+    boolean isOvertaken =
+        askedForUs < lastBeatUs && now.monotonicUs() - dueAtUs > ReportTimes.STALE_REQUEST_US;
+    boolean isUnderWay =
+        askedForUs == reportedForUs
+            && now.monotonicUs() - requestQueuedUs - reportedAtUs <= ReportTimes.SITE_ROUND_TRIP_US;
+    if (!isOvertaken && !isUnderWay) {
       report(now, askedForUs, false);
     }
     askedForUs = NEVER;

@@ -165,7 +165,7 @@ final class SelectedSeries {
   /** Returns whether it knows all that a window over fewer series does, even of those that left. */
   boolean canStandFor(SelectedSeries part) {
     long ageUs = sampledAtUs - beganAtUs;
-    if (!isSoundSoFar() || (problem != null && part.selection.selector().allowsPartial())) {
+    if (!isSoundSoFar() || (problem != null && !mayFillFor(part))) {
       return false;
     } else if (ageUs > 3 * reachUs + MEMORY_US) {
       return true;
@@ -178,6 +178,17 @@ final class SelectedSeries {
   /** Returns whether it has taken every scrape, and lacks nothing but perhaps the time to fill. */
   private boolean isSoundSoFar() {
     return problem() == null || (problem() == Unknown.WINDOW_FILLING && sampled && !isBehind());
+  }
+
+  /**
+   * A part may know more than a window that is filling, if it is partial or outlasted a restart.
+   */
+  private boolean mayFillFor(SelectedSeries part) {
+    Recording recording = feed.recording();
+    return !part.selection.selector().allowsPartial()
+        && beganAtUs != Long.MIN_VALUE
+        && recording != null
+        && !recording.hasSavedWindows();
   }
 
   /** Begins with a copy of what an equal window holds of some of its series. */
@@ -217,11 +228,11 @@ final class SelectedSeries {
         return false;
       }
       giveUp(Unknown.NOT_EVALUATED);
-      takeNext(samples, scrape);
+      takeNext(samples, scrape, true);
       needed = UP_TO_DATE;
       return true;
     }
-    return takeNext(samples, scrape);
+    return takeNext(samples, scrape, true);
   }
 
   /** An older recording might reach back to a feed that has closed and been forgotten. */
@@ -260,7 +271,7 @@ final class SelectedSeries {
         (samples, scrape) -> {
           int count = Math.max(series.length, samples.family(metric).series().size());
           Labels[] before = series;
-          takeNext(samples, scrape);
+          takeNext(samples, scrape, needed + 1 == recording.next());
           boolean isRearranged = series != before;
           needed++;
           budget.spendOnFilling(
@@ -336,7 +347,7 @@ final class SelectedSeries {
   }
 
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
-  private boolean takeNext(Scrape samples, ScrapeContext scrape) {
+  private boolean takeNext(Scrape samples, ScrapeContext scrape, boolean isNewest) {
     Family family = samples.family(metric);
     if (family.isWithheld()) {
       problem = family.problem();
@@ -366,7 +377,8 @@ final class SelectedSeries {
     if (keepsSpans && stages.length > 0) {
       values.keepSpans();
     }
-    sample(family, scrape, new SampleNotes(samples, metric, indexes));
+    sample(
+        family, scrape, new SampleNotes(samples, metric, indexes, isNewest || stages.length > 1));
     return !same || isRelevant() || feed.config().gainsMetricsUnread();
   }
 

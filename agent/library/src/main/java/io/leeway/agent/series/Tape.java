@@ -93,9 +93,7 @@ final class Tape {
     }
     int shift = into.nextCell() - start;
     int at = indexOf(newest);
-    for (int cell = start; cell < start + count; cell++) {
-      into.add(keys[firstKey + cell - start], endAt(at, 2 * cell), endAt(at, 2 * cell + 1), 1, 1);
-    }
+    into.addFinite(keys, firstKey, frames, at + CELLS + 2 * start, count);
     for (long frame = oldest; frame < newest; frame++) {
       at = indexOf(frame);
       for (int cell = start; cell < start + count; cell++) {
@@ -104,6 +102,11 @@ final class Tape {
       }
     }
     return true;
+  }
+
+  /** Returns whether it is still in use, and its newest frame was too old at some time. */
+  synchronized boolean hasGoneStaleBy(long atUs) {
+    return !isClosed && frames[newestAt + SINCE] <= atUs && frames[newestAt + FRESH_UNTIL] < atUs;
   }
 
   /**

@@ -10,6 +10,7 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.reduction.TopK;
+import io.leeway.model.roster.GroupOwners;
 import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
@@ -17,8 +18,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the alerts of one group of members, whose series' groups come and go. One history is kept
@@ -50,6 +54,31 @@ public final class AlertDeciders {
   private final Map<Labels, Remembered> byLabels = new LinkedHashMap<>();
 
   private AlertDecider unlisted = new AlertDecider();
+
+  private @Nullable GroupOwners owners;
+
+  /**
+   * Forgets the past of each group that has passed between these members and others. While others
+   * answer for a group it is not listed here, which does not show that its condition fails.
+   *
+   * @param own the server labels that these members share
+   */
+  void follow(GroupOwners latest, SortedMap<String, String> own) {
+    GroupOwners former = owners;
+    owners = latest;
+    if (former == null || former.hasTheGroupsOf(latest)) {
+      return;
+    }
+    unlisted = new AlertDecider();
+    byLabels
+        .keySet()
+        .removeIf(
+            series -> {
+              SortedMap<String, String> group = series.toMap();
+              group.putAll(own);
+              return !Objects.equals(former.ownerOf(group), latest.ownerOf(group));
+            });
+  }
 
   /**
    * Returns the same evaluation, with its alerts decided.
@@ -112,7 +141,7 @@ public final class AlertDeciders {
     }
 
     MissingMembers missing = rest.result().coverage().missing();
-    boolean countsSilence = requireNonNull(query.alert()).countsSilence() && !rows.isEmpty();
+    boolean countsSilence = requireNonNull(query.alert()).countsSilence() && !notListed.isEmpty();
     Set<String> silent = countsSilence ? Silence.silentAmong(missing).keySet() : Set.of();
 
     // A group that has gone keeps its own history for one window, because the shared history says
@@ -134,6 +163,10 @@ public final class AlertDeciders {
               && missing.mayInclude(labels.get(Schema.INSTANCE))) {
             Value target = valueOfMissing(query, labels, rest, silent);
             (listed.size() < TopK.MAX_K ? listed : gone).add(decide.apply(group.decider, target));
+          } else if (silent.contains(labels.get(Schema.INSTANCE))) {
+            // Until it has a row, it is not known whether the silent server still had this target.
+            gone.add(
+                decide.apply(group.decider, new Value(labels, rest.result(), Condition.UNKNOWN)));
           } else {
             gone.add(decide.apply(group.decider, valueOfGone(labels, rest, onlyOfMissing)));
           }

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.answer;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Join;
@@ -174,8 +175,12 @@ final class FormulaResult {
     meter.charge(PASSES_PER_VALUE * labels.stepsToRead() + parts.size());
     Result result = resultOf(labels);
     Sample bucket = buckets.get(labels);
-    if (result.range() != null && bucket != null && !Range.ALL.equals(bucket.range())) {
-      result = result.withBucket(bucket.range());
+    if (result.range() != null && bucket != null) {
+      // A bounded value always has a bucket, though arithmetic may have left that wholly open.
+      Range edges = requireNonNullElse(bucket.range(), Range.ALL);
+      if (result.status() == Status.BOUNDED || !edges.equals(Range.ALL)) {
+        result = result.withBucket(edges);
+      }
     }
     Alert alert = query.alert();
     if (alert == null) {
@@ -234,16 +239,18 @@ final class FormulaResult {
     Aggregate aggregate = query.aggregate();
     boolean ranksOneGauge = aggregate != null && aggregate.isRanking();
     Range values = operands.get(0).result().counts().overAll();
-    // A missing member that has one value can pass a leader only once.
+    // Any missing member may pass a gauge's leader: once, or any number of times if it has series.
     boolean passesOnce = expression.isOfGauges() && !values.isOpen();
     int[] rivals = passesOnce ? ofReported.contenders(leaders) : contenders;
     List<Ranked> ranked = new ArrayList<>(leaders.length);
     for (int index = 0; index < leaders.length; index++) {
-      long amongReported = passesOnce ? ofReported.worstRank(rivals, leaders[index]) : 0;
-      long worstRank =
-          passesOnce
-              ? Math.min((int) values.hi(), amongReported + coverage.missing().count())
-              : ofAll.worstRank(rivals, amongAll[index]);
+      long worstRank = Ranking.UNBOUNDED;
+      if (passesOnce) {
+        long amongReported = ofReported.worstRank(rivals, leaders[index]);
+        worstRank = Math.min((int) values.hi(), amongReported + coverage.missing().count());
+      } else if (!expression.isOfGauges() || coverage.isComplete()) {
+        worstRank = ofAll.worstRank(rivals, amongAll[index]);
+      }
       Ranked group =
           Ranked.ofGroup(
               overReported.labels(leaders[index]),

@@ -20,6 +20,7 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.AnswerTimes;
@@ -40,7 +41,6 @@ import java.util.function.Consumer;
  * with what there is, and may be improved afterwards.
  */
 public final class QueryEvaluator {
-  private static final int FEW_UNHEARD = 20;
 
   private final long instantUs;
   private final RoundQueries queries;
@@ -66,6 +66,7 @@ public final class QueryEvaluator {
 
   private long narrowAgainAtUs = Long.MAX_VALUE;
   private long lateReportsAtUs;
+  private long findRunsAtUs = Long.MIN_VALUE;
   private boolean hasBacklog;
 
   public QueryEvaluator(
@@ -135,7 +136,9 @@ public final class QueryEvaluator {
       if (term.existsIn(roster)) {
         merged.add(term);
       }
-    } else if (term != null && members.areAsManyInAsLastTime(term, roster)) {
+    } else if (term != null
+        && members.areAsManyInAsLastTime(term, roster)
+        && (term.hasAlerts() || !members.areFarTooFewIn(term, roster, Tolerance.NONE))) {
       earlyProbes.onMerged(term);
     }
   }
@@ -149,11 +152,7 @@ public final class QueryEvaluator {
       return false;
     }
     Query asked = query.standing().query();
-    int all = term.resolveMembers(roster).members();
-    int unheard = members.countUnheard(term, roster);
-    return unheard > Math.max(FEW_UNHEARD, all / 4)
-        && asked.alert() == null
-        && !asked.tolerance().allows(unheard, all);
+    return asked.alert() == null && members.areFarTooFewIn(term, roster, asked.tolerance());
   }
 
   /** This coordinator has made a partial, and has no other zone to wait for. */
@@ -198,6 +197,7 @@ public final class QueryEvaluator {
 
   /** Whatever has not come is no longer waited for. */
   public void onWaitEnded() {
+    findRunsAtUs = Long.MIN_VALUE;
     queue.addUnsettled(ofThisInstant(context.answered().numbers()));
   }
 
@@ -235,6 +235,11 @@ public final class QueryEvaluator {
   /** Takes one turn if it may, and returns when to be called again. */
   public long advance(TimeFix now, AnswerTimes times) {
     long nowUs = now.monotonicUs();
+    if (certifier.hasNewsOfRuns() && nowUs < findRunsAtUs) {
+      hasBacklog = false;
+      return Math.min(findRunsAtUs, tuner.flush(nowUs));
+    }
+    boolean hadNewsOfRuns = certifier.hasNewsOfRuns();
     if (nowUs >= narrowAgainAtUs) {
       narrowAgainAtUs = Long.MAX_VALUE;
       queue.addTooWide();
@@ -265,6 +270,9 @@ public final class QueryEvaluator {
     boolean hasTurn = mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && !queue.isEmpty();
     if (hasTurn) {
       conclude(pacing);
+    }
+    if (hadNewsOfRuns && !certifier.hasNewsOfRuns()) {
+      findRunsAtUs = nowUs + AnswerTimes.restAfterRunsUs(certifier.runs().members().zone().size());
     }
     hasBacklog = hasTurn && !queue.isEmpty();
     long nextUs = Math.min(narrowAgainAtUs, tuner.flush(nowUs));
@@ -378,13 +386,15 @@ public final class QueryEvaluator {
     Expression expression = standing.query().expression();
     if (lists.holds(query, roster, context.catalog())) {
       return;
-    } else if (certifier.runs().changeMembersOf(expression)) {
+    } else if (certifier.runs().changeMembersOf(expression)
+        || lists.hasGainedAMember(query, certifier.runs().members())) {
       // Members change only at a beat, so the query's next answer is that beat's.
       return;
     }
     Optional<List<LiveGroup>> groups = query.groupsIn(roster);
     if (groups.isEmpty() || isIsolated()) {
-      Reason reason = isConfirmed() ? whyNoGroups(query) : Reason.CATALOG_UNCONFIRMED;
+      Reason ifConfirmed = groups.isEmpty() ? whyNoGroups(query) : Reason.ZONE_SILENT;
+      Reason reason = isConfirmed() ? ifConfirmed : Reason.CATALOG_UNCONFIRMED;
       latestAnswers.offer(Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason));
     } else if (isWorthDrafting(query)) {
       AnswerBuilder.Draft draft = draft(standing, groups.get(), builder);
@@ -398,10 +408,14 @@ public final class QueryEvaluator {
       } else if (mayWait
           && !bounded
           && !latestAnswers.hasAnswered(standing, instantUs)
+          && !hasLostTooMany(standing, draft.answer())
           && awaitsAProbe(query, builder, pacing.nowUs())) {
         queue.markHeld(query.number());
       } else if (mayGive(query, draft)) {
         latestAnswers.offer(draft.answer());
+        if (isConfirmed()) {
+          lists.onAnswered(query, certifier.runs().members());
+        }
       }
       if (draft.narrowable()) {
         queue.markTooWide(query.number());
@@ -437,10 +451,12 @@ public final class QueryEvaluator {
 
   /**
    * With no word from the catalog, a peer or a relay, a coordinator has nothing to tell. One that
-   * still hears its own region's relays gives what their servers report.
+   * still hears its own region's relays gives what their servers report. The catalog alone is not
+   * enough after a start, since only the others know who has been heard beyond its roster.
    */
   private boolean isIsolated() {
-    return !isConfirmed() && context.isCutOffSince(instantUs);
+    return (!isConfirmed() || context.zoneLists().hasLearntNothing())
+        && context.isCutOffSince(instantUs);
   }
 
   private Reason whyNoGroups(LiveQuery query) {
@@ -457,6 +473,12 @@ public final class QueryEvaluator {
   private boolean isBadNews(LiveQuery query) {
     return members.isAnyDark(query, roster)
         || (latestAnswers.hadAllMembers(query.standing()) && members.isAnyMissing(query));
+  }
+
+  /** A further loss that the query does not tolerate is told without waiting for any probe. */
+  private boolean hasLostTooMany(StandingQuery standing, Answer answer) {
+    return !answer.result().coverage().tolerated()
+        && latestAnswers.missedFewer(standing, answer.missing());
   }
 
   /**

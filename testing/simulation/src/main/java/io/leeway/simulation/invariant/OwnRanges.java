@@ -7,12 +7,14 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
+import io.leeway.simulation.truth.Biography;
 import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.CatalogHistory.Enrolment;
 import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.NarrowedRanges;
 import io.leeway.simulation.truth.Truth;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,18 +45,16 @@ final class OwnRanges implements Invariant {
         "it does not allow for all that a missing member may hold",
         claim);
     for (Part part : claim.answer().result().coverage().missing().parts()) {
-      require(
+      List<List<String>> excesses =
           claim
               .matching()
               .flatMap(MemberValues::sums)
-              .anyMatch(sum -> assumesNoMore(part, sum, claim.answer().timestampUs())),
-          "it assumes more of "
-              + part
-              + " than their limits: "
-              + IntStream.range(0, part.sources().size())
-                  .mapToObj(part.assumed()::rangeOf)
-                  .toList(),
-          claim);
+              .filter(sum -> sum.metric().name().equals(part.assumed().name()))
+              .map(sum -> excessesOf(part, sum, claim.answer().timestampUs()))
+              .distinct()
+              .toList();
+      require(
+          excesses.contains(List.of()), "it assumes more than the limits of " + excesses, claim);
     }
   }
 
@@ -63,10 +63,11 @@ final class OwnRanges implements Invariant {
         && claim.assuming(unknown).anyMatch(assumed -> assumed.isAtMost(range.hi()));
   }
 
-  private boolean assumesNoMore(Part part, MemberValues sum, long instantUs) {
-    return sum.metric().name().equals(part.assumed().name())
-        && IntStream.range(0, part.sources().size())
-            .allMatch(member -> assumesNoMore(part, member, sum, instantUs));
+  private List<String> excessesOf(Part part, MemberValues sum, long instantUs) {
+    return IntStream.range(0, part.sources().size())
+        .filter(member -> !assumesNoMore(part, member, sum, instantUs))
+        .mapToObj(member -> part.id(member) + " in " + part.assumed().rangeOf(member))
+        .toList();
   }
 
   /** Between beats, a higher limit that counts from the next beat is allowed for too. */
@@ -107,7 +108,9 @@ final class OwnRanges implements Invariant {
             .noneMatch(then -> truth.reached(id, metric, soFar, value -> value < then.min()))) {
       return false;
     }
-    if (assumed.hi() != Double.POSITIVE_INFINITY) {
+    if (assumed.hi() <= sum.maxOf(part.id(member))) {
+      return true;
+    } else if (assumed.hi() != Double.POSITIVE_INFINITY) {
       // A list stays in force while its zone is silent or a new relay only adds to it, and it may
       // have runs that have since been succeeded.
       long listedUs =
@@ -133,9 +136,8 @@ final class OwnRanges implements Invariant {
       // it.
       return true;
     }
-    if (part.zone().isOfUnenrolled()
-        && declarationsOfLists(part, id, metric, instantUs)
-            .anyMatch(declared -> wasRunHeardAbove(id, declared))) {
+    if (declarationsOfLists(part, id, metric, instantUs)
+        .anyMatch(declared -> wasRunHeardAbove(id, declared))) {
       // The list that is in force may have been made under an earlier declaration.
       return true;
     }
@@ -147,7 +149,7 @@ final class OwnRanges implements Invariant {
 
   /** Returns the instant's declaration, and any under which a list in force may name a server. */
   private Stream<Metric> declarationsOfLists(Part part, String id, Metric metric, long instantUs) {
-    long listedUs = truth.hearing().lastListedUs(id);
+    long listedUs = Math.max(truth.hearing().lastListedUs(id), lastRecordCountsFromUs(id));
     // An instant between beats also goes by the list of its beat.
     long lastBeatUs = instantUs - truth.catalogHistory().slowestTimetableSince(instantUs).beatUs();
     boolean mayBeListed =
@@ -162,16 +164,37 @@ final class OwnRanges implements Invariant {
         .distinct();
   }
 
+  /** Until a new record counts, a zone's owner adds its run to the lists that the relay gives. */
+  private long lastRecordCountsFromUs(String id) {
+    long fromUs = Long.MIN_VALUE;
+    List<Member> before = List.of();
+    for (Enrolment enrolment : truth.catalogHistory().enrolments()) {
+      List<Member> records =
+          enrolment.roster().zones().stream()
+              .filter(zone -> !zone.isOfUnenrolled() && zone.positionOf(id) >= 0)
+              .map(zone -> zone.member(zone.positionOf(id)))
+              .toList();
+      fromUs = before.containsAll(records) ? fromUs : enrolment.startUs();
+      before = records;
+    }
+    return fromUs;
+  }
+
+  /** A successor inherits what was heard, which is then compared with its own limit. */
   private boolean wasRunHeardAbove(String id, Metric metric) {
-    return truth.fleet().runsOf(id).stream().anyMatch(run -> run.wasHeardAboveItsLimit(metric));
+    List<Biography> runs = truth.fleet().runsOf(id);
+    return runs.stream()
+        .anyMatch(run -> runs.stream().anyMatch(other -> run.wasHeardAboveLimitOf(other, metric)));
   }
 
   /** A run with inputs that lacks the gauge or a label may have any number of series instead. */
   private boolean mayHaveRunWithSeries(Member member, Metric metric, long instantUs) {
-    return member.metrics().inputs()
+    // The inventory's record of a server does not say whether its runs have inputs.
+    String id = ClaimedMembers.idOf(member.id());
+    return truth.fleet().runsOf(id).stream().anyMatch(Biography::hasInputs)
         && truth
             .fleet()
-            .unsucceededAt(ClaimedMembers.idOf(member.id()), instantUs)
+            .unsucceededAt(id, instantUs)
             .anyMatch(
                 run ->
                     !run.gauges().contains(metric.name())
