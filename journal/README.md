@@ -218,6 +218,8 @@ These explain today's design.
 | [changed-checks](changed-checks.md) | An independent review of the tests that the redesigns changed restored eight checks and five known issues. |
 | [traffic-counters](traffic-counters.md) | The traffic counters were checked against the kernel's. |
 | [two-cores](two-cores.md) | Clients limit their concurrent handshakes, so the fault tests pass on two cores. |
+| [final-figures](final-figures.md) | Every alternate run behind the present benchmarks, the worse ones too. |
+| [figures-up-to-the-flat-path](figures-up-to-the-flat-path.md) | The page of benchmarks as it was until the flat data path, with its charts. |
 | [earlier-figures](earlier-figures.md) | Earlier versions' runs of the reference workloads, on quiet and on starved machines. |
 | [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
 | [far-machines](far-machines.md) | Long, lossy links, power failures and cut regions, on two dozen separate machines. |

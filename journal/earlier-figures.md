@@ -1,6 +1,6 @@
 # Earlier figures
 
-[The benchmarks](../docs/benchmarks.md) have the present figures. These are the ones that they replaced, with the words of the time.
+[The benchmarks](../docs/benchmarks.md) have the present figures. These are older than [the ones that they replaced](figures-up-to-the-flat-path.md), and have the words of the time.
 
 ## Part of the way through the fixes
 

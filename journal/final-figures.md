@@ -1,0 +1,53 @@
+# The runs behind the benchmarks
+
+[The page of benchmarks](../docs/benchmarks.md) had grown to 32 KB, and only two of its sections were of the present design. [That page](figures-up-to-the-flat-path.md) and [the ones before it](earlier-figures.md) are kept whole.
+This entry has every run that was made to replace it. None was repeated or left out.
+
+Each pair of commits ran alternately, the older first, three times each, on a fresh virtual machine of 32 cores (AMD EPYC) that ran nothing else. Every seed was new.
+A cell gives the runs in order. "Withheld" is how long the machine's processors waited for its host's, in all.
+
+The workloads with faults kept their own 40 s of warm-up, since 160 s would have left time for only half of them. Both commits are then still compiling when the first fault comes.
+That may be why the baseline settles so slowly on `planet`, but we have not tried it with a longer warm-up.
+
+## `planet` and `weathered`
+
+    testing/tools/reference-run.py planet --seed 7101 --warmup 40
+    testing/tools/reference-run.py weathered --seed 7102 --seconds 80 --warmup 40
+
+No run had an offence or an unacknowledged write, and the bench passed all twelve. Over both workloads the host withheld 19, 31 and 22 s from the baseline, and 17, 34 and 4 s from `0b04e5af`.
+
+| `planet` | `527fb20b` | `0b04e5af` |
+| --- | --- | --- |
+| bounded, % | 90.53, 87.58, 88.04 | 93.19, 93.80, 93.12 |
+| bounded away from faults, % | 97.67, 97.83, 95.85 | 99.93, 99.94, 99.95 |
+| age p50, s | 0.458, 0.446, 0.458 | 0.330, 0.332, 0.331 |
+| age p99, s | 2.165, 2.008, 2.063 | 0.808, 0.781, 0.781 |
+| reports | 4.489, 4.082, 4.233 | 3.495, 3.331, 3.489 |
+| messages | 1.555, 1.448, 1.485 | 1.176, 1.068, 1.139 |
+| sources send | 14.96, 14.99, 14.96 | 12.39, 12.27, 12.43 |
+| off, % | 4.61, 4.17, 4.55 | 4.11, 4.24, 4.06 |
+| central cores | 5.69, 5.62, 5.51 | 3.72, 3.68, 3.62 |
+| first kill: recovered, s | 7.69, 6.75, 3.18 | 3.44, 1.49, 3.30 |
+| first kill: settled, s | 24.01, 23.00, 22.78 | 2.39, 0, 2.80 |
+| cut: flagged, s | 2.17, 1.22, 2.43 | 2.67, 1.86, 1.33 |
+| cut: settled, s | 2.37, 5.49, 3.85 | 2.06, 2.97, 2.30 |
+| cut: other queries bounded, % | 98.03, 97.82, 98.89 | 98.49, 98.61, 98.42 |
+| surge: settled, s | 14.67, 11.71, 19.87 | 3.33, 2.26, 3.69 |
+| second kill: settled, s | 13.20, 10.57, 18.76 | 2.16, 0, 2.57 |
+
+The catalog's leader was never in the region that was cut. Messages and the sources' traffic are under the baseline's, but over their targets of 1 and 12, and over what [the design before cells](figures-up-to-the-flat-path.md#long-lossy-links) sent.
+
+| `weathered` | `527fb20b` | `0b04e5af` |
+| --- | --- | --- |
+| usable, % | 99.99, 99.98, 99.96 | 100, 100, 100 |
+| in bound, % | 93.56, 93.40, 93.53 | 94.17, 94.14, 94.19 |
+| large sums in bound, % | 99.99, 100, 100 | 100, 100, 100 |
+| bounded, % | 78.11, 77.49, 77.79 | 78.93, 78.33, 79.09 |
+| bounded with no member missing, % | 99.17, 98.69, 99.49 | 100, 100, 100 |
+| named as missing without cause, % | 7.0, 10.3, 4.6 | 0, 0, 0 |
+| age p99, s | 0.446, 0.455, 0.386 | 0.228, 0.230, 0.219 |
+| reports | 2.398, 2.502, 2.412 | 2.152, 2.141, 2.039 |
+| messages | 0.754, 0.778, 0.749 | 0.631, 0.639, 0.588 |
+| sources send | 13.95, 14.55, 13.96 | 11.78, 11.32, 11.20 |
+| off, % | 1.58, 1.59, 1.52 | 1.30, 1.31, 1.29 |
+| central cores | 3.71, 4.04, 3.75 | 2.19, 2.17, 1.88 |
