@@ -23,6 +23,7 @@ final class PeerBatches {
   private final Set<TermEstimate> waiting = new LinkedHashSet<>();
   private final List<Spike> spikes = new ArrayList<>();
   private long sendAtUs = Long.MIN_VALUE;
+  private boolean isUrgent;
   private long plans;
 
   PeerBatches(EstimateContext context) {
@@ -31,11 +32,13 @@ final class PeerBatches {
 
   void addSpikes(List<Spike> noticed) {
     spikes.addAll(noticed);
+    isUrgent |= !noticed.isEmpty();
   }
 
   void onChanged(TermEstimate term) {
     if (term.isWorthSharing()) {
       waiting.add(term);
+      isUrgent = isUrgent || term.isUrgent(context.self());
     }
   }
 
@@ -55,7 +58,7 @@ final class PeerBatches {
 
   /** Sends a batch if one is due, and returns when to be called again. */
   long poll(long nowUs) {
-    if (hasNews() && nowUs >= sendAtUs) {
+    if (nowUs >= dueUs()) {
       int coordinators = context.catalog().placement().coordinators().size();
       sendAtUs =
           nowUs
@@ -65,8 +68,9 @@ final class PeerBatches {
       context.subscribers().forEach((peer, wanted) -> send(peer, wanted, parts));
       waiting.clear();
       spikes.clear();
+      isUrgent = false;
     }
-    return hasNews() ? sendAtUs : Long.MAX_VALUE;
+    return dueUs();
   }
 
   private void send(String peer, LongPredicate wanted, List<Part> parts) {
@@ -81,7 +85,10 @@ final class PeerBatches {
     }
   }
 
-  private boolean hasNews() {
-    return !waiting.isEmpty() || !spikes.isEmpty();
+  private long dueUs() {
+    if (isUrgent) {
+      return sendAtUs;
+    }
+    return waiting.isEmpty() ? Long.MAX_VALUE : sendAtUs + EstimateTimes.MINOR_NEWS_WAIT_US;
   }
 }
