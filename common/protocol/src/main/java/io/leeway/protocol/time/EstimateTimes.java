@@ -17,9 +17,6 @@ public final class EstimateTimes {
    */
   public static final long ANSWERS_FIRST_US = 1_000;
 
-  /** Parts that hardly change an estimate wait this much longer for a batch to go with. */
-  public static final long MINOR_NEWS_WAIT_US = 200_000;
-
   private static final long SHARING_GAP_PER_COORDINATOR_US = 10_000;
   private static final long SHARING_GAP_PER_PART_US = 100;
 

@@ -23,7 +23,6 @@ final class PeerBatches {
   private final Set<TermEstimate> waiting = new LinkedHashSet<>();
   private final List<Spike> spikes = new ArrayList<>();
   private long sendAtUs = Long.MIN_VALUE;
-  private boolean isUrgent;
   private long plans;
 
   PeerBatches(EstimateContext context) {
@@ -32,13 +31,11 @@ final class PeerBatches {
 
   void addSpikes(List<Spike> noticed) {
     spikes.addAll(noticed);
-    isUrgent |= !noticed.isEmpty();
   }
 
   void onChanged(TermEstimate term) {
     if (term.isWorthSharing()) {
       waiting.add(term);
-      isUrgent = isUrgent || term.isUrgent(context.self());
     }
   }
 
@@ -58,7 +55,7 @@ final class PeerBatches {
 
   /** Sends a batch if one is due, and returns when to be called again. */
   long poll(long nowUs) {
-    if (nowUs >= dueUs()) {
+    if (hasNews() && nowUs >= sendAtUs) {
       int coordinators = context.catalog().placement().coordinators().size();
       sendAtUs =
           nowUs
@@ -68,9 +65,8 @@ final class PeerBatches {
       context.subscribers().forEach((peer, wanted) -> send(peer, wanted, parts));
       waiting.clear();
       spikes.clear();
-      isUrgent = false;
     }
-    return dueUs();
+    return hasNews() ? sendAtUs : Long.MAX_VALUE;
   }
 
   private void send(String peer, LongPredicate wanted, List<Part> parts) {
@@ -85,10 +81,7 @@ final class PeerBatches {
     }
   }
 
-  private long dueUs() {
-    if (isUrgent) {
-      return sendAtUs;
-    }
-    return waiting.isEmpty() ? Long.MAX_VALUE : sendAtUs + EstimateTimes.MINOR_NEWS_WAIT_US;
+  private boolean hasNews() {
+    return !waiting.isEmpty() || !spikes.isEmpty();
   }
 }

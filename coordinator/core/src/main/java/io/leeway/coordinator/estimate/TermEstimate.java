@@ -21,9 +21,6 @@ final class TermEstimate {
   /** The other coordinators are not told of a change smaller than this share of the bound. */
   private static final double WORTH_SHARING = 0.2;
 
-  /** A change that moves the estimate by more than this share of the bound is urgent. */
-  private static final double URGENT = 0.8;
-
   private record Held(Part part, long changedAtUs) {}
 
   private final LiveTerm term;
@@ -115,28 +112,13 @@ final class TermEstimate {
 
   /** Whether the other coordinators' copy of its own part is too far out. */
   boolean isWorthSharing() {
-    return target != null
-        && unsharedChangeAbove(target.floor() - target.bound()) > WORTH_SHARING * target.bound();
-  }
-
-  /**
-   * Returns whether the other coordinators' estimates are far out for want of its own part. A max's
-   * part that stays behind another coordinator's changes no estimate.
-   */
-  boolean isUrgent(String self) {
-    Target aimed = requireNonNull(target);
-    double lead = aimed.floor();
-    for (Map.Entry<String, Held> held : byCoordinator.entrySet()) {
-      if (!isSum() && !held.getKey().equals(self)) {
-        lead = Math.max(lead, held.getValue().part().value());
-      }
+    if (target == null) {
+      return false;
     }
-    return unsharedChangeAbove(lead) > URGENT * aimed.bound();
-  }
-
-  private double unsharedChangeAbove(double floor) {
     double known = own.beatUs() == shared.beatUs() ? shared.value() : 0;
-    return Math.abs(Math.max(floor, own.value()) - Math.max(floor, known));
+    double floor = target.floor() - target.bound();
+    double difference = Math.max(floor, own.value()) - Math.max(floor, known);
+    return Math.abs(difference) > WORTH_SHARING * target.bound();
   }
 
   Part share() {
