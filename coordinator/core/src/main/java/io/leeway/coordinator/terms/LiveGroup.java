@@ -234,9 +234,11 @@ public final class LiveGroup implements Certifier.Group {
   private Map<Key, HalfWidth> allowancesOf(
       LiveTerm term, TermResult latest, Sensitivity sensitivity) {
     Query asked = query.standing().query();
+    // A group at zero must not change the kind of every filter, which would lose all their noises.
     boolean isRelative =
         !term.term().isOfHistogram()
-            && sensitivity.results().stream().allMatch(asked.bound()::isRelativeAt);
+            && (asked.bound().absolute() == 0
+                || sensitivity.results().stream().allMatch(asked.bound()::isRelativeAt));
     Map<Key, HalfWidth> allowances = new HashMap<>();
     KeyedSummary values = latest.overReported();
     for (int cell = 0; cell < values.size(); cell++) {
