@@ -31,6 +31,9 @@ final class CoordinatorLink {
   /** The least of so many round trips is taken as the distance. */
   private static final int SAMPLES_NEEDED = 3;
 
+  /** The coordinator is told of a round trip that has changed by more than this. */
+  private static final long NOTABLE_CHANGE_US = 2_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /**
@@ -52,6 +55,7 @@ final class CoordinatorLink {
   private @Nullable Route route;
   private long heardAtUs;
   private long aliveSinceUs;
+  private long echoedAtUs = Long.MIN_VALUE;
 
   /** Since when it has waited for a reply, or for the owner's next heartbeat. */
   private long waitingSinceUs;
@@ -112,6 +116,7 @@ final class CoordinatorLink {
   }
 
   void onEcho(Echo echo, long nowUs) {
+    echoedAtUs = nowUs;
     roundTrip.onEcho(echo, nowUs);
     noteArrival(echo, nowUs);
   }
@@ -222,6 +227,12 @@ final class CoordinatorLink {
     // One more than is needed, since the first reply has waited for the handshake.
     boolean measuring = roundTrip.samples() < SAMPLES_NEEDED && heartbeatsSent <= SAMPLES_NEEDED;
     boolean soon = state == State.ALIVE && (measuring || needsTime);
-    return last.sentAtUs() + (soon ? ClockTimes.RELAY_RETRY_US : IDLE_HEARTBEAT_US);
+    if (soon) {
+      return last.sentAtUs() + ClockTimes.RELAY_RETRY_US;
+    }
+    // The echo of a digest does all that a heartbeat would, but tell of a new round trip.
+    Long toldUs = last.roundTripUs();
+    boolean isTold = toldUs != null && Math.abs(toldUs - roundTripUs()) <= NOTABLE_CHANGE_US;
+    return (isTold ? Math.max(last.sentAtUs(), echoedAtUs) : last.sentAtUs()) + IDLE_HEARTBEAT_US;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Heartbeat;
 import io.leeway.link.RelayHeartbeat;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.wire.MessageCodec.Message;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -46,6 +47,16 @@ class ZoneHeartbeatsTest {
 
     assertThat(sent).filteredOn(Heartbeat.class::isInstance).hasSizeBetween(7 * 50, 8 * 50);
     assertThat(sent).noneMatch(ZoneHeartbeatsTest::isComplaint);
+  }
+
+  @Test
+  void aRelayWhoseDigestsAreEchoedSendsItsOwnerNoHeartbeat() {
+    scene.run(50 * BEAT_US);
+
+    long toTheSuccessor = 50 * BEAT_US / LivenessTimes.IDLE_HEARTBEAT_US;
+    assertThat(sent)
+        .filteredOn(message -> message instanceof RelayHeartbeat it && it.status().active())
+        .hasSizeBetween((int) toTheSuccessor - 1, (int) toTheSuccessor + 1);
   }
 
   @ParameterizedTest
