@@ -151,7 +151,7 @@ final class DigestProposal implements DigestChecker.Proposal {
           kind == Kind.PROBED
               ? Math.min(requireNonNull(probe).valueBits(), RowCodec.MOST_BITS)
               : bitsFor(rows, number));
-      if (!steady.get(number)) {
+      if (!steady.get(number) || (!isNeeded && isRoamingExtreme(number))) {
         updates.keepCentresOfLast();
       } else if (forecasts != null) {
         updates.leanLast(leanOf(rows, number, forecasts.driftOf(number)));
@@ -180,6 +180,16 @@ final class DigestProposal implements DigestChecker.Proposal {
     return rows.size(number) > 0
         && !areCentres(rows, number)
         && !(areRoaming(rows, number) && areRoaming(layout.centres(), number));
+  }
+
+  /**
+   * A max or a min that is only sent along goes on roaming. With a close filter, it would be
+   * reported again as soon as it fell back.
+   */
+  private boolean isRoamingExtreme(int number) {
+    return !combinationOf(number).adds()
+        && layout.centres().size(number) == 1
+        && areRoaming(layout.centres(), number);
   }
 
   private boolean areCentres(Rows rows, int number) {

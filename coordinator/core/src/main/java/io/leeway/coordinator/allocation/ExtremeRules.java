@@ -9,7 +9,6 @@ import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.number.Range;
-import java.util.DoubleSummaryStatistics;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExtremeRules {
   /** A close filter has this share of the allowance. */
-  private static final double CLOSE = 0.9;
+  private static final double CLOSE = 0.98;
 
-  /** A cell roams if it is this many allowed widths below the level. */
-  private static final double BEHIND = 0.8;
-
-  /** Its ceiling is this many allowed widths above the level. */
-  private static final double CEILING = 0.15;
+  /** A cell roams if it is this many allowed widths below the ceiling. */
+  private static final double BEHIND = 0.95;
 
   /**
    * A result that swings by more than its width may fall below its lowest by this share of that.
@@ -64,13 +60,18 @@ final class ExtremeRules {
   /** Returns null if the term has no recent result to go by. */
   private static Slack.@Nullable Band bandOf(LiveTerm term, HalfWidth close, Range usual) {
     int direction = direction(term);
-    DoubleSummaryStatistics recent =
+    double[] recent =
         term.statistics()
             .toKeepSharp()
             .mapToDouble(pivot -> direction * pivot.middle())
-            .summaryStatistics();
-    double swing = recent.getAverage() - recent.getMin() - 2 * close.at(recent.getMin());
-    double least = recent.getMin() - FURTHER_FALL * Math.max(0, swing);
+            .sorted()
+            .toArray();
+    if (recent.length == 0) {
+      return null;
+    }
+    // Spikes say nothing of how far the result may fall, so only its lowest third is looked at.
+    double swing = recent[recent.length / 3] - recent[0] - 2 * close.at(recent[0]);
+    double least = recent[0] - FURTHER_FALL * Math.max(0, swing);
     if (!Double.isFinite(least)) {
       return null;
     }
@@ -83,7 +84,7 @@ final class ExtremeRules {
       return null;
     }
     Range centres = new Range(floor, behind);
-    Range filter = new Range(floor, level + (term.statistics().hasMoved() ? CEILING * width : 0));
+    Range filter = new Range(floor, level);
     return direction > 0
         ? new Slack.Band(centres, filter)
         : new Slack.Band(centres.negated(), filter.negated());
