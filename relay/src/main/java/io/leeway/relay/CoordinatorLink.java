@@ -31,9 +31,6 @@ final class CoordinatorLink {
   /** The least of so many round trips is taken as the distance. */
   private static final int SAMPLES_NEEDED = 3;
 
-  /** The coordinator is told of a round trip that has changed by more than this. */
-  private static final long NOTABLE_CHANGE_US = 2_000;
-
   private static final long NEVER = Long.MAX_VALUE;
 
   /**
@@ -232,7 +229,7 @@ final class CoordinatorLink {
     }
     // The echo of a digest does all that a heartbeat would, but tell of a new round trip.
     Long toldUs = last.roundTripUs();
-    boolean isTold = toldUs != null && Math.abs(toldUs - roundTripUs()) <= NOTABLE_CHANGE_US;
+    boolean isTold = toldUs != null && Math.abs(toldUs - roundTripUs()) <= LivenessTimes.NOTABLE_DETOUR_US;
     return (isTold ? Math.max(last.sentAtUs(), echoedAtUs) : last.sentAtUs()) + IDLE_HEARTBEAT_US;
   }
 }

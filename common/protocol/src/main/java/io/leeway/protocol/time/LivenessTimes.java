@@ -37,6 +37,9 @@ public record LivenessTimes(long roundTripUs) {
   /** Between a relay's heartbeats on a link that it only holds in reserve. */
   public static final long IDLE_HEARTBEAT_US = 10_000_000;
 
+  /** A relay tells its owner of a round trip that has changed by more than this. */
+  public static final long NOTABLE_DETOUR_US = 2_000;
+
   /** A heartbeat may be this late before it is sent from the middle of other work. */
   public static final long HEARTBEAT_SLACK_US = 50_000;
 
