@@ -77,8 +77,9 @@ public final class ProbePlanner {
     }
 
     // Each pass aims lower, and the last asks for everything that could help. The first usually
-    // succeeds, so it is never skipped.
-    boolean skipToLast = last.passes() > 0 && !pacing.hasTimeForTwoPasses();
+    // succeeds, so it is skipped only if it would ask for nothing new.
+    boolean skipToLast =
+        last.passes() == 0 ? hasBinsFor(term, target) : !pacing.hasTimeForTwoPasses();
     int number = skipToLast ? AnswerTimes.PROBE_PASSES : last.passes() + 1;
     Pass pass = new Pass(term.key(), number, target);
     probe(term, pass, pacing);
@@ -135,9 +136,7 @@ public final class ProbePlanner {
    */
   private Listing listingFor(LiveTerm term, Pass pass, double width) {
     if (term.reduction() instanceof Quantile) {
-      Range window = pass.target().interval();
-      int members = term.resolveMembers(own.roster()).members();
-      return Listing.ofBins(window, Range.ALL, Distribution.bitsFor(window, width, members));
+      return binsFor(term, pass.target().interval(), width);
     } else if (term.term().isOfHistogram()) {
       return width == 0
           ? term.listing()
@@ -155,6 +154,23 @@ public final class ProbePlanner {
         ? Listing.ALL
         : Listing.of(term.firstListing().leaders(), planned.wanted(), Range.ALL)
             .withValueBits(planned.valueBits());
+  }
+
+  private Listing binsFor(LiveTerm term, Range window, double width) {
+    int members = term.resolveMembers(own.roster()).members();
+    return Listing.ofBins(window, Range.ALL, Distribution.bitsFor(window, width, members));
+  }
+
+  /**
+   * Returns whether a term is a quantile whose plan already has the bins of a first pass. It is
+   * then too wide because of its members' own widths.
+   */
+  private boolean hasBinsFor(LiveTerm term, ProbeTarget target) {
+    Listing planned = term.statistics().listing();
+    return term.reduction() instanceof Quantile
+        && planned != null
+        && planned.window().contains(target.interval())
+        && planned.bits() >= binsFor(term, target.interval(), target.width()).bits();
   }
 
   /**

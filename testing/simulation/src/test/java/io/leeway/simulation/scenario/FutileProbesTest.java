@@ -43,6 +43,19 @@ class FutileProbesTest {
   }
 
   @Test
+  void aQuantileThatOneReadingKeepsTooWideInsideItsWindowIsProbedOnce() {
+    List.of("all", "a", "b", "c", "d").forEach(id -> cluster.submit(new Command.DeleteQuery(id)));
+    cluster.put("top", "quantile(0.999, load{site=\"a\"}) within 20");
+    for (int beat = 0; beat < 12; beat++) {
+      cluster.runPastBeat(BEAT_US / 2);
+      cluster.set("a1", beat % 2 == 0 ? 900 : 800);
+    }
+
+    assertThat(answersAtAJump("top")).extracting(Answer::status).doesNotContain(Status.BOUNDED);
+    assertThat(probes).filteredOn(probe -> probe.instantUs() % BEAT_US == 0).hasSize(1);
+  }
+
+  @Test
   void aLooserQueryOfTheSameSumIsStillBounded() {
     cluster.put("loose", "sum(load) within 420");
     cluster.run(8 * BEAT_US);
