@@ -65,6 +65,8 @@ final class Round {
   private LocalAggregator own;
   private final AnswerTimes times;
   private boolean begun;
+  private long firstPartialTookUs;
+
   private int namedInSharedLists;
 
   /** The least revision at which a peer has confirmed the catalog since the instant. */
@@ -90,6 +92,11 @@ final class Round {
     this.evaluator =
         new QueryEvaluator(queries, own, merger, deadline, context, registry, latestAnswers);
     registry.admit(roster);
+  }
+
+  /** Takes the beat before this one, whose costs are a forecast of its own. */
+  void follow(Round earlier) {
+    own.expectToTake(earlier.firstPartialTookUs);
   }
 
   long instantUs() {
@@ -197,6 +204,7 @@ final class Round {
   private void learn(List<Partial.Covered> zones) {
     context.outliers().learn(instantUs, zones, roster());
     boolean isCertain = isSettledOn(roster().version());
+
     zones.forEach(covered -> learnList(covered.zone(), covered.undescribed(), isCertain));
   }
 
@@ -315,7 +323,9 @@ final class Round {
       context.subscribers().sendToSubscribers(partial);
     }
     onPartial(context.self(), partial);
-    if (!partial.first()) {
+    if (partial.first()) {
+      firstPartialTookUs = context.monotonicUs() - begunAtUs;
+    } else {
       own.onAmendmentSent(begunAtUs, context.monotonicUs());
     }
     if (isBeat() && times.isShortOfTime() && !zoneTimeouts.isWaiting()) {

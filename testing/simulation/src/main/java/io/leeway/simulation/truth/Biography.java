@@ -3,6 +3,7 @@ package io.leeway.simulation.truth;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
 import io.leeway.protocol.datagram.Move;
+import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.simulation.world.AgentRun;
 import io.leeway.simulation.world.RelayHost;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** What one run of an agent has said and been told, as seen on the wire. */
 public final class Biography {
@@ -38,6 +40,9 @@ public final class Biography {
   long lastNamedUs = Long.MIN_VALUE;
 
   long goodbyeHeardUs = NEVER;
+
+  /** The first order that the agent was given, or null if it has had none. */
+  @Nullable Order firstOrder;
 
   /** Whether a relay has been told that the run's id belongs to another server. */
   boolean wasRefused;
@@ -83,10 +88,10 @@ public final class Biography {
     return run.config().labels();
   }
 
-  /** Returns whether a relay has had a value above the run's own limit. Successors inherit that. */
-  public boolean wasHeardAboveItsLimit(Metric metric) {
+  /** Returns whether a relay has had a value of this run above the limit of some run. */
+  public boolean wasHeardAboveLimitOf(Biography other, Metric metric) {
     return highest.getOrDefault(metric.name(), Double.NEGATIVE_INFINITY)
-        > metric.assumedRange(run.config().limits()).hi();
+        > metric.assumedRange(other.run.config().limits()).hi();
   }
 
   void noteMove(Move move, long nowUs) {

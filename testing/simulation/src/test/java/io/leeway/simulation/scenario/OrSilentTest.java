@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rule with "or silent" fires for a server whose lease has run out, and for no other. */
 class OrSilentTest {
@@ -40,8 +42,13 @@ class OrSilentTest {
         .doesNotContain(AlertState.FIRING);
   }
 
-  @Test
-  void theAlertIsNotClearWhileTheRowOfASilentTargetIsBeingWritten() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 1})
+  void theAlertIsNotClearWhileTheRowOfASilentTargetIsBeingWritten(double formerly) {
+    fleet.show(server, "up", "job", Map.of("node", formerly));
+    fleet.runBeats(3);
+    fleet.show(server, "up", "job", Map.of("node", 1.0));
+    fleet.runBeats(5);
     server.kill();
     List<AlertState> states = new ArrayList<>();
     fleet
