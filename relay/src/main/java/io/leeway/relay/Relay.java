@@ -14,6 +14,7 @@ import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Recall;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
@@ -571,6 +572,18 @@ public final class Relay implements StateMachine, Link.Listener {
     }
   }
 
+  /** A new server is told so at once, since it needs to know before its first evaluation. */
+  private void tellIfFirst(RunId record, @Nullable TimeFix now) {
+    SourceState source = sourceTable.find(record.source());
+    if (source != null
+        && runs.isFirst(record.source(), record.number())
+        && source.noteFirstRun(record.number())
+        && now != null
+        && isActive()) {
+      order(source, requireNonNull(assignment), now);
+    }
+  }
+
   private ReportSchedule slots(Assignment assigned) {
     return ReportSchedule.of(zone, assigned.sources().size(), assigned.spreadUs());
   }
@@ -617,6 +630,7 @@ public final class Relay implements StateMachine, Link.Listener {
         sourceTable.learn(addresses, clock.monotonicUs());
       } else if (frame instanceof RunRecords records) {
         runs.onRecords(records, now, clock.monotonicUs());
+        records.records().forEach(record -> tellIfFirst(record, now));
       } else if (frame instanceof OverheardRuns overheard && now != null) {
         runs.onOverheard(overheard, now);
       } else if (session != null) {

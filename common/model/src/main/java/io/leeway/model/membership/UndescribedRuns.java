@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -90,14 +89,6 @@ public record UndescribedRuns(
   public UndescribedRuns asAddition() {
     return new UndescribedRuns(
         named, unnamed, labelsOfUnnamed, Extent.SINCE_TAKEOVER, hasWrongTokens);
-  }
-
-  /** Returns an earlier list, with a count of those of these runs that it lacks. */
-  public UndescribedRuns asLateNewsTo(UndescribedRuns earlier) {
-    List<Member> added = new ArrayList<>(named.stream().map(UndescribedRun::member).toList());
-    added.removeAll(earlier.named.stream().map(UndescribedRun::member).collect(Collectors.toSet()));
-    UndescribedRuns known = naming(earlier.named);
-    return added.isEmpty() ? known : known.withUnnamed(added.size(), Pins.sharedBy(added));
   }
 
   /**

@@ -8,6 +8,7 @@ import io.leeway.protocol.number.Range;
 import io.leeway.simulation.truth.Page;
 import io.leeway.simulation.truth.Truth;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * A server's rate is that of a whole window. Only if the query allows it, the answer says so, and
@@ -63,10 +64,7 @@ public final class TruePartialWindows implements Invariant {
         && truth
             .fleet()
             .aliveAt(id, instantUs)
-            .filter(
-                run ->
-                    wasLacked(id, run.startedUs(), instantUs)
-                        || truth.fleet().mayHaveMetAStaleRoster(run))
+            .filter(run -> wasLacked(id, run.startedUs(), instantUs))
             .anyMatch(
                 run ->
                     // A page of the very microsecond of the start may have come before it or after.
@@ -74,7 +72,9 @@ public final class TruePartialWindows implements Invariant {
                         || holdsRiseSoFar(range, pages.tailMap(run.startedUs(), false)));
   }
 
-  private static boolean holdsRiseSoFar(Range range, NavigableMap<Long, Page> samples) {
+  private static boolean holdsRiseSoFar(Range range, NavigableMap<Long, Page> pages) {
+    NavigableMap<Long, Page> samples = new TreeMap<>(pages);
+    samples.values().removeIf(page -> !page.readable());
     if (samples.size() < 2) {
       return false;
     }
@@ -91,9 +91,7 @@ public final class TruePartialWindows implements Invariant {
         && rate * Math.min(1, least) * (1 - DRIFT) <= range.hi();
   }
 
-  /** Over a long link, a relay's roster may be a beat behind the one that counts. */
-  private boolean wasLacked(String id, long startedUs, long untilUs) {
-    long fromUs = startedUs - truth.catalogHistory().slowestTimetableSince(startedUs).beatUs();
+  private boolean wasLacked(String id, long fromUs, long untilUs) {
     return truth.catalogHistory().rostersBetween(fromUs, untilUs).stream()
         .anyMatch(
             roster ->

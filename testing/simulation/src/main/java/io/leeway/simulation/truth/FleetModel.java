@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -149,10 +150,6 @@ public final class FleetModel implements Wiretap {
           .flatMap(refusal -> Stream.ofNullable(byIncarnation.get(refusal.run().number())))
           .forEach(run -> run.wasRefused = true);
     } else if (message instanceof Order order) {
-      Biography ordered = byIncarnation.get(order.incarnation());
-      if (ordered != null && ordered.firstOrder == null) {
-        ordered.firstOrder = order;
-      }
       // A wiretap sees a message just before the agent does.
       timeline.after(0, () -> runsOf(order.source()).forEach(run -> run.noteReadiness(nowUs)));
     }
@@ -235,16 +232,6 @@ public final class FleetModel implements Wiretap {
     return byId.getOrDefault(id, List.of());
   }
 
-  /**
-   * Returns whether a fault may have left the first relay of a run with a roster that lacked it.
-   */
-  public boolean mayHaveMetAStaleRoster(Biography run) {
-    return run.firstOrder != null
-        && run.firstOrder.isToNewSource()
-        && disturbances.endOfCalmUs(run.startedUs(), timeline.nowUs() - run.startedUs())
-            > timeline.nowUs();
-  }
-
   /** Returns whether any run has been refused this id. */
   boolean wasRefused(String id) {
     return runsOf(id).stream().anyMatch(run -> run.wasRefused);
@@ -270,8 +257,8 @@ public final class FleetModel implements Wiretap {
       Set<String> evidentZones,
       Set<String> silentZones) {
     // A refused run leaves its relay's list after two leases of silence.
-    boolean mayBeDropped =
-        run.wasRefused && run.lastNamedUs + 2 * shortestLeaseUs <= timeline.nowUs();
+    long heardUs = Objects.requireNonNullElse(run.heardUs.floor(beatUs), run.lastNamedUs);
+    boolean mayBeDropped = run.wasRefused && heardUs + 2 * shortestLeaseUs <= timeline.nowUs();
     return !mayBeDropped
         && !mayBeRetiredSince(run, run.run.startedUs())
         && run.greetedUs.entrySet().stream()
