@@ -229,7 +229,8 @@ final class CoordinatorLink {
     }
     // The echo of a digest does all that a heartbeat would, but tell of a new round trip.
     Long toldUs = last.roundTripUs();
-    boolean isTold = toldUs != null && Math.abs(toldUs - roundTripUs()) <= LivenessTimes.NOTABLE_DETOUR_US;
+    boolean isTold =
+        toldUs != null && Math.abs(toldUs - roundTripUs()) <= LivenessTimes.NOTABLE_DETOUR_US;
     return (isTold ? Math.max(last.sentAtUs(), echoedAtUs) : last.sentAtUs()) + IDLE_HEARTBEAT_US;
   }
 }
