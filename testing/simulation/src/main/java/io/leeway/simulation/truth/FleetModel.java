@@ -2,6 +2,8 @@ package io.leeway.simulation.truth;
 
 import static io.leeway.simulation.truth.Biography.NEVER;
 
+import io.leeway.coordinator.evidence.Partial;
+import java.util.BitSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
