@@ -55,4 +55,4 @@ Most failures were of checks that demanded more than the documents promise. They
 still on its way, a run that was refused and forgotten, or a dead server's later values.
 
 The last kind marks a real limit (4010248, 4051621 and 4052236). A zone that has no member of a query cannot be named as silent in its answer.
-If its list misses a coordinator's deadline, a server that it has only just heard is left out of that beat, and nothing says so. That server is not yet ready.
+If its list is overdue at a coordinator, a server that it has only just heard is left out of that beat, and nothing says so. That server is not yet ready.

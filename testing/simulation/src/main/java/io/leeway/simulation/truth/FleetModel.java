@@ -190,12 +190,11 @@ public final class FleetModel implements Wiretap {
   }
 
   /**
-   * Returns whether a run is new since the beat before, and a coordinator's deadline has come ahead
-   * of the first list that has it.
+   * Returns whether a run is new since the beat before, and the first list that has it is overdue
+   * at a coordinator.
    */
   public boolean isNewsOverdue(Biography run, long beatUs, Host coordinator, Roster roster) {
-    long deadlineUs = new AnswerTimes(Long.MAX_VALUE, Long.MAX_VALUE, 0).deadlineUs();
-    return timeline.nowUs() >= beatUs + deadlineUs
+    return timeline.nowUs() >= beatUs + AnswerTimes.LOCAL_DUE_US
         && !wasReady(run, beatUs)
         && run.greetedUs.entrySet().stream()
             .allMatch(
