@@ -135,3 +135,7 @@ The machines' own agents were not queried, since their coordinator's certificate
 Do relays, coordinators and clients hold 60,000 servers of `--series --living` and 5,000 queries, on `planet`'s links at an MTU of 1,500, when the fleet does not share their cores?
 [One machine collapsed](living-series-in-real-processes.md) with the fleet taking over a third of its cores, so it cannot say. The cluster is sized from the run of 16,000 servers, for cores that are half as fast: about 220 cores.
 It has the plan, the faults and the commands of the run on 1,000 machines, so it is also that run's rehearsal.
+
+## The run on 1,000 machines goes ahead
+
+The question is [the one above](#the-next-question). It was meant to wait until the million had passed, which it has not. It is run all the same, since it is of 60,000 servers, which now hold on 66 machines, and since nothing smaller has 1,000 clocks and stalls.
