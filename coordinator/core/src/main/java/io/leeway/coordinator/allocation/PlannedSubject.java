@@ -12,6 +12,7 @@ import io.leeway.link.evidence.Stretch;
 import io.leeway.link.evidence.Stretch.Growth;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Target;
+import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlannedSubject {
   private static final Rule EXACT = Rule.exact(Listing.ALL);
+
+  /** With fewer, the gaps between quantiles' windows take more to name than they save. */
+  private static final int MANY_MEMBERS = 50;
 
   private final ZonePlan zone;
   private final int number;
@@ -250,10 +254,7 @@ public final class PlannedSubject {
 
   private Rule shape() {
     if (shape == null) {
-      Rule all = rules.length == 0 ? sent : rules[0];
-      for (int index = 1; index < rules.length; index++) {
-        all = all.and(rules[index], firstCentre());
-      }
+      Rule all = servingAll();
       shape = all;
       leastWeight = leastWeightOf(all);
       // Noise that was measured against filters of another growth is in another unit.
@@ -263,6 +264,19 @@ public final class PlannedSubject {
       }
     }
     return shape;
+  }
+
+  private Rule servingAll() {
+    if (rules.length > 1
+        && members >= MANY_MEMBERS
+        && subject.combination() == Combination.DISTRIBUTION) {
+      return Rule.exact(Listing.ofBinsInAny(Arrays.stream(rules).map(Rule::listing).toList()));
+    }
+    Rule all = rules.length == 0 ? sent : rules[0];
+    for (int index = 1; index < rules.length; index++) {
+      all = all.and(rules[index], firstCentre());
+    }
+    return all;
   }
 
   private Stretch stretch() {

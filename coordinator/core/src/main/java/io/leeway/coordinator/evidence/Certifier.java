@@ -163,12 +163,17 @@ public final class Certifier {
     return new Batch(roster == null ? lastKnown : roster, runs().members(), absentZones);
   }
 
+  /** Returns whether a list has changed since the {@link #runs} were last found. */
+  public boolean hasNewsOfRuns() {
+    return roster != null && changesSeen != view.zoneLists().changes();
+  }
+
   /**
    * Returns the undescribed runs by the lists that have come, or none until the catalog is
    * confirmed.
    */
   public InstantRuns runs() {
-    if (roster != null && changesSeen != view.zoneLists().changes()) {
+    if (roster != null && hasNewsOfRuns()) {
       changesSeen = view.zoneLists().changes();
       runs = InstantRuns.at(instantUs, roster, view.zoneLists(), view.catalog());
       drafts = new Drafts();
@@ -388,6 +393,11 @@ public final class Certifier {
       return results.of(term, merged);
     }
 
+    /** Returns a guess at that result, whatever zones it is of. It serves only for a plan. */
+    public TermResult guessAt(ResolvedTerm term, TermSummary merged) {
+      return results.guess(term, merged);
+    }
+
     /** Returns null if that would be more work than an answer may take unplanned. */
     private @Nullable Collection<? extends Group> withGroupsOfRuns(
         Expression expression, List<? extends Group> groups) {
@@ -416,7 +426,7 @@ public final class Certifier {
 
     /** The round may have begun while the replica was still reading the log, as after a restart. */
     private boolean isRosterOutOfDate() {
-      Roster known = view.catalog().rosters().at(instantUs);
+      Roster known = view.catalog().rosters().settledAt(instantUs);
       return known == null || known.version() != answeredBy.version();
     }
 

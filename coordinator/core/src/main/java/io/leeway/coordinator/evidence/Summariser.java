@@ -6,11 +6,13 @@ import io.leeway.link.evidence.Tallies;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
+import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,6 +26,8 @@ public final class Summariser {
 
   /** It serves no more beats than this, so that one beat's crowd of keys is not kept for ever. */
   private static final int MOST_BEATS = 100;
+
+  private static final int FEW_BINS = 100;
 
   private final KeyTable keys = new KeyTable();
   private final Combiner combiner = new Combiner();
@@ -125,6 +129,7 @@ public final class Summariser {
       fitHistograms(sum, listing);
       combiner.write(Listing.ALL, KeyedSummary.MAX_WEIGHT, values, row);
     } else {
+      fitBins(listing.window());
       combiner.write(listing, KeyedSummary.MAX_WEIGHT, values, row);
     }
     // A sharp width is not worth sending if it is under a quarter of the whole width.
@@ -148,6 +153,19 @@ public final class Summariser {
     cellsAdded += values.size(row);
     double sharp = isPartSharp && combination.adds() ? widthOf(values, row) : sharpPart;
     count(members, isPartSharp, sharp, partPeak);
+  }
+
+  /**
+   * Quantiles that share a subject are counted finely in all their windows and between them. Each
+   * needs only the bins in and near its own.
+   */
+  private void fitBins(Range window) {
+    if (combination == Combination.DISTRIBUTION && combiner.size() > FEW_BINS && !window.isOpen()) {
+      Range kept = new Range(window.lo() - window.width(), window.hi() + window.width());
+      KeyedSummary fewer = Distribution.coarsenedOutside(kept, combiner.uncut());
+      combiner.begin(keys, combination, Listing.ALL);
+      combiner.add(fewer);
+    }
   }
 
   /** The keys that a listing wants of histograms are their windows. */

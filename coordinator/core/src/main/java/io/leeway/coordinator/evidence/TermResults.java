@@ -117,6 +117,27 @@ final class TermResults {
     return fits ? complete(term, merged, MissingMembers.NONE) : null;
   }
 
+  /** Completes such a summary whoever it lacks, as if all of them were in their usual range. */
+  TermResult guess(ResolvedTerm term, TermSummary merged) {
+    int members = term.resolveMembers(roster).members() - merged.withNone();
+    MissingMembers missing =
+        new MissingMembers(Math.max(0, members - merged.reporting()), List.of());
+    MissingValues values = new MissingValues(term, merger.summariser());
+    KeyedSummary overReported = values.with(merged.values());
+    if (missing.count() > 0) {
+      values.add(term.usualRange(roster), missing.count());
+    }
+    return new TermResult(
+        instantUs,
+        members,
+        merged,
+        missing,
+        true,
+        values.with(merged.values()),
+        overReported,
+        values.countsWith(merged));
+  }
+
   /**
    * Adds the members that the summary lists as absent, those in zones that it does not cover, the
    * undescribed runs and the guests.
@@ -158,7 +179,9 @@ final class TermResults {
       IntFunction<Range> ranges =
           allowingForRuns(term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
       values.add(zone, absence.sources(), ranges);
-      parts.add(new Part(zone, absence.sources(), absence.reason(), term.assuming(ranges)));
+      parts.add(
+          new Part(
+              zone, absence.sources(), absence.reason(), term.assuming(ranges), absence.awaited()));
       unlisted -= absence.sources().size();
       givenUp += absence.awaited() ? 0 : absence.sources().size();
     }
