@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param labels those of a group
  * @param bucket the edges between which a histogram's real quantile is said to lie
+ * @param alertOn what decided the alert. Real clients record it to help in tracing an offence
  */
 public record AnswerDetails(
     @JsonInclude(NON_EMPTY) Map<String, String> labels,
@@ -23,6 +24,7 @@ public record AnswerDetails(
     @Nullable Ends bucket,
     @Nullable String reason,
     @Nullable String alert,
+    @Nullable String alertOn,
     @JsonInclude(NON_EMPTY) List<Leader> ranking,
     @JsonInclude(NON_EMPTY) List<AnswerDetails> groups) {
 

@@ -280,7 +280,7 @@ class LivingJudgeTest {
         headcount,
         null,
         null,
-        alert,
+        alert, null,
         List.of(),
         List.of());
   }
@@ -312,7 +312,7 @@ class LivingJudgeTest {
                 headcount,
                 null,
                 null,
-                null,
+                null, null,
                 List.of(),
                 List.of(groups)));
   }

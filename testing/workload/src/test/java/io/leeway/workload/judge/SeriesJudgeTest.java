@@ -242,18 +242,18 @@ class SeriesJudgeTest {
 
   private static AnswerDetails interval(Status status, double lo, double hi) {
     return new AnswerDetails(
-        Map.of(), status, lo, hi, null, null, null, null, List.of(), List.of());
+        Map.of(), status, lo, hi, null, null, null, null, null, List.of(), List.of());
   }
 
   private static AnswerDetails quantile(double value, double lower, double upper) {
     Ends bucket = new Ends(lower, upper);
     return new AnswerDetails(
-        Map.of(), BOUNDED, value, value, null, bucket, null, null, List.of(), List.of());
+        Map.of(), BOUNDED, value, value, null, bucket, null, null, null, List.of(), List.of());
   }
 
   private static AnswerDetails ranking(double cutOff, Leader... leaders) {
     return new AnswerDetails(
-        Map.of(), BOUNDED, cutOff, cutOff, null, null, null, null, List.of(leaders), List.of());
+        Map.of(), BOUNDED, cutOff, cutOff, null, null, null, null, null, List.of(leaders), List.of());
   }
 
   private static AnswerDetails alert(String state) {
@@ -266,17 +266,17 @@ class SeriesJudgeTest {
 
   private static AnswerDetails open(@Nullable Headcount headcount, @Nullable String alert) {
     return new AnswerDetails(
-        Map.of(), WIDENED, null, null, headcount, null, null, alert, List.of(), List.of());
+        Map.of(), WIDENED, null, null, headcount, null, null, alert, null, List.of(), List.of());
   }
 
   private static AnswerDetails group(String site, double value) {
     return new AnswerDetails(
-        Map.of("site", site), BOUNDED, value, value, null, null, null, null, List.of(), List.of());
+        Map.of("site", site), BOUNDED, value, value, null, null, null, null, null, List.of(), List.of());
   }
 
   private static AnswerDetails groups(AnswerDetails... groups) {
     return new AnswerDetails(
-        Map.of(), BOUNDED, null, null, null, null, null, null, List.of(), List.of(groups));
+        Map.of(), BOUNDED, null, null, null, null, null, null, null, List.of(), List.of(groups));
   }
 
   private void passes(HandMadeSeriesRun run, AnswerDetails answer) throws IOException {
