@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.model.query.Selector;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -69,6 +70,7 @@ class MemberSetTest {
         carried.put(selector, moved);
         List<String> expected = searchEverySource(asked, selector);
         for (MemberSet scope : List.of(moved, scanner.findMembers(selector, asked))) {
+          assertThat(askOfEachSource(scope)).isEqualTo(expected);
           assertThat(idsOf(scope)).isEqualTo(expected);
           assertThat(scope.members()).isEqualTo(expected.size());
         }
@@ -136,6 +138,19 @@ class MemberSetTest {
                     .allMatch(matcher -> matcher.accepts(member.label(matcher.label()))))
         .map(Member::id)
         .toList();
+  }
+
+  private static List<String> askOfEachSource(MemberSet members) {
+    List<String> ids = new ArrayList<>();
+    for (Zone zone : members.roster().zones()) {
+      for (Member member : zone.members()) {
+        if (members.includesAny(
+            zone.number(), BitSet.valueOf(new long[] {1L << zone.positionOf(member.id())}))) {
+          ids.add(member.id());
+        }
+      }
+    }
+    return ids;
   }
 
   private static List<Member> randomMembers(int zone, SplittableRandom random) {

@@ -13,6 +13,7 @@ import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -148,12 +149,18 @@ public final class PartialMerger {
 
   /** Returns whether a member of a term reported only after its lease had run out. */
   boolean hasLateMember(ResolvedTerm term, Roster roster) {
-    return !lateZones.isEmpty()
-        && term.resolveMembers(roster)
-            .findSlicesIn(lateZones)
-            .anyMatch(
-                slice ->
-                    slice.positions().anyIn(requireNonNull(lateByZone.get(slice.zone().number()))));
+    if (lateZones.isEmpty()) {
+      return false;
+    }
+    MemberSet members = term.resolveMembers(roster);
+    IntList zones = members.zoneNumbers();
+    for (int index = 0; index < zones.size(); index++) {
+      int zone = zones.getInt(index);
+      if (lateZones.get(zone) && members.includesAny(zone, requireNonNull(lateByZone.get(zone)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean countsOnly(Roster roster) {

@@ -1,10 +1,14 @@
 package io.leeway.coordinator.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.time.Timetable;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
@@ -20,14 +24,20 @@ public final class ZoneLists {
     static final Listed NONE = new Listed(UndescribedRuns.NONE, UndescribedRuns.NONE);
   }
 
+  private static final int VIEWS_KEPT = 3;
+
   /** By the zone's number, and then by instant. A zone with nothing to list is left out. */
-  private final Map<Integer, NavigableMap<Long, Listed>> byZone = new TreeMap<>();
+  private final Map<Integer, NavigableMap<Long, Listed>> byZone = new HashMap<>();
 
   /** By the zone's number, the latest instant of which it has given a list. */
   private final Map<Integer, Long> latestUs = new HashMap<>();
 
   /** The zones that were forgotten, and have given no list since. */
   private final BitSet forgotten = new BitSet();
+
+  /** By instant, the lists in force at the last few that were asked about, each kept up to date. */
+  private final Map<Long, SortedMap<Integer, UndescribedRuns>> views =
+      new LinkedHashMap<>(VIEWS_KEPT, 1, true);
 
   private long changes;
 
@@ -55,6 +65,7 @@ public final class ZoneLists {
     if (lists.values().stream().allMatch(Listed.NONE::equals)) {
       byZone.remove(zone);
     }
+    views.forEach((atUs, view) -> show(zone, atUs, view));
   }
 
   /**
@@ -101,6 +112,7 @@ public final class ZoneLists {
   /** Forgets the lists of a zone that will give no more. */
   public void forget(int zone) {
     changes += byZone.remove(zone) == null ? 0 : 1;
+    views.clear();
     forgotten.set(zone);
   }
 
@@ -115,15 +127,25 @@ public final class ZoneLists {
 
   /** Returns the lists that are in force at an instant, by their zones' numbers. */
   public SortedMap<Integer, UndescribedRuns> at(long instantUs) {
-    SortedMap<Integer, UndescribedRuns> inForce = new TreeMap<>();
-    byZone.forEach(
-        (zone, lists) -> {
-          UndescribedRuns list = inForceAt(instantUs, lists);
-          if (!list.isEmpty() || list.hasWrongTokens()) {
-            inForce.put(zone, list);
-          }
-        });
-    return inForce;
+    if (!views.containsKey(instantUs)) {
+      SortedMap<Integer, UndescribedRuns> view = new TreeMap<>();
+      byZone.keySet().forEach(zone -> show(zone, instantUs, view));
+      views.put(instantUs, view);
+    }
+    if (views.size() > VIEWS_KEPT) {
+      views.remove(views.keySet().iterator().next());
+    }
+    return new TreeMap<>(requireNonNull(views.get(instantUs)));
+  }
+
+  private void show(int zone, long instantUs, SortedMap<Integer, UndescribedRuns> view) {
+    UndescribedRuns list =
+        inForceAt(instantUs, byZone.getOrDefault(zone, Collections.emptyNavigableMap()));
+    if (list.isEmpty() && !list.hasWrongTokens()) {
+      view.remove(zone);
+    } else {
+      view.put(zone, list);
+    }
   }
 
   /** Returns the same lists, with so few names that they fit a link while a whole fleet enrols. */

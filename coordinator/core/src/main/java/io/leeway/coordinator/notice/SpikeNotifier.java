@@ -11,12 +11,12 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Alert;
-import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.NoticeTimes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,9 +90,9 @@ public final class SpikeNotifier {
     if (position < 0 || later.versionOf(home).positionsUnlike(zone).get(position)) {
       return false;
     }
-    Slice members = term.resolveMembers(roster).slice(zone.number());
-    return members != null
-        && members.positions().contains(position)
+    BitSet alone = new BitSet();
+    alone.set(position);
+    return term.resolveMembers(roster).includesAny(zone.number(), alone)
         && zone.member(position).givesGaugeTo(term.term());
   }
 
