@@ -386,13 +386,15 @@ public final class QueryEvaluator {
     Expression expression = standing.query().expression();
     if (lists.holds(query, roster, context.catalog())) {
       return;
-    } else if (certifier.runs().changeMembersOf(expression)) {
+    } else if (certifier.runs().changeMembersOf(expression)
+        || lists.hasGainedAMember(query, certifier.runs().members())) {
       // Members change only at a beat, so the query's next answer is that beat's.
       return;
     }
     Optional<List<LiveGroup>> groups = query.groupsIn(roster);
     if (groups.isEmpty() || isIsolated()) {
-      Reason reason = isConfirmed() ? whyNoGroups(query) : Reason.CATALOG_UNCONFIRMED;
+      Reason ifConfirmed = groups.isEmpty() ? whyNoGroups(query) : Reason.ZONE_SILENT;
+      Reason reason = isConfirmed() ? ifConfirmed : Reason.CATALOG_UNCONFIRMED;
       latestAnswers.offer(Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason));
     } else if (isWorthDrafting(query)) {
       AnswerBuilder.Draft draft = draft(standing, groups.get(), builder);
@@ -411,6 +413,9 @@ public final class QueryEvaluator {
         queue.markHeld(query.number());
       } else if (mayGive(query, draft)) {
         latestAnswers.offer(draft.answer());
+        if (isConfirmed()) {
+          lists.onAnswered(query, certifier.runs().members());
+        }
       }
       if (draft.narrowable()) {
         queue.markTooWide(query.number());
@@ -446,10 +451,12 @@ public final class QueryEvaluator {
 
   /**
    * With no word from the catalog, a peer or a relay, a coordinator has nothing to tell. One that
-   * still hears its own region's relays gives what their servers report.
+   * still hears its own region's relays gives what their servers report. The catalog alone is not
+   * enough after a start, since only the others know who has been heard beyond its roster.
    */
   private boolean isIsolated() {
-    return !isConfirmed() && context.isCutOffSince(instantUs);
+    return (!isConfirmed() || context.zoneLists().hasLearntNothing())
+        && context.isCutOffSince(instantUs);
   }
 
   private Reason whyNoGroups(LiveQuery query) {

@@ -285,7 +285,24 @@ public final class UndescribedMembers {
 
   /** Returns whether one of these terms misses a server that another counts by its record. */
   public boolean divide(List<Term> terms) {
-    return hasRecords() && missedByAny(terms).intersects(countedBy(terms));
+    return !dividing(terms).isEmpty();
+  }
+
+  /** Returns how many servers of some zones any of these terms misses. */
+  public long countFrom(BitSet zones, List<Term> terms) {
+    return oneOfEachServer(missedByAny(terms)).stream()
+        .filter(position -> zones.get(listed.get(position).server().zone()))
+        .count();
+  }
+
+  /** Returns the ids of the servers that {@link #divide} these terms. */
+  public List<String> dividing(List<Term> terms) {
+    if (!hasRecords()) {
+      return List.of();
+    }
+    BitSet both = missedByAny(terms);
+    both.and(countedBy(terms));
+    return both.stream().mapToObj(position -> listed.get(position).server().id()).toList();
   }
 
   /**

@@ -83,10 +83,10 @@ public final class Biography {
     return run.config().labels();
   }
 
-  /** Returns whether a relay has had a value above the run's own limit. Successors inherit that. */
-  public boolean wasHeardAboveItsLimit(Metric metric) {
+  /** Returns whether a relay has had a value of this run above the limit of some run. */
+  public boolean wasHeardAboveLimitOf(Biography other, Metric metric) {
     return highest.getOrDefault(metric.name(), Double.NEGATIVE_INFINITY)
-        > metric.assumedRange(run.config().limits()).hi();
+        > metric.assumedRange(other.run.config().limits()).hi();
   }
 
   void noteMove(Move move, long nowUs) {

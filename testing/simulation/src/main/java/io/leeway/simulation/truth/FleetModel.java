@@ -12,6 +12,7 @@ import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
@@ -28,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -255,8 +257,8 @@ public final class FleetModel implements Wiretap {
       Set<String> evidentZones,
       Set<String> silentZones) {
     // A refused run leaves its relay's list after two leases of silence.
-    boolean mayBeDropped =
-        run.wasRefused && run.lastNamedUs + 2 * shortestLeaseUs <= timeline.nowUs();
+    long heardUs = Objects.requireNonNullElse(run.heardUs.floor(beatUs), run.lastNamedUs);
+    boolean mayBeDropped = run.wasRefused && heardUs + 2 * shortestLeaseUs <= timeline.nowUs();
     return !mayBeDropped
         && !mayBeRetiredSince(run, run.run.startedUs())
         && run.greetedUs.entrySet().stream()
@@ -265,10 +267,18 @@ public final class FleetModel implements Wiretap {
                 greeting ->
                     (wasServing(greeting.getKey(), greeting.getValue())
                             && !silentZones.contains(greeting.getKey().host().zone())
+                            && !isListOverdue(greeting.getKey().host().zone(), beatUs)
                             && disturbances.wereHostsHealthy(greeting.getValue(), timeline.nowUs()))
                         || (run.run.endedUs() == NEVER
                             && evidentZones.contains(greeting.getKey().host().zone())
                             && spokeAlone(greeting.getKey(), instantUs)));
+  }
+
+  /** An answer gives a zone as silent only if it has members there. */
+  private boolean isListOverdue(String zone, long beatUs) {
+    return timeline.nowUs() >= beatUs + AnswerTimes.LATEST_DEADLINE_US
+        && digested.getOrDefault(beatUs, Set.of()).stream()
+            .noneMatch(relay -> relay.host().zone().equals(zone));
   }
 
   private boolean wasServing(RelayLife relay, long atUs) {
