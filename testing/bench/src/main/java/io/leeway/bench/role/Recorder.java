@@ -123,7 +123,8 @@ final class Recorder {
             "catalog_unconfirmed".equals(result.reason())),
         endsOf(result.bucket()),
         result.reason(),
-        Objects.toString(result.alert(), null), Objects.toString(result.alertOn(), null),
+        Objects.toString(result.alert(), null),
+        Objects.toString(result.alertOn(), null),
         result.ranking().stream()
             .map(
                 it ->

@@ -43,7 +43,8 @@ final class Details {
             "catalog_unconfirmed".equals(wordFor(result.reason()))),
         endsOf(result.bucket()),
         wordFor(result.reason()),
-        wordFor(result.alert()), null,
+        wordFor(result.alert()),
+        null,
         result.ranking().stream().map(Details::leaderOf).toList(),
         groups);
   }

@@ -166,7 +166,8 @@ final class HandMadeLivingRun {
         headcount,
         null,
         null,
-        null, null,
+        null,
+        null,
         List.of(),
         List.of());
   }

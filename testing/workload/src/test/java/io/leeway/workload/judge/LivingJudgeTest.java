@@ -280,7 +280,8 @@ class LivingJudgeTest {
         headcount,
         null,
         null,
-        alert, null,
+        alert,
+        null,
         List.of(),
         List.of());
   }
@@ -312,7 +313,8 @@ class LivingJudgeTest {
                 headcount,
                 null,
                 null,
-                null, null,
+                null,
+                null,
                 List.of(),
                 List.of(groups)));
   }

@@ -253,7 +253,17 @@ class SeriesJudgeTest {
 
   private static AnswerDetails ranking(double cutOff, Leader... leaders) {
     return new AnswerDetails(
-        Map.of(), BOUNDED, cutOff, cutOff, null, null, null, null, null, List.of(leaders), List.of());
+        Map.of(),
+        BOUNDED,
+        cutOff,
+        cutOff,
+        null,
+        null,
+        null,
+        null,
+        null,
+        List.of(leaders),
+        List.of());
   }
 
   private static AnswerDetails alert(String state) {
@@ -271,7 +281,17 @@ class SeriesJudgeTest {
 
   private static AnswerDetails group(String site, double value) {
     return new AnswerDetails(
-        Map.of("site", site), BOUNDED, value, value, null, null, null, null, null, List.of(), List.of());
+        Map.of("site", site),
+        BOUNDED,
+        value,
+        value,
+        null,
+        null,
+        null,
+        null,
+        null,
+        List.of(),
+        List.of());
   }
 
   private static AnswerDetails groups(AnswerDetails... groups) {
