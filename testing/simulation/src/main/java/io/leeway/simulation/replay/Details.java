@@ -44,6 +44,7 @@ final class Details {
         endsOf(result.bucket()),
         wordFor(result.reason()),
         wordFor(result.alert()),
+        null,
         result.ranking().stream().map(Details::leaderOf).toList(),
         groups);
   }
