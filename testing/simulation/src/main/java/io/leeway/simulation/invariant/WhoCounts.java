@@ -1,6 +1,5 @@
 package io.leeway.simulation.invariant;
 
-import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
@@ -17,6 +16,7 @@ import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.FleetModel;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
+import io.leeway.simulation.world.CoordinatorHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -90,7 +90,8 @@ final class WhoCounts {
                               missing.contains(run.id()) && lacksGroupOf(run, answer, expression)))
           .filter(runs -> !missingEverywhere.contains(runs.get(0).id()))
           .filter(
-              runs -> instantUs != beatUs || !fleet.isNewsOverdue(runs.get(0), beatUs, host, roster))
+              runs ->
+                  instantUs != beatUs || !fleet.isNewsOverdue(runs.get(0), beatUs, host, roster))
           .filter(runs -> !isInMaintenance(runs.get(0), roster, instantUs))
           .filter(
               runs ->

@@ -2,15 +2,14 @@ package io.leeway.simulation.truth;
 
 import static io.leeway.simulation.truth.Biography.NEVER;
 
-import io.leeway.coordinator.evidence.Partial;
-import java.util.BitSet;
-import io.leeway.model.roster.Roster;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
+import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.membership.RunState;
+import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Order;
@@ -27,6 +26,7 @@ import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
