@@ -17,6 +17,7 @@ public final class EstimateTimes {
    */
   public static final long ANSWERS_FIRST_US = 1_000;
 
+  private static final long LEAST_SHARING_GAP_US = 20_000;
   private static final long SHARING_GAP_PER_COORDINATOR_US = 10_000;
   private static final long SHARING_GAP_PER_PART_US = 100;
 
@@ -28,7 +29,8 @@ public final class EstimateTimes {
    * distance too: there a packet also costs parity and an acknowledgement, and a wait matters less.
    */
   public static long sharingGapUs(int coordinators, int parts, long roundTripUs) {
-    return SHARING_GAP_PER_COORDINATOR_US * coordinators
+    return LEAST_SHARING_GAP_US
+        + SHARING_GAP_PER_COORDINATOR_US * coordinators
         + SHARING_GAP_PER_PART_US * parts
         + roundTripUs / 2;
   }

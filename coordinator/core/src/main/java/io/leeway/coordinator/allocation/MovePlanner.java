@@ -29,7 +29,7 @@ public final class MovePlanner {
   private static final double FASTEST_RISE = 0.2;
 
   /** A max's floor is this share of its bound above its level. */
-  private static final double FLOOR_ABOVE_LEVEL = 0.2;
+  private static final double FLOOR_ABOVE_LEVEL = 0.5;
 
   /** A term keeps its target until that is out by this share of its bound. */
   private static final double WORTH_SENDING = 0.1;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** What every coordinator's zones have told of one term between beats. */
 final class TermEstimate {
   /** The other coordinators are not told of a change smaller than this share of the bound. */
-  private static final double WORTH_SHARING = 0.2;
+  private static final double WORTH_SHARING = 0.05;
 
   private record Held(Part part, long changedAtUs) {}
 
