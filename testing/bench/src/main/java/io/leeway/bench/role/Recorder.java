@@ -124,6 +124,7 @@ final class Recorder {
         endsOf(result.bucket()),
         result.reason(),
         Objects.toString(result.alert(), null),
+        Objects.toString(result.alertOn(), null),
         result.ranking().stream()
             .map(
                 it ->

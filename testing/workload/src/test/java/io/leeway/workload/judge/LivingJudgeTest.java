@@ -281,6 +281,7 @@ class LivingJudgeTest {
         null,
         null,
         alert,
+        null,
         List.of(),
         List.of());
   }
@@ -310,6 +311,7 @@ class LivingJudgeTest {
                 null,
                 null,
                 headcount,
+                null,
                 null,
                 null,
                 null,
