@@ -24,6 +24,9 @@ final class Run {
   /** Whether the active relay has heard it while it knew of no record of its id. */
   boolean wasHeardUnrecorded;
 
+  /** Whether its id has had a record in its time. One that is not yet settled may seem gone. */
+  boolean hasMetARecord;
+
   /** Whether the catalog has since made the first record of its id, for this run. */
   boolean isFirst;
 

@@ -95,9 +95,10 @@ final class RunsOfId {
     }
     Run ended = recorded == RunId.UNKNOWN ? null : find(recorded);
     Run next = number == RunId.UNKNOWN ? null : find(number);
+    runs.forEach(run -> run.hasMetARecord |= hasRecord());
     if (next != null) {
       // A claim must name the run that it replaces, so any earlier record would be known here.
-      next.isFirst = recorded == RunId.UNKNOWN && next.wasHeardUnrecorded;
+      next.isFirst = next.wasHeardUnrecorded && !next.hasMetARecord;
     }
     if (ended != null) {
       if (next != null && !ended.leaving) {

@@ -182,6 +182,21 @@ class HeardRunsTest {
     assertThat(list().unnamed()).isOne();
   }
 
+  @Test
+  void aSuccessorIsNotFirstThoughItsRecordSeemedGoneWhileItWasUnsettled() {
+    greet(1, inPool("p", 7), false, 0);
+    greet(2, inPool("q", 7), false, 0);
+    runs.onRecords(
+        new RunRecords(false, List.of(new RunId("s", 1)), List.of(), List.of()), now(), nowUs);
+    assertThat(runs.isFirst("s", 1)).isTrue();
+
+    runs.onRecords(new RunRecords(true, List.of(), List.of(), List.of()), now(), nowUs);
+    runs.onRecords(
+        new RunRecords(false, List.of(new RunId("s", 2)), List.of(), List.of()), now(), nowUs);
+
+    assertThat(runs.isFirst("s", 2)).isFalse();
+  }
+
   private void enrolFirstRun() {
     greet(1, inPool("p", 7), false, 0);
     runs.onRecords(

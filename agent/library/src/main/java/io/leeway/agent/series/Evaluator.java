@@ -107,6 +107,10 @@ final class Evaluator {
     isIdNew = true;
   }
 
+  boolean isIdNew() {
+    return isIdNew;
+  }
+
   LostTime lostTime() {
     return lost;
   }

@@ -33,6 +33,10 @@ public final class Feed implements AutoCloseable {
   private long readAtUs;
   private long firstReadAtUs;
   private long firstSampledAtUs;
+
+  /** A {@link Youth} learns that the server is new only at a scrape, so no window may sooner. */
+  private boolean wasReadAsNew;
+
   private volatile @Nullable Recording recording;
   private volatile String lastingName = "";
   private boolean isOfEarlierRun;
@@ -151,7 +155,7 @@ public final class Feed implements AutoCloseable {
   /** Whether it was first read while its server was new to a window that looks so far back. */
   boolean mayBePartial(long reachUs) {
     LostTime lost = evaluator.lostTime();
-    return lost.isOfNewServer() && scrapes > 0 && lost.isReachedBy(reachUs, firstReadAtUs);
+    return lost.isOfNewServer() && wasReadAsNew && lost.isReachedBy(reachUs, firstReadAtUs);
   }
 
   /** Returns when its first samples were taken, on the input's own clock. */
@@ -183,6 +187,7 @@ public final class Feed implements AutoCloseable {
       firstSampledAtUs = context.atUs();
     }
     readAtUs = nowUs;
+    wasReadAsNew = evaluator.isIdNew();
   }
 
   /** Returns whether it will be thought to have the same metrics after a scrape as before. */

@@ -123,6 +123,23 @@ class PartialWindowTest extends StoreFixture {
     assertThat(read(RATE) + read(over(Function.MAX_OVER_TIME, 100))).isEmpty();
   }
 
+  @Test
+  void aWindowIsNotUsedBeforeItIsCountedAsPartial() {
+    Feed other = store.addFeed(EXPORTER);
+    want(RATE, WHILE_PARTIAL);
+    other.publish(scrapeOf("y 1"), nowUs);
+    scrape("x 1");
+    scrape("x 2");
+
+    store.onNewId();
+    other.publish(scrapeOf("y 1"), nowUs);
+    assertThat(read(RATE)).isEqualTo("WINDOW_FILLING");
+
+    scrape("x 3");
+    assertThat(read(RATE)).doesNotContain("FILLING");
+    assertThat(read(WHILE_PARTIAL)).isNotEmpty();
+  }
+
   private static ServerExpression partial(Function function, int offsetS) {
     SeriesSelector selector = new SeriesSelector("x", List.of(), Duration.ofSeconds(offsetS));
     return WindowCall.of(function, selector.allowingPartial(), Duration.ofSeconds(100));
