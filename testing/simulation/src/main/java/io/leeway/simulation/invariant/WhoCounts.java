@@ -41,13 +41,13 @@ final class WhoCounts {
    *
    * @param rosters who the answer says that its members are. The other invariants hold it to that
    */
-  void check(Answer answer, Query query, List<Roster> rosters) {
+  void check(Answer answer, long givenUs, Query query, List<Roster> rosters) {
     if (answer.status() == Status.UNAVAILABLE || answer.reason() == Reason.CATALOG_UNCONFIRMED) {
       return;
     }
     List<String> complaints = new ArrayList<>();
     for (Roster roster : rosters) {
-      Optional<String> complaint = complaints(answer, query, roster).findFirst();
+      Optional<String> complaint = complaints(answer, givenUs, query, roster).findFirst();
       if (complaint.isEmpty()) {
         return;
       }
@@ -56,7 +56,7 @@ final class WhoCounts {
     throw new Violation(this, query + ": " + complaints + "\n  answer: " + answer);
   }
 
-  private Stream<String> complaints(Answer answer, Query query, Roster roster) {
+  private Stream<String> complaints(Answer answer, long givenUs, Query query, Roster roster) {
     Expression expression = query.expression();
     long instantUs = answer.timestampUs();
     long beatUs =
@@ -91,7 +91,7 @@ final class WhoCounts {
           .filter(runs -> !missingEverywhere.contains(runs.get(0).id()))
           .filter(
               runs ->
-                  instantUs != beatUs || !fleet.isNewsOverdue(runs.get(0), beatUs, host, roster))
+                  instantUs != beatUs || !fleet.isNewsOverdue(runs.get(0), beatUs, host, givenUs, roster))
           .filter(runs -> !isInMaintenance(runs.get(0), roster, instantUs))
           .filter(
               runs ->

@@ -26,7 +26,6 @@ import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -65,6 +64,8 @@ public final class FleetModel implements Wiretap {
 
   private record Digested(long instantUs, String zone, Host coordinator) {}
 
+  private record PassedOn(long instantUs, int zone, Host coordinator) {}
+
   private final Timeline timeline;
   private final Disturbances disturbances = new Disturbances();
   private final Map<String, List<Biography>> byId = new TreeMap<>();
@@ -76,10 +77,8 @@ public final class FleetModel implements Wiretap {
   /** By instant, the relays whose digests of it have reached a coordinator. */
   private final NavigableMap<Long, Set<RelayLife>> digested = new TreeMap<>();
 
-  private final Set<Digested> digestedBy = new HashSet<>();
-
-  /** By instant and coordinator, the numbers of the zones that the peers' partials have covered. */
-  private final Map<Long, Map<Host, BitSet>> passedOn = new HashMap<>();
+  private final Map<Digested, Long> digestedAtUs = new HashMap<>();
+  private final Map<PassedOn, Long> passedOnAtUs = new HashMap<>();
 
   private long longestBeatUs = Timetable.DEFAULT.beatUs();
   private long shortestLeaseUs = Timetable.DEFAULT.leaseUs();
@@ -154,9 +153,9 @@ public final class FleetModel implements Wiretap {
       digested
           .computeIfAbsent(digest.instantUs(), first -> new HashSet<>())
           .add(RelayLife.of(relay));
-      digestedBy.add(new Digested(digest.instantUs(), relay.zone(), to));
+      digestedAtUs.putIfAbsent(new Digested(digest.instantUs(), relay.zone(), to), nowUs);
     } else if (message instanceof Partial partial) {
-      partial.zones().forEach(covered -> passedOn(partial.instantUs(), to).set(covered.zone()));
+      partial.zones().forEach(covered -> passedOnAtUs.putIfAbsent(new PassedOn(partial.instantUs(), covered.zone(), to), nowUs));
     } else if (message instanceof RunRecords records) {
       records.refusals().stream()
           .filter(refusal -> refusal.state() == RunState.ID_TAKEN)
@@ -190,30 +189,24 @@ public final class FleetModel implements Wiretap {
   }
 
   /**
-   * Returns whether a run is new since the beat before, and the first list that has it is overdue
-   * at a coordinator.
+   * Returns whether a run is new since the beat before, and the first list that has it was overdue
+   * at a coordinator when that gave an answer.
    */
-  public boolean isNewsOverdue(Biography run, long beatUs, Host coordinator, Roster roster) {
-    return timeline.nowUs() >= beatUs + AnswerTimes.LOCAL_DUE_US
+  public boolean isNewsOverdue(
+      Biography run, long beatUs, Host coordinator, long givenUs, Roster roster) {
+    return givenUs >= beatUs + AnswerTimes.LOCAL_DUE_US
         && !wasReady(run, beatUs)
-        && run.greetedUs.entrySet().stream()
-            .allMatch(
-                greeting ->
-                    greeting.getValue() >= beatUs - longestBeatUs
-                        && !hasHeard(coordinator, greeting.getKey().host().zone(), beatUs, roster));
+        && run.greetedUs.values().stream().allMatch(atUs -> atUs >= beatUs - longestBeatUs)
+        && run.greetedUs.keySet().stream()
+            .allMatch(relay -> heardAtUs(coordinator, relay.host().zone(), beatUs, roster) > givenUs);
   }
 
-  private boolean hasHeard(Host coordinator, String zone, long beatUs, Roster roster) {
-    return digestedBy.contains(new Digested(beatUs, zone, coordinator))
-        || roster.zones().stream()
-            .anyMatch(
-                one -> one.name().equals(zone) && passedOn(beatUs, coordinator).get(one.number()));
-  }
-
-  private BitSet passedOn(long instantUs, Host coordinator) {
-    return passedOn
-        .computeIfAbsent(instantUs, first -> new HashMap<>())
-        .computeIfAbsent(coordinator, first -> new BitSet());
+  private long heardAtUs(Host coordinator, String zone, long beatUs, Roster roster) {
+    return roster.zones().stream()
+        .filter(one -> one.name().equals(zone))
+        .map(one -> new PassedOn(beatUs, one.number(), coordinator))
+        .mapToLong(list -> passedOnAtUs.getOrDefault(list, NEVER))
+        .reduce(digestedAtUs.getOrDefault(new Digested(beatUs, zone, coordinator), NEVER), Math::min);
   }
 
   /** Returns whether an operator has asked for maintenance that may hold a server at an instant. */
