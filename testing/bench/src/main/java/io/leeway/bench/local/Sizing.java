@@ -158,7 +158,7 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
         30_000_000
             + 600L * sources
             + 800L * sources * readings() / coordinators
-            + (3_000L + 150L * series) * queries;
+            + (3_000L + 750L * series) * queries;
     return (int) Math.max(JvmOptions.COORDINATOR_HEAP_MEGABYTES, 4 * liveBytes >> 20);
   }
 
