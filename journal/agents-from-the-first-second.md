@@ -48,7 +48,7 @@ G1 was kept, since the parallel collector must stop for many seconds when a long
 
 The rehearsal plays 600 throwaway stores before the first step. A real server interprets its first scrapes on its own processor, but one process of the fleet would interpret thousands at once. It changes no value and no time of the workload.
 
-## Three runs of 60,000 on 24 cores
+## Four runs of 60,000 on 24 cores
 
 **The first collapsed, and the young generation of 96 MB was the cause.** It had been chosen at 6,000 servers. At 30,000 a process allocated 1 GB a second, which is 12 pauses, and each had to stop 48 threads on cores that were full.
 The players were always behind, and yet ran or waited for a core in only 27 s of 150. The agents' sockets filled with old requests, and each was answered by the slow path, which promoted an object for each expression, until the heap was full.
@@ -65,6 +65,13 @@ Young collections were 4 to 8% of its steady time, but two concurrent marks took
   A ring is rearranged in place when a series goes, which saves 22 KB. A run of much over 300 s will still be marked.
 - One query with a new window over the whole fleet put the players 10 s behind. A new window is played from before any series went, and the search for that place decoded five minutes of the recording.
   A track now notes its first and last loss, and results are written only for the last scrape. On one thread such a beat went from 5.4 times a steady one to 3.6. All 60,000 agents still take it in the same step.
+
+**The fourth had all these changes.** Its heap was never marked. The fleet took 7 to 7.7 cores while the queries were put, 4.8 when steady, and 5.3 to 6.1 with later puts and the surge. So the aim of 4 cores is missed, and so is being on time from the start:
+it was 11 s behind at step 0 and 4 s at step 17. In the measured part it was under 0.45 s behind, but for 0.89 s after a put with a new window over the whole fleet. The cores in this section are twice those in one process's profile.
+
+## The daemon
+
+At 1dd4ac33a, `testing/tools/agent-cost.py --seconds 900` gave 0.78% of a core and 92 MB at the peak, with all 80 queries bounded. That is one run, beside other work.
 
 ## What did not help, or was not built
 
