@@ -167,6 +167,7 @@ final class HandMadeLivingRun {
         null,
         null,
         null,
+        null,
         List.of(),
         List.of());
   }
