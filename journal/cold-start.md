@@ -80,3 +80,5 @@ A profile of another start has no one cause: compiling is 40% of the coordinator
 | with an archive of its classes (`-XX:SharedArchiveFile`) | 1.4 | 2.2 |
 
 The archive is not built in. Java 17 writes one only at the end of a run, and it must be made again for each JDK and each release. It would help with bugs 601 and 1141 too.
+
+Another run, at `8edc876b` on 24 cores (seed 44009), took **41.8 s**. The first coordinator to serve was given every zone, and the others needed 4 to 13 s more to join it. There were 174 adoptions and an eviction before the fleet was enrolled, at 32.2 s. Nothing was changed for it.

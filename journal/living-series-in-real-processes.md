@@ -77,3 +77,48 @@ The rise in swaps is not explained. A relay that opens a beat over 550 ms late s
 The trial is harder than 60,000 on 32 cores in one way, since the coordinators took the same 4 cores in both. The next things to make cheaper are agents whose windows are filling, and the fleet's collector.
 
 **The rules are not in the product.** They are at 05da2e28, and were taken out again, since no trial recovered, the swaps are unexplained, and nothing shows that a healthy fleet never sets them off.
+
+## It holds, and misses every figure
+
+These runs have 60,000 servers and a profiler on. The first four had 24 cores, with other work on the other eight and some on theirs. Each was made once, and each build has many changes over the last, so the table credits none of them by itself.
+The changes are those to [agents](agents-from-the-first-second.md) and [coordinators](busy-coordinators.md), and the two below.
+
+| seed | coordinators | new in the build | usable; worst 10 s | age p50; p99 | reports | cores of coordinators; relays; fleet |
+| --- | --- | --- | --- | --- | --- | --- |
+| 44005 | 4 | agents run programs while windows fill | collapsed at the first step, and ended after 150 s | | | 4; 8; 9 |
+| 44006 | 4 of 4 GB | slow zones; the fleet's young generation | 63.8%; 40.8% | 1.41; 2.40 s | 8.5% | 4.3; 5.0; 7.1 |
+| 44007, with a warm-up of 130 s | 8 of 2 GB | | 44.4%; 2.4% | 1.36; 2.35 s | 10.9% | 7.1; 5.4; 7.9 |
+| 44010 | 6 of 3 GB | cheaper new windows; no marking of the fleet's heap; patient partials; late lists | about 97%, by a fifth of the queries. It was not judged | | | 5.1; 4.1; 5.5 |
+| 44011, at `a9161249`, on 32 idle cores | 4, by default | | 97.7%; 91.4% | 0.81; 1.50 s | 7.9% | 4.3; 4.5; 5.7 |
+| needed | | | 99.9%; 98% | p99 0.8 s | 7% | 4 for both with the catalog; 4 |
+
+Seed 44006 was the first to recover from its start, which took 85 s. Seed 44007 was 99.7% usable from 68 s to 118 s, until the fleet's collector began to mark. Then new queries made every agent fill new windows from its history, and it never caught up.
+
+**What is lost is time.** In the last run, 1.7 of the 2.3 points were answers that expired before the next came, which happens at an age of 1.2 s. The reports of a beat are spread over 350 ms, and a coordinator's one thread then has some 0.5 s of work that cannot begin earlier.
+The prototype in the design takes 0.13 central cores, so the product is 70 times above that floor. Its profile is flat, and most of it waits for memory.
+
+**The bench failed all three judged runs.** Its players fell 0.9, 10 and 0.6 s behind, where it allows 0.5, and seed 44006 left six puts unacknowledged during its start. There were also 7, 1 and 3 offences of `members`.
+Those that were printed are all answers not to be acted on, made before some peers' partials had come, which left out a server that had started under a second before and that only its relay had heard.
+The guarantees allow that if its zone was unheard. In one case the answer names the zone's only other member as missing, and in another the zone's own answers came later. The rest cannot be told from 100 names.
+
+### A slow zone is tallied once
+
+The [earlier rules](#a-relay-that-does-less) made a relay shed work by its own lateness. The cost that matters is elsewhere: a tally without its late members is outside its filter, and is made and sent again for each batch of them, so the coordinator's work multiplies too.
+
+A zone now counts as slow once over an eighth of its reports have come after the relay's time for giving up, at two beats in a row. Its subjects then wait for every member that is alive, and so are tallied once. Nobody is asked again while over an eighth are absent, and batches are 200 ms apart.
+In `LateReportsTest`, a zone that arrives in three late batches is tallied once and not four times. One stall does not set it off, and one good beat ends it.
+The cost is that a server which dies in a slow zone keeps its subjects from being tallied for a beat or two.
+
+### A costly partial waits for stragglers
+
+In seed 44007 a first partial took 60 to 120 ms, and a second for one late zone took 45 to 70, since a zone has a part in a third of all terms. Under load there were three to five such passes a beat, each followed by a pass of answers.
+A first partial now waits for its last digests about twice as long as the last beat's took to make, and at most 130 ms more than before. Gauges' partials are too quick to be affected. It was not measured by itself.
+
+### The judge
+
+It took over 70 processor-minutes on a record of this size, since it walked each server's series again for every sum that has the server. It now works out each server's part once an instant. On a record of 7,000 servers that took 150 s in place of 287, with the same output to the byte.
+
+## 240,000 servers of gauges
+
+One run of `kestrel` at 240,000 servers, and so 20,000 queries, on four coordinators and 24 cores (seed 44008, a warm-up of 90 s) was **85.1%** bounded, with no offence, against the 99.5% that is needed.
+It had only just caught up with its puts when the 36 measured seconds began, and its last three progress lines were over 99.8%. The central processes took 8.5 cores, and the fleet 9.4.
