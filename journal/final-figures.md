@@ -51,3 +51,47 @@ The catalog's leader was never in the region that was cut. Messages and the sour
 | sources send | 13.95, 14.55, 13.96 | 11.78, 11.32, 11.20 |
 | off, % | 1.58, 1.59, 1.52 | 1.30, 1.31, 1.29 |
 | central cores | 3.71, 4.04, 3.75 | 2.19, 2.17, 1.88 |
+
+## `storm` and `restless`, on a crowded host
+
+    testing/tools/reference-run.py storm --seed 7103 --warmup 40
+    testing/tools/reference-run.py restless --seed 7104 --seconds 76 --warmup 40
+
+Over both workloads the host withheld 6,479, 243 and 398 s from the baseline, and 950, 201 and 519 s from `f59212ed`. The bench failed the baseline's first run of each, and the referee gave no figures for either.
+Its replay of `storm` had fallen 17 s behind. The other ten runs passed, with no offence and no unacknowledged write.
+
+| `storm` | `527fb20b`, second and third | `f59212ed` |
+| --- | --- | --- |
+| bounded, % | 94.52, 87.74 | 91.31, 96.91, 86.56 |
+| bounded away from faults, % | 98.54, 98.62 | 100, 100, **91.99** |
+| age p99, s | 1.868, 1.959 | 0.444, 0.273, 0.644 |
+| reports | 2.418, 2.477 | 2.167, 2.178, 2.209 |
+| sources send | 14.38, 14.90 | 11.49, 11.48, 11.51 |
+| the same in the first surge's worst second | 31.6, 33.3 | 24.5, 24.3, 23.2 |
+| that surge's sums shown in 400 ms, % | 74.7, 100 | 100, 100, 100 |
+| off, % | 3.47, 3.36 | 2.95, 2.95, 2.73 |
+| central cores | 3.89, 4.84 | 3.23, 2.73, 2.84 |
+| settled, s: first surge | 0, 13.95 | **5.80**, 0, 0 |
+| coordinator killed | 16.42, 15.54 | 0, 0, 0 |
+| 12 servers cut | 1.14, 1.91 | 0.23, 1.00, 0.27 |
+| largest site cut | 0.54, 1.38 | 0.13, 0.36, 0.10 |
+| 1% loss | 3.27, 9.68 | 0, 0, 0 |
+| clocks stepped | 0, 0 | 0, 0, 0 |
+| servers restarted | 1.62, 2.32 | 0.78, 1.40, 0.92 |
+| coordinator paused | 5.93, 0 | 0, 0, **3.91** |
+| second surge | 0, 0 | 0, 0, **8.32** |
+| coordinator killed during it | 0, 0 | 0, 0, **7.04** |
+
+**Two runs of three miss the target of 2.5 s.** They are the two from which the host withheld most, but we have only the total for each, so that is a guess at the cause.
+In the first, only 71% of the answers were bounded during the 1% loss, and they took 11.4 s to be bounded again, though they stayed usable. In the third, answers were already poor at 152 s, before the pause at 160 s.
+
+| `restless` | `527fb20b`, second and third | `f59212ed` |
+| --- | --- | --- |
+| in bound, % | 86.16, 78.57 | 99.91, 99.73, 99.84 |
+| bounded, % | 85.75, 78.01 | 95.56, 92.69, 95.56 |
+| named as missing without cause, % of those named | 84, 93 | 0, 97, 4 |
+| age p99, s | 0.887, 2.368 | 0.297, 0.828, 0.428 |
+| reports | 2.757, 3.277 | 2.189, **2.429**, 1.924 |
+| sources send | 14.50, 15.25 | 11.33, 11.36, 11.42 |
+| off, % | 2.11, 2.30 | 1.73, 1.97, 1.43 |
+| central cores | 4.62, 5.21 | 2.28, 2.86, 2.02 |
