@@ -47,7 +47,8 @@ keys too late (4002920), and a quantile's probe was too coarse (4004028).
 - That a digest should be incomplete while a report is set aside to be dated again. One bad clock would then block its zone. So a
   server whose report cannot be dated has `leeway_source_up` 0 at that beat, though it was heard.
 - That seed 4040670 came from a relay that had been deaf. The test written for that passed without the change, which should have told us.
-- That a late list should add no member to its instant. A query that had not yet been answered then left out a server that was known.
+- That a late list could name its new servers in the queries that had not yet been answered (`ea971eceb`), where it makes them unavailable.
+  Two queries then had different members at one beat, which `ArrivalsTest` caught, and the change was reverted.
 
 ## Checks that were wrong
 

@@ -37,7 +37,7 @@ One join without a quorum took `reported` from its whole zone (1402). A goodbye 
 - **One clock comparison is left.** A claim is void if its run was last heard before it ended. Revisions of the catalog would order most cases without a clock, but not a run that resumes while its retirement for silence is on its way, since no revision passes meanwhile.
 - **A refused run leaves the list after two leases of silence,** though other runs stay. It can never have been ready, and to keep it would need an operator for each misconfigured server that an autoscaler has already replaced.
 - **A relabelled server widens the queries of its new labels, and is counted only under its old.** Three other ways failed. To count it under both is 811. To make those queries unavailable is 1120. To move it at once is 1243 if it is a twin.
-- **A list that comes after its zone was given up adds no member to that instant.** With a link that was held up for 1 s, one instant was answered with 9 members and then with 10. The late answer is now unavailable, and the run is named from the next instant. *Since [narrowed](sweeping-seeds.md#wrong-guesses): a query that has not yet been answered names the run at once.*
+- **A list that comes after its zone was given up adds no member to that instant.** With a link that was held up for 1 s, one instant was answered with 9 members and then with 10. The late answer is now unavailable, and the run is named from the next instant.
 
 ## Wrong guesses
 

@@ -1,5 +1,6 @@
 package io.leeway.model.membership;
 
+import java.util.stream.Collectors;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -89,6 +90,14 @@ public record UndescribedRuns(
   public UndescribedRuns asAddition() {
     return new UndescribedRuns(
         named, unnamed, labelsOfUnnamed, Extent.SINCE_TAKEOVER, hasWrongTokens);
+  }
+
+  /** Returns an earlier list, with a count of those of these runs that it lacks. */
+  public UndescribedRuns asLateNewsTo(UndescribedRuns earlier) {
+    List<Member> added = new ArrayList<>(named.stream().map(UndescribedRun::member).toList());
+    added.removeAll(earlier.named.stream().map(UndescribedRun::member).collect(Collectors.toSet()));
+    UndescribedRuns known = naming(earlier.named);
+    return added.isEmpty() ? known : known.withUnnamed(added.size(), Pins.sharedBy(added));
   }
 
   /**

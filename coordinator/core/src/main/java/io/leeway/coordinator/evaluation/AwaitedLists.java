@@ -2,16 +2,13 @@ package io.leeway.coordinator.evaluation;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.evidence.PartialMerger;
-import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.coordinator.terms.LiveQuery;
-import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.TimeFix;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +21,6 @@ final class AwaitedLists {
 
   /** By the number of each query that waits, the zones that it was last found to wait for. */
   private final Int2ObjectMap<BitSet> waiting = new Int2ObjectOpenHashMap<>();
-
-  private final BitSet dark = new BitSet();
-
-  /**
-   * By the number of each query that may have been answered without some list, the runs that it
-   * went by.
-   */
-  private final Int2ObjectMap<UndescribedMembers> answeredBy = new Int2ObjectOpenHashMap<>();
 
   private Roster roster = Roster.EMPTY;
   private final BitSet enrolledZones = new BitSet();
@@ -57,29 +46,6 @@ final class AwaitedLists {
       waiting.put(query.number(), awaited);
     }
     return !awaited.isEmpty();
-  }
-
-  /** Their owner has stopped waiting for these zones, so answers may go by their last lists. */
-  void onDark(BitSet zones) {
-    dark.or(zones);
-  }
-
-  /** Notes the runs by which a query has been answered. */
-  void onAnswered(LiveQuery query, UndescribedMembers runs) {
-    if (isOverdue || !unserved.isEmpty()) {
-      answeredBy.putIfAbsent(query.number(), runs);
-    }
-  }
-
-  /**
-   * Returns whether a dark zone's list has given a query a member since it was answered. It is then
-   * not answered again, since its members change only at a beat.
-   */
-  boolean hasGainedAMember(LiveQuery query, UndescribedMembers runs) {
-    UndescribedMembers before =
-        dark.isEmpty() ? runs : answeredBy.getOrDefault(query.number(), runs);
-    List<Term> terms = query.standing().query().expression().terms();
-    return before != runs && runs.countFrom(dark, terms) > before.countFrom(dark, terms);
   }
 
   /** Notes that the partials or the roster have changed. */

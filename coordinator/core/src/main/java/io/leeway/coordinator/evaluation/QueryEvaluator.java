@@ -386,8 +386,7 @@ public final class QueryEvaluator {
     Expression expression = standing.query().expression();
     if (lists.holds(query, roster, context.catalog())) {
       return;
-    } else if (certifier.runs().changeMembersOf(expression)
-        || lists.hasGainedAMember(query, certifier.runs().members())) {
+    } else if (certifier.runs().changeMembersOf(expression)) {
       // Members change only at a beat, so the query's next answer is that beat's.
       return;
     }
@@ -413,9 +412,6 @@ public final class QueryEvaluator {
         queue.markHeld(query.number());
       } else if (mayGive(query, draft)) {
         latestAnswers.offer(draft.answer());
-        if (isConfirmed()) {
-          lists.onAnswered(query, certifier.runs().members());
-        }
       }
       if (draft.narrowable()) {
         queue.markTooWide(query.number());

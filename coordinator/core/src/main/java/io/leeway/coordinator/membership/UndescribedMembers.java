@@ -288,13 +288,6 @@ public final class UndescribedMembers {
     return !dividing(terms).isEmpty();
   }
 
-  /** Returns how many servers of some zones any of these terms misses. */
-  public long countFrom(BitSet zones, List<Term> terms) {
-    return oneOfEachServer(missedByAny(terms)).stream()
-        .filter(position -> zones.get(listed.get(position).server().zone()))
-        .count();
-  }
-
   /** Returns the ids of the servers that {@link #divide} these terms. */
   public List<String> dividing(List<Term> terms) {
     if (!hasRecords()) {

@@ -86,11 +86,13 @@ public final class ZoneLists {
   }
 
   /**
-   * Takes a list that has come after answers may have been given by the zone's last one. It ends no
-   * run until the next instant, so that those answers can be bettered without losing a member.
+   * Takes a list that has come after answers may have been given by the zone's last one. An
+   * instant's members must not change, so its new runs are only counted, and are named from the
+   * next instant on.
    */
   public void learnLate(int zone, long instantUs, UndescribedRuns list, Timetable timetable) {
-    learn(zone, instantUs, list.asAddition(), timetable);
+    UndescribedRuns last = inForceAt(instantUs - 1, byZone.getOrDefault(zone, new TreeMap<>()));
+    learn(zone, instantUs, list.asLateNewsTo(last), timetable);
     learn(zone, instantUs + 1, list, timetable);
   }
 
