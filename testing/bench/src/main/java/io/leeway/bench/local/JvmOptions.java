@@ -84,8 +84,12 @@ record JvmOptions(int cores, boolean hasSeries) {
     options.addAll(
         List.of(
             "-XX:CICompilerCount=" + compilers(duty),
-            "-XX:ParallelGCThreads=" + Math.min(8, cores / 2)));
+            "-XX:ParallelGCThreads=" + parallelCollectors()));
     return options;
+  }
+
+  private int parallelCollectors() {
+    return Math.min(8, cores / 2);
   }
 
   int concurrentCollectors() {
@@ -125,11 +129,12 @@ record JvmOptions(int cores, boolean hasSeries) {
     if (duty == ProcessRole.FLEET && hasSeries) {
       options.addAll(OF_A_FLEET_WITH_SERIES);
       options.add("-Xmn" + size(Math.max(96, heapMegabytes / HEAP_PER_YOUNG_GENERATION)));
+      // G1 refuses to start with more threads for marking than for pauses.
+      options.add("-XX:ConcGCThreads=" + Math.min(concurrentCollectors(), parallelCollectors()));
       options.addAll(hugePages());
     } else {
-      options.add("-XX:+UseZGC");
+      options.addAll(List.of("-XX:+UseZGC", "-XX:ConcGCThreads=" + concurrentCollectors()));
     }
-    options.add("-XX:ConcGCThreads=" + concurrentCollectors());
     options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     return options;
   }
