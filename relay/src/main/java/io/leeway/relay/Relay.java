@@ -149,7 +149,13 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!isActive() && datagram instanceof Hello) {
       keepAddress(datagram.source(), from);
     }
-    if (now == null || assignment == null || !assignment.active()) {
+    if (assignment == null || !assignment.active()) {
+      return;
+    } else if (now == null) {
+      // A report that this relay cannot date still shows that its source is not silent.
+      if (sender != null && datagram.beginsReport()) {
+        sender.await(clock.monotonicUs(), assignment.timetable());
+      }
       return;
     }
     if (datagram instanceof Hello hello) {

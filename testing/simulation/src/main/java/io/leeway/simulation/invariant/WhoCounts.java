@@ -91,7 +91,8 @@ final class WhoCounts {
           .filter(runs -> !missingEverywhere.contains(runs.get(0).id()))
           .filter(
               runs ->
-                  instantUs != beatUs || !fleet.isNewsOverdue(runs.get(0), beatUs, host, givenUs, roster))
+                  instantUs != beatUs
+                      || !fleet.isNewsOverdue(runs.get(0), beatUs, host, givenUs, roster))
           .filter(runs -> !isInMaintenance(runs.get(0), roster, instantUs))
           .filter(
               runs ->

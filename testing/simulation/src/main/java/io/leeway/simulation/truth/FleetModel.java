@@ -155,7 +155,12 @@ public final class FleetModel implements Wiretap {
           .add(RelayLife.of(relay));
       digestedAtUs.putIfAbsent(new Digested(digest.instantUs(), relay.zone(), to), nowUs);
     } else if (message instanceof Partial partial) {
-      partial.zones().forEach(covered -> passedOnAtUs.putIfAbsent(new PassedOn(partial.instantUs(), covered.zone(), to), nowUs));
+      partial
+          .zones()
+          .forEach(
+              covered ->
+                  passedOnAtUs.putIfAbsent(
+                      new PassedOn(partial.instantUs(), covered.zone(), to), nowUs));
     } else if (message instanceof RunRecords records) {
       records.refusals().stream()
           .filter(refusal -> refusal.state() == RunState.ID_TAKEN)
@@ -198,7 +203,8 @@ public final class FleetModel implements Wiretap {
         && !wasReady(run, beatUs)
         && run.greetedUs.values().stream().allMatch(atUs -> atUs >= beatUs - longestBeatUs)
         && run.greetedUs.keySet().stream()
-            .allMatch(relay -> heardAtUs(coordinator, relay.host().zone(), beatUs, roster) > givenUs);
+            .allMatch(
+                relay -> heardAtUs(coordinator, relay.host().zone(), beatUs, roster) > givenUs);
   }
 
   private long heardAtUs(Host coordinator, String zone, long beatUs, Roster roster) {
@@ -206,7 +212,8 @@ public final class FleetModel implements Wiretap {
         .filter(one -> one.name().equals(zone))
         .map(one -> new PassedOn(beatUs, one.number(), coordinator))
         .mapToLong(list -> passedOnAtUs.getOrDefault(list, NEVER))
-        .reduce(digestedAtUs.getOrDefault(new Digested(beatUs, zone, coordinator), NEVER), Math::min);
+        .reduce(
+            digestedAtUs.getOrDefault(new Digested(beatUs, zone, coordinator), NEVER), Math::min);
   }
 
   /** Returns whether an operator has asked for maintenance that may hold a server at an instant. */
