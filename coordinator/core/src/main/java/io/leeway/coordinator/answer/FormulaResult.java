@@ -216,13 +216,14 @@ final class FormulaResult {
     return measure(range == null ? Range.ALL : range, hasReported() ? ofReported : null, List.of());
   }
 
-  /** Null unless it certainly has a value. An alert shows its value whether it passes or not. */
+  /** Null unless it certainly has a value. */
   private @Nullable Range rangeOf(@Nullable Sample sample) {
-    if (sample == null) {
-      return null;
-    }
-    Truth shown = query.alert() == null ? sample.presence() : sample.exists();
-    return shown == Truth.TRUE ? sample.range() : null;
+    return sample != null && isShown(sample) == Truth.TRUE ? sample.range() : null;
+  }
+
+  /** An alert shows its value whether it passes or not. */
+  private Truth isShown(Sample sample) {
+    return query.alert() == null ? sample.presence() : sample.exists();
   }
 
   private Result rank(Ranking ranking) {
@@ -315,7 +316,7 @@ final class FormulaResult {
       return coverage.missing().reason();
     } else if (lacksMembers) {
       return Reason.NO_MEMBERS;
-    } else if (!isUndefined && Sample.presenceOf(reported) == Truth.FALSE) {
+    } else if (!isUndefined && (reported == null || isShown(reported) == Truth.FALSE)) {
       return Reason.NO_SERIES;
     } else if (coverage.isComplete() && mergesGroups()) {
       return Reason.AMBIGUOUS_SERIES;
