@@ -94,6 +94,8 @@ The changes are those to [agents](agents-from-the-first-second.md) and [coordina
 
 Seed 44006 was the first to recover from its start, which took 85 s. Seed 44007 was 99.7% usable from 68 s to 118 s, until the fleet's collector began to mark. Then new queries made every agent fill new windows from its history, and it never caught up.
 
+The last two runs had a rule that named the new servers of a zone whose digest came late. It was taken out again, since it let one instant have two memberships. Such a zone again makes the queries that may select those servers unavailable for a beat, so a late beat now costs more than it did there.
+
 **What is lost is time.** In the last run, 1.7 of the 2.3 points were answers that expired before the next came, which happens at an age of 1.2 s. The reports of a beat are spread over 350 ms, and a coordinator's one thread then has some 0.5 s of work that cannot begin earlier.
 The prototype in the design takes 0.13 central cores, so the product is 70 times above that floor. Its profile is flat, and most of it waits for memory.
 
