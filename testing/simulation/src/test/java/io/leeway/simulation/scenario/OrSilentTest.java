@@ -3,17 +3,17 @@ package io.leeway.simulation.scenario;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.simulation.world.CoordinatorHost;
-import io.leeway.simulation.world.RelayHost;
-import java.util.Optional;
-import io.leeway.protocol.join.SourceStatus;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.link.evidence.Digest;
+import io.leeway.protocol.join.SourceStatus;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,12 +51,19 @@ class OrSilentTest {
     fleet.world.relaysOf("ams").stream().skip(1).forEach(RelayHost::kill);
     RelayHost relay = fleet.world.relaysOf("ams").get(0);
     Runnable mend =
-        fleet.world.network().impair((from, to) -> to == relay && from instanceof CoordinatorHost, Conditions.CUT);
+        fleet
+            .world
+            .network()
+            .impair((from, to) -> to == relay && from instanceof CoordinatorHost, Conditions.CUT);
     relay.clock().stepWall(60_000_000);
     fleet.runBeats(3);
 
     List<SourceStatus> statuses = new ArrayList<>();
-    fleet.world.timeline().every(1_000, () -> Optional.ofNullable(relay.relay().statusOf("a")).ifPresent(statuses::add));
+    fleet
+        .world
+        .timeline()
+        .every(
+            1_000, () -> Optional.ofNullable(relay.relay().statusOf("a")).ifPresent(statuses::add));
     mend.run();
     fleet.runBeats(3);
 
