@@ -139,3 +139,7 @@ It has the plan, the faults and the commands of the run on 1,000 machines, so it
 ## The run on 1,000 machines goes ahead
 
 The question is [the one above](#the-next-question). It was meant to wait until the million had passed, which it has not. It is run all the same, since it is of 60,000 servers, which now hold on 66 machines, and since nothing smaller has 1,000 clocks and stalls.
+
+## The last question
+
+With the causes that the fifth run named mended, does a million hold 50,000 queries? If not, do 500,000 hold 25,000?
