@@ -16,6 +16,7 @@ import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.FleetModel;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
+import io.leeway.simulation.world.CoordinatorHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,8 +28,10 @@ import java.util.stream.Stream;
 final class WhoCounts {
   private final FleetModel fleet;
   private final CatalogHistory history;
+  private final CoordinatorHost host;
 
-  WhoCounts(Truth truth) {
+  WhoCounts(Truth truth, CoordinatorHost host) {
+    this.host = host;
     this.fleet = truth.fleet();
     this.history = truth.catalogHistory();
   }
@@ -86,6 +89,9 @@ final class WhoCounts {
                           run ->
                               missing.contains(run.id()) && lacksGroupOf(run, answer, expression)))
           .filter(runs -> !missingEverywhere.contains(runs.get(0).id()))
+          .filter(
+              runs ->
+                  instantUs != beatUs || !fleet.isNewsOverdue(runs.get(0), beatUs, host, roster))
           .filter(runs -> !isInMaintenance(runs.get(0), roster, instantUs))
           .filter(
               runs ->
