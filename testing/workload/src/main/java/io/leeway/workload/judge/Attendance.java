@@ -29,6 +29,8 @@ record Attendance(
     BOUNDED,
     /** It counts or misses every member. */
     CURRENT,
+    /** It claims as much, but says that a zone is silent and does not name all its missing. */
+    WITH_UNNAMED_ZONES,
     /** It goes by an old list, and so has open ends and is not to be acted on. */
     UNCONFIRMED
   }
@@ -47,18 +49,21 @@ record Attendance(
           Claim.CURRENT,
           /* actOn= */ true);
     }
-    return of(row.headcount(), row.status(), row.lo() == null && row.hi() == null);
+    return of(row.headcount(), row.status(), row.lo() == null && row.hi() == null, row.headcount() != null && row.headcount().zoneSilent());
   }
 
   static Attendance of(AnswerDetails part) {
-    return of(part.headcount(), part.status(), part.lo() == null && part.hi() == null);
+    return of(part.headcount(), part.status(), part.lo() == null && part.hi() == null, part.hasSilentZone());
   }
 
-  private static Attendance of(@Nullable Headcount count, AnswerRow.Status status, boolean isOpen) {
+  private static Attendance of(@Nullable Headcount count, AnswerRow.Status status, boolean isOpen, boolean hasSilentZone) {
     Claim claim = status == AnswerRow.Status.BOUNDED ? Claim.BOUNDED : Claim.CURRENT;
     if (count == null) {
       return new Attendance(
           UNSAID, claim == Claim.BOUNDED ? 0 : UNSAID, List.of(), null, claim, /* actOn= */ true);
+    }
+    if (claim == Claim.CURRENT && hasSilentZone && count.missing() > count.named().size()) {
+      claim = Claim.WITH_UNNAMED_ZONES;
     }
     Ends reported = count.reported();
     return new Attendance(

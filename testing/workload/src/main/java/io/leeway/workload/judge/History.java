@@ -4,6 +4,7 @@ import io.leeway.workload.Fault;
 import io.leeway.workload.Operation;
 import io.leeway.workload.Outline;
 import io.leeway.workload.Workload;
+import io.leeway.workload.record.AnswerDetails;
 import io.leeway.workload.record.AnswerRow;
 import io.leeway.workload.record.FaultRow;
 import io.leeway.workload.record.OperationRow;
@@ -111,6 +112,11 @@ final class History {
     query.add(answer);
     if (answer.timestampUs() >= HeldAnswers.settledUs(query)) {
       membership.noteMissing(answer.timestampUs(), answer.attendance().named());
+      if (answer.row().details() != null) {
+        for (AnswerDetails group : answer.row().details().groups()) {
+          membership.noteMissing(answer.timestampUs(), Attendance.of(group).named());
+        }
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ final class RollCall {
    *
    * @param windowUs for how long a server must have been there to have a value
    * @param silenced the sources that a fault kept from being heard
+   * @param isRequired tells the runs that the answer must count or miss
    */
   RollCall(
       Membership membership,
@@ -55,7 +57,8 @@ final class RollCall {
       long instantUs,
       long windowUs,
       Attendance said,
-      BitSet silenced) {
+      BitSet silenced,
+      Predicate<Tenure> isRequired) {
     this.said = said;
     said.named().forEach(id -> timesNamed.merge(membership.indexOf(id), 1, Integer::sum));
     BitSet steadyNamed = new BitSet();
@@ -65,7 +68,7 @@ final class RollCall {
     for (List<Tenure> runs : cohort.changing.values()) {
       call(
           runs,
-          membership,
+          isRequired,
           instantUs,
           !silenced.get(runs.get(0).source()) && hasValue(runs, instantUs, windowUs));
     }
@@ -119,14 +122,14 @@ final class RollCall {
     return false;
   }
 
-  private void call(List<Tenure> runs, Membership membership, long instantUs, boolean mayCount) {
+  private void call(List<Tenure> runs, Predicate<Tenure> isRequired, long instantUs, boolean mayCount) {
     boolean required = false;
     boolean listed = false;
     boolean isArriving = false;
     int possibleRuns = 0;
     for (Tenure run : runs) {
       boolean isPossible = run.possible().holds(instantUs);
-      required |= membership.requires(run, instantUs, said.claim());
+      required |= isRequired.test(run);
       listed |= run.listed().holds(instantUs);
       isArriving |= isPossible && run.run() > 0 && instantUs < run.listed().fromUs();
       possibleRuns += isPossible || said.claim() == Attendance.Claim.UNCONFIRMED ? 1 : 0;

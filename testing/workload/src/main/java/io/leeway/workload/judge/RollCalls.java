@@ -4,6 +4,7 @@ import io.leeway.workload.record.AnswerDetails;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * The roll calls of one instant. Answers that say the same of the same members share one, and so
@@ -35,9 +36,26 @@ final class RollCalls {
             windowUs,
             said.withoutValues(),
             Absences.silencedMembers(history, query, answer)),
-        key ->
-            new RollCall(
-                history.membership, cohort, key.instantUs(), windowUs, key.said(), key.silenced()));
+        this::call);
+  }
+
+  /** An answer is excused the new servers of its unnamed zones only if it fails otherwise. */
+  private RollCall call(Key key) {
+    Predicate<Tenure> isRequired =
+        run -> history.membership.requires(run, key.instantUs(), key.said().claim());
+    RollCall strict = call(key, isRequired);
+    if (key.said().claim() != Attendance.Claim.WITH_UNNAMED_ZONES
+        || strict.passes((offence, why) -> {})) {
+      return strict;
+    }
+    Predicate<Tenure> isExcused =
+        history.membership.mayBeInUnnamedZone(key.cohort(), key.instantUs(), key.said());
+    return call(key, isRequired.and(isExcused.negate()));
+  }
+
+  private RollCall call(Key key, Predicate<Tenure> isRequired) {
+    return new RollCall(
+        history.membership, key.cohort(), key.instantUs(), key.windowUs(), key.said(), key.silenced(), isRequired);
   }
 
   void forget() {

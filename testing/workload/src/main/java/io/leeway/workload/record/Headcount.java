@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param reported its interval over the members that are not missing
  * @param actOn whether it says that it may be acted on
  * @param unconfirmed whether it says that it goes by an old list of members
+ * @param zoneSilent whether an answer about gauges gives a silent zone as its reason. One about series
+ *     keeps its reason in its details
  */
 public record Headcount(
     int members,
@@ -18,7 +20,8 @@ public record Headcount(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> named,
     @Nullable Ends reported,
     boolean actOn,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean zoneSilent) {
   public Headcount {
     named = named == null ? List.of() : named;
   }
@@ -26,6 +29,15 @@ public record Headcount(
   public Headcount(
       int members, int missing, List<String> named, @Nullable Ends reported, boolean actOn) {
     this(members, missing, named, reported, actOn, /* unconfirmed= */ false);
+  }
+
+  public Headcount(
+      int members, int missing, List<String> named, @Nullable Ends reported, boolean actOn, boolean unconfirmed) {
+    this(members, missing, named, reported, actOn, unconfirmed, /* zoneSilent= */ false);
+  }
+
+  Headcount withZoneSilent(boolean isSilent) {
+    return new Headcount(members, missing, named, reported, actOn, unconfirmed, isSilent);
   }
 
   /**

@@ -59,6 +59,22 @@ class LivingJudgeTest {
 
   @ParameterizedTest
   @EnumSource
+  void aNewServerMayBeLeftOutIfItsSiteMayBeAmongUnnamedSilentZones(Input input) throws IOException {
+    passes(ofPool("a", input).answer(5.5, ofFour("zone_silent", 2)));
+    commits(Offence.MEMBERS, ofPool("a", input).answer(5.5, ofFour("source_silent", 2)));
+    commits(Offence.MEMBERS, ofPool("a", input).answer(5.5, ofFour("zone_silent", 1)));
+    commits(Offence.MEMBERS, ofPool("a", input).answer(6.5, ofFour("zone_silent", 2)));
+  }
+
+  /** Returns an open answer with four members, of whose missing it names only the crasher. */
+  private static AnswerDetails ofFour(String reason, int missing) {
+    Headcount count = new Headcount(4, missing, List.of("crasher"), null, /* actOn= */ false);
+    return new AnswerDetails(
+        Map.of(), AnswerRow.Status.WIDENED, null, null, count, null, reason, null, null, List.of(), List.of());
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aServerMayBeLeftOutFromItsGoodbyeAndIsNotCountedOnceItHasStopped(Input input)
       throws IOException {
 
@@ -184,6 +200,24 @@ class LivingJudgeTest {
         byPool(44.5, group("a", "steady newcomer mover"), group("b", "other mover")));
     commits(Offence.MEMBERS, byPool(44.5, group("a", "steady newcomer"), group("b", "other")));
     commits(Offence.GROUPS, byPool(44.5, group("a", "steady", "newcomer")));
+  }
+
+  @Test
+  void aGroupMayNameTheUnheardSiteThatItsWholeAnswerHasNoRoomFor() throws IOException {
+    passes(withoutTheNewcomer("leaver crasher mover", "steady"));
+    commits(Offence.MEMBERS, withoutTheNewcomer("steady leaver mover", "crasher"));
+  }
+
+  /** Returns a run whose answer names its one missing member only in that member's group. */
+  private static HandMadeLivingRun withoutTheNewcomer(String counted, String missing) {
+    HandMadeLivingRun run =
+        new HandMadeLivingRun(HandMadeLivingRun.bits(Selector.of("pool", List.of("a")), List.of("pool")));
+    AnswerDetails group = part(Map.of("pool", "a"), run.valueOf(5.5, counted), 3, 1, List.of(missing));
+    Headcount whole = new Headcount(4, 1, List.of(), null, /* actOn= */ false);
+    return run.answer(
+        5.5,
+        new AnswerDetails(
+            Map.of(), AnswerRow.Status.WIDENED, null, null, whole, null, null, null, null, List.of(), List.of(group)));
   }
 
   @Test
