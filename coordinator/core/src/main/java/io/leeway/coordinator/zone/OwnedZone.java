@@ -180,14 +180,24 @@ public final class OwnedZone {
   }
 
   /**
-   * Sends all the records to the relays that lack them. One that holds a roster has those of its
+   * Sends all the records to the relays that lack them. One that keeps its roster has those of its
    * last owner, and is left until the beat is over, so that a failover's first frames stay small.
    */
   void shareRecords(Supplier<RunRecords> all, boolean isBeatOver) {
     for (RelayConnection relay : relays()) {
-      if ((isBeatOver || relay.status().rosterHash().isEmpty()) && withRecords.add(relay)) {
-        relay.link().send(all.get());
+      if (isBeatOver || relay.status().rosterHash().isEmpty()) {
+        giveRecords(relay, all);
       }
+    }
+  }
+
+  /**
+   * A relay needs the records before a changed roster. Its last owner may not have told it of a
+   * retirement, and it would then list the server that the roster has lost as a new one.
+   */
+  private void giveRecords(RelayConnection relay, Supplier<RunRecords> all) {
+    if (withRecords.add(relay)) {
+      relay.link().send(all.get());
     }
   }
 
@@ -324,7 +334,12 @@ public final class OwnedZone {
    *
    * @return whether the active relay has been given a new session or a new roster
    */
-  boolean assign(Zone zone, List<Metric> metrics, Timetable newTimetable, long nowUs) {
+  boolean assign(
+      Zone zone,
+      Supplier<RunRecords> records,
+      List<Metric> metrics,
+      Timetable newTimetable,
+      long nowUs) {
     choice.choose(nowUs);
     if (choice.active() != active) {
       active = choice.active();
@@ -347,7 +362,7 @@ public final class OwnedZone {
 
       assigned.clear();
     }
-    boolean isNews = begins || reassign(requireNonNull(relaySession), zone);
+    boolean isNews = begins || reassign(requireNonNull(relaySession), zone, records);
     if (isNews) {
       assignedAtUs = nowUs;
       proofs = new TimeProofs();
@@ -355,7 +370,11 @@ public final class OwnedZone {
     for (RelayConnection relay : relays()) {
       if (assigned.add(relay)) {
         Assignment assignment = assignment(zone, metrics, relay == active);
-        relay.link().send(ShortAssignment.orWhole(assignment, relay.status().rosterHash()));
+        Frame frame = ShortAssignment.orWhole(assignment, relay.status().rosterHash());
+        if (frame instanceof Assignment) {
+          giveRecords(relay, records);
+        }
+        relay.link().send(frame);
       }
     }
 
@@ -363,7 +382,7 @@ public final class OwnedZone {
   }
 
   /** Sends the relays what has changed in the zone, and returns whether it has a new version. */
-  private boolean reassign(RelaySession session, Zone zone) {
+  private boolean reassign(RelaySession session, Zone zone, Supplier<RunRecords> records) {
     if (session.zone().version() == zone.version()) {
       return false;
     }
@@ -375,6 +394,7 @@ public final class OwnedZone {
                         position, enrolled(zone.occupant(position), session.metrics())))
             .toList();
     session.reassign(zone);
+    relays().forEach(relay -> giveRecords(relay, records));
     relays().stream()
         .filter(assigned::contains)
         .forEach(relay -> relay.link().send(new Reassignment(zone.slots(), changed)));

@@ -538,7 +538,12 @@ public final class RelayManager {
       Zone zone = roster.versionOf(catalog.rosters().latest().zones().get(ownedZone.number()));
       shareRecords(ownedZone, false);
       boolean isNews =
-          ownedZone.assign(zone, roster.metrics(), catalog.settings().timetable(), nowUs);
+          ownedZone.assign(
+              zone,
+              () -> rosterUpdater.describeAll(latest(ownedZone)),
+              roster.metrics(),
+              catalog.settings().timetable(),
+              nowUs);
       RelaySession relaySession = ownedZone.relaySession();
       if (relaySession == null) {
         relaySessions.remove(ownedZone.number());

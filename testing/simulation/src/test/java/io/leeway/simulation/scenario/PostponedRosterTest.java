@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.link.Reassignment;
+import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Plan;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.SimulatedLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +73,31 @@ class PostponedRosterTest {
     scene.scrap("a1");
     scene.submit(new Command.Retire(List.of("a1")));
     assertOnlyTheOtherIsMissing();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100_000, 400_000, 700_000, 1_000_000, 1_300_000, 1_600_000})
+  void norWhenTheNextOwnerGivesItsRelayTheRosterWithoutIt(long killedAfterUs) {
+    CoordinatorHost owner = scene.ownerOf("a");
+    scene
+        .world
+        .network()
+        .corrupt(
+            owner,
+            sent ->
+                sent instanceof Reassignment || sent instanceof Plan || sent instanceof RunRecords
+                    ? List.of()
+                    : List.of(sent));
+    scene.scrap("a1");
+    scene.submit(new Command.Retire(List.of("a1")));
+    scene.run(3 * BEAT_US);
+    scene.runPastBeat(killedAfterUs);
+
+    owner.kill();
+
+    assertThat(answersTo("all", scene.run(5 * BEAT_US)))
+        .allSatisfy(answer -> assertThat(answer.missingSources()).doesNotContain("a1"))
+        .anyMatch(answer -> answer.members() > 0 && answer.missing() == 0);
   }
 
   private void assertOnlyTheOtherIsMissing() {

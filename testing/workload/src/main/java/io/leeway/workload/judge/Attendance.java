@@ -49,14 +49,23 @@ record Attendance(
           Claim.CURRENT,
           /* actOn= */ true);
     }
-    return of(row.headcount(), row.status(), row.lo() == null && row.hi() == null, row.headcount() != null && row.headcount().zoneSilent());
+    return of(
+        row.headcount(),
+        row.status(),
+        row.lo() == null && row.hi() == null,
+        row.headcount() != null && row.headcount().zoneSilent());
   }
 
   static Attendance of(AnswerDetails part) {
-    return of(part.headcount(), part.status(), part.lo() == null && part.hi() == null, part.hasSilentZone());
+    return of(
+        part.headcount(),
+        part.status(),
+        part.lo() == null && part.hi() == null,
+        part.hasSilentZone());
   }
 
-  private static Attendance of(@Nullable Headcount count, AnswerRow.Status status, boolean isOpen, boolean hasSilentZone) {
+  private static Attendance of(
+      @Nullable Headcount count, AnswerRow.Status status, boolean isOpen, boolean hasSilentZone) {
     Claim claim = status == AnswerRow.Status.BOUNDED ? Claim.BOUNDED : Claim.CURRENT;
     if (count == null) {
       return new Attendance(

@@ -100,7 +100,8 @@ final class Membership {
             .collect(Collectors.groupingBy(Server::site, Collectors.counting()));
     int room = said.missing() - said.named().size();
     return run ->
-        !run.listed().holds(instantUs) && unnamedBySite.getOrDefault(run.server().site(), 0L) <= room;
+        !run.listed().holds(instantUs)
+            && unnamedBySite.getOrDefault(run.server().site(), 0L) <= room;
   }
 
   private Cohort newCohort(Selector selector) {

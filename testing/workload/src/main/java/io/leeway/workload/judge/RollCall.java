@@ -122,7 +122,8 @@ final class RollCall {
     return false;
   }
 
-  private void call(List<Tenure> runs, Predicate<Tenure> isRequired, long instantUs, boolean mayCount) {
+  private void call(
+      List<Tenure> runs, Predicate<Tenure> isRequired, long instantUs, boolean mayCount) {
     boolean required = false;
     boolean listed = false;
     boolean isArriving = false;

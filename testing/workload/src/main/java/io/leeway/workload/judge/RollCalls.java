@@ -55,7 +55,13 @@ final class RollCalls {
 
   private RollCall call(Key key, Predicate<Tenure> isRequired) {
     return new RollCall(
-        history.membership, key.cohort(), key.instantUs(), key.windowUs(), key.said(), key.silenced(), isRequired);
+        history.membership,
+        key.cohort(),
+        key.instantUs(),
+        key.windowUs(),
+        key.said(),
+        key.silenced(),
+        isRequired);
   }
 
   void forget() {

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param reported its interval over the members that are not missing
  * @param actOn whether it says that it may be acted on
  * @param unconfirmed whether it says that it goes by an old list of members
- * @param zoneSilent whether an answer about gauges gives a silent zone as its reason. One about series
- *     keeps its reason in its details
+ * @param zoneSilent whether an answer about gauges gives a silent zone as its reason. One about
+ *     series keeps its reason in its details
  */
 public record Headcount(
     int members,
@@ -32,7 +32,12 @@ public record Headcount(
   }
 
   public Headcount(
-      int members, int missing, List<String> named, @Nullable Ends reported, boolean actOn, boolean unconfirmed) {
+      int members,
+      int missing,
+      List<String> named,
+      @Nullable Ends reported,
+      boolean actOn,
+      boolean unconfirmed) {
     this(members, missing, named, reported, actOn, unconfirmed, /* zoneSilent= */ false);
   }
 

@@ -70,7 +70,17 @@ class LivingJudgeTest {
   private static AnswerDetails ofFour(String reason, int missing) {
     Headcount count = new Headcount(4, missing, List.of("crasher"), null, /* actOn= */ false);
     return new AnswerDetails(
-        Map.of(), AnswerRow.Status.WIDENED, null, null, count, null, reason, null, null, List.of(), List.of());
+        Map.of(),
+        AnswerRow.Status.WIDENED,
+        null,
+        null,
+        count,
+        null,
+        reason,
+        null,
+        null,
+        List.of(),
+        List.of());
   }
 
   @ParameterizedTest
@@ -211,13 +221,25 @@ class LivingJudgeTest {
   /** Returns a run whose answer names its one missing member only in that member's group. */
   private static HandMadeLivingRun withoutTheNewcomer(String counted, String missing) {
     HandMadeLivingRun run =
-        new HandMadeLivingRun(HandMadeLivingRun.bits(Selector.of("pool", List.of("a")), List.of("pool")));
-    AnswerDetails group = part(Map.of("pool", "a"), run.valueOf(5.5, counted), 3, 1, List.of(missing));
+        new HandMadeLivingRun(
+            HandMadeLivingRun.bits(Selector.of("pool", List.of("a")), List.of("pool")));
+    AnswerDetails group =
+        part(Map.of("pool", "a"), run.valueOf(5.5, counted), 3, 1, List.of(missing));
     Headcount whole = new Headcount(4, 1, List.of(), null, /* actOn= */ false);
     return run.answer(
         5.5,
         new AnswerDetails(
-            Map.of(), AnswerRow.Status.WIDENED, null, null, whole, null, null, null, null, List.of(), List.of(group)));
+            Map.of(),
+            AnswerRow.Status.WIDENED,
+            null,
+            null,
+            whole,
+            null,
+            null,
+            null,
+            null,
+            List.of(),
+            List.of(group)));
   }
 
   @Test

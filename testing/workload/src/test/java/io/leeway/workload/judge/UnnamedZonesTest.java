@@ -27,9 +27,17 @@ class UnnamedZonesTest {
     Membership membership = new Membership(fleet, List.of(newcomer));
     Attendance said =
         new Attendance(
-            6, 1 + unnamed, List.of("b1"), null, Attendance.Claim.WITH_UNNAMED_ZONES, /* actOn= */ false);
+            6,
+            1 + unnamed,
+            List.of("b1"),
+            null,
+            Attendance.Claim.WITH_UNNAMED_ZONES,
+            /* actOn= */ false);
 
-    assertThat(membership.mayBeInUnnamedZone(membership.select(Selector.EVERYONE), 1, said).test(newcomer))
+    assertThat(
+            membership
+                .mayBeInUnnamedZone(membership.select(Selector.EVERYONE), 1, said)
+                .test(newcomer))
         .isEqualTo(isExcused);
   }
 }
