@@ -1,6 +1,7 @@
 # A million servers that come and go
 
-**It does not work yet.** A million servers enrol and keep their leases, but on these machines 16 coordinators collapse once the fleet begins to change and queries are put, and do not recover. Four runs and two rehearsals took 237 core-hours.
+**A million hold 5,000 queries on 16 coordinators, but 50,000 sink them.** [The runs that held](#the-runs-that-held) are at the end. The first four runs and two rehearsals took 237 core-hours.
+The later ones, with those of [living series](a-thousand-small-machines.md), took 907.
 
 ## The question
 
@@ -121,25 +122,77 @@ That makes durability unchecked and the usable share meaningless. The judge took
   other answers name steady servers of the same sites as missing, so the relays went unheard. The judge excuses that, but reads only answers that follow a put's acknowledgement, and our completed record had none.
   We had blamed the limit of 100 names, wrongly, and the judge is unchanged. It did not print the fourth.
 
+### The fifth, at `091aac2f`: faster puts, and the same collapse
+
+This and the later runs have [the cheaper beat](one-coordinator-of-a-million.md) in part or whole, and seed 51006. Coordinators had five cores and 8 GB, and the fleet's machines seven cores.
+Enrolment took about 150 s, with up to half of the coordinators evicted. Puts began at 330 a second, but 90% of the servers were silent from 3 s on, and we ended the run after 85 s. Every coordinator's thread was 94% busy.
+During enrolment a quarter of it went to decoding members.
+
+The clients now write their record as they go, so the judge needed no help, except that we removed the kill, which had not happened. It found 9 offences of `reported` in 256,000 answers.
+Two retired servers were named as missing 6.1 and 6.2 s after the acknowledgement, where it allows 5 s. No such answer was one to act on. We guessed at a postponed roster, but [the half million](#half-a-million-finds-a-wrong-answer) showed another cause of this symptom.
+
+### A quarter of it passes
+
+The same build and coordinators then held 250,000 servers and 12,500 queries, with seed 51007. Puts ran at 550 a second. The figures are [below](#the-runs-that-held).
+
+### The sixth, at `19d3f159`: a million hold 5,000 queries
+
+It ran on the [1,000 small machines](a-thousand-small-machines.md) once their own test had ended, with the delays removed and the MTU still at 1,500. 558 one-core machines played 1,800 servers each, and 396 others the relays, so every report crossed the network.
+The rig forecast that 50,000 queries would collapse again, and these machines cost 18 core-hours a minute. So we asked the fourth run's question.
+
+The fleet had enrolled 146 s after the machines were told to prepare, with two evictions and 6,300 adoptions on the way. While the queries were put, up to 31% of the servers were silent, but by 42 s only the workload's own 620 were.
+One machine of relays was lost between 31 and 143 s. Its zones stayed heard, through their other relays.
+
+The judge's machine took in only 17 MB a second from so many senders, where the record needs 45. We sent the parts to 24 machines after the run, and forwarded them compressed. All were complete but the lost machine's counters of traffic.
+
+**Its one offence** is of `members`. A widened answer that lacked 1,122 of its 1,967 members, and was not to be acted on, left out two new servers that only their relays had heard, 0.1 and 0.8 s before. It was bettered 0.2 s later.
+That is right if their zones were among the silent, which 100 names cannot show. A crashed server of one of those sites, which the better answer names first, is not among its names, so that zone probably was.
+
+### The seventh, at `fbac0972`: 50,000 queries still sink it
+
+This had the fifth's machines, and the whole of the cheaper beat. The fleet had enrolled and was calm 74 s before the start. Puts ran at 500 a second until 15,000, by when 94% of the servers were silent, and then nearly stopped.
+We ended it at 95 s, with 18,000 put. Every coordinator's thread was 94% busy. From outside, the median machine was 51% busy and half full, and the busiest coordinator 60% busy.
+In 365,000 answers the judge found 84 offences of `reported`. A search of the record for servers named outside their time found only ones that had left or been retired.
+We did not try putting the queries slowly. The rig gives 1.3 s for a calm beat of them, and these machines took three times the rig's figure for 5,000.
+
+### Half a million finds a wrong answer
+
+The same build and coordinators then held 500,000 servers and 25,000 queries, with seed 51008. Up to a quarter of the servers were silent while the queries were put. Two late coordinators were evicted at 35 s, and by 63 s all was calm.
+
+**All 2,088 offences of `reported`** are at the two beats of that takeover. Sixteen crashed servers, which had been retired 5 to 12 s before, were named as missing, also in answers to act on. One had been absent from the answers for six beats between, so no postponed roster explains it.
+The new owner sent a zone's changed roster at once, but held its records back until the beat was over, trusting the relay to have its last owner's. That owner had never told it of the retirements, so the relay listed those servers as new.
+A relay now gets the records before any changed roster (`c6cb4ba5`). Always sending them at once would also do, but would swell a failover's first frames for the zones that have not changed, which are most.
+`PostponedRosterTest` fails without the change. No run on a cluster has had it, so we do not know that it accounts for all of the fifth's and the seventh's offences.
+
+**The 3 offences of `members`** are like the sixth's, in answers that lacked nine tenths of their members.
+The judge now excuses such a newcomer, if the answer says `zone_silent` and its unnamed missing could include all its members at that site. These four answers had the room. But records of gauges did not yet keep the reason, so they stand as offences.
+
+## The runs that held
+
+Each was made once, on 16 coordinators of which one was killed, and is given as the judge of its own commit saw it. Misses are in bold.
+
+| | needed | a quarter | half | a million |
+| --- | --- | --- | --- | --- |
+| servers; queries | 1,000,000; 50,000 | **250,000; 12,500** | **500,000; 25,000** | 1,000,000; **5,000** |
+| commit | | `091aac2f` | `fbac0972` | `19d3f159` |
+| machines; `--spread` | | 30; 300 ms | 41; 300 ms | 978; 350 ms |
+| answers | | 1,470,000 | 3,171,000 | 636,000 |
+| offences | 0 | 0 | **2,091**, all in the warm-up | **1** |
+| usable away from the fault; fleet-wide | 99.5% | 99.95%; 99.41% | 99.88%; 99.85% | 99.94%; 99.98% |
+| settled after the fault | 4 s | 2.5 s | 2.5 s | 2.4 s |
+| age, p50 and p99 | 0.8 s | 0.44, 0.67 s | 0.61, **1.02 s** | 0.57, 0.78 s |
+| counting each report | under 6% | 4.53% | **6.07%** | 2.62% |
+| a coordinator's thread, mean and busiest | | 40, 50% | 75, 84% | 68, 78% |
+| cores: coordinators; relays; catalog | | 10.6; 7.1; 0.8 | 17.7; 18.9; 1.0 | 14.8; 35; 1.2 |
+| one coordinator's heap after its last young collection | | 0.6 GB | 2.1 GB | 1.8 GB |
+| CPU from outside: median machine | | 39% | 50% | not read |
+| memory from outside: median machine | | 49% | 48% | not read |
+
+Cores are as Linux counts them inside the machines, without the tunnels, and the million's relays are scaled up from 30 of their 396 machines. Memory from outside says little, since heaps were fixed and touched beforehand.
+
+**What limits it next** is a coordinator's one thread. At a million, a fifth of it goes to digests, a tenth to writing to sockets, a tenth to finding the undescribed runs of each instant and a tenth to the catalog's log.
+The last two are the whole fleet's, so more coordinators do not divide them. And nothing slows puts down while beats are late, so both larger runs were overloaded until their queries were in.
+
 ## The next question
 
-Does the slowest of 1,000 small machines spoil fleet-wide answers? Their own clocks, stalls and losses cannot be had on fewer. That run is of 60,000 servers with `--series --living --planet`, at an MTU of 1,500.
-
-**Its rehearsal**, at `6463c346`, had 1,200 servers and 100 queries on 20 machines, most with one core, in four places with `planet`'s delays and losses. A coordinator was killed, a site and a region were cut off, a process of relays was paused,
-and one machine of the fleet was destroyed 28 s before the end. The record survived, and had no offence. 90% of the answers were usable away from the planned faults, a figure that includes the lost machine's silence.
-The kill settled in 2.3 s, and the cuts in under 1 s. The pause took 13 s from its start, but it lasted 7 s and held both relays of 674 servers. The surge took 5.9 s, which we have not traced.
-The machines' own agents were not queried, since their coordinator's certificate lacked its name. That was mended, and tried on one machine only.
-
-## Before that: does the product hold 60,000 living servers with series?
-
-Do relays, coordinators and clients hold 60,000 servers of `--series --living` and 5,000 queries, on `planet`'s links at an MTU of 1,500, when the fleet does not share their cores?
-[One machine collapsed](living-series-in-real-processes.md) with the fleet taking over a third of its cores, so it cannot say. The cluster is sized from the run of 16,000 servers, for cores that are half as fast: about 220 cores.
-It has the plan, the faults and the commands of the run on 1,000 machines, so it is also that run's rehearsal.
-
-## The run on 1,000 machines goes ahead
-
-The question is [the one above](#the-next-question). It was meant to wait until the million had passed, which it has not. It is run all the same, since it is of 60,000 servers, which now hold on 66 machines, and since nothing smaller has 1,000 clocks and stalls.
-
-## The last question
-
-With the causes that the fifth run named mended, does a million hold 50,000 queries? If not, do 500,000 hold 25,000?
+Whether the slowest of 1,000 small machines spoils fleet-wide answers has [its own page](a-thousand-small-machines.md).

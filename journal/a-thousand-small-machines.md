@@ -11,6 +11,11 @@ Each was written down before its cluster was started.
 2. Does the slowest of 1,000 small machines spoil fleet-wide answers? Their own clocks, stalls and losses cannot be had on fewer.
    This was meant to wait until [the million](a-million-living-servers.md) had passed. It had not, and we went ahead, since this fleet is of 60,000 servers and those now held.
 
+**An earlier rehearsal**, at `6463c346`, had 1,200 servers and 100 queries on 20 machines, most with one core, in four places with `planet`'s delays and losses. A coordinator was killed, a site and a region were cut off, a process of relays was paused,
+and one machine of the fleet was destroyed 28 s before the end. The record survived, and had no offence. 90% of the answers were usable away from the planned faults, a figure that includes the lost machine's silence.
+The kill settled in 2.3 s, and the cuts in under 1 s. The pause took 13 s from its start, but it lasted 7 s and held both relays of 674 servers. The surge took 5.9 s, which we have not traced.
+The machines' own agents were not queried, since their coordinator's certificate lacked its name. That was mended, and tried on one machine only.
+
 ## The runs
 
 The workload is `--series --living --planet --sources 60000 --queries 5000 --seconds 280 --warmup 160`, which has 1,000 customers' alerts besides. Security was on. All six regions had `planet`'s 15 links, with their jitter and loss.
@@ -37,12 +42,12 @@ Coordinators had four cores each and a profiler. Each run was made once, and mis
 | the region's cut | 4 s | **47 s** | **6.8 s** | **8.1 s** |
 | the fleet's worst lag, once compiled | 0.5 s | **6.3 s** | **1.9 s** | 0.2 s |
 | a coordinator's thread, mean and busiest | | 77, 97% | 60, 90% | 52, 90% |
-| cores: coordinators; relays; catalog | | 17; 5.4; 0.6 | 14; 5.4; 1.1 | 20; 8.8; 1.6 |
+| cores: coordinators; relays; catalog | | 18; 5.4; 0.6 | 14; 5.4; 1.1 | 20; 8.8; 1.6 |
 | cores: the fleet; clients | | 10.9; 1.0 | 9.5; 0.9 | 17.3; 0.9 |
 | CPU from outside: median machine; busiest coordinator | | 23%; 62% | not read | 9%; 69% |
 | memory from outside: median machine; fullest | | 32%; 37% | not read | 33%; 46% |
 
-Cores are as Linux counts them inside the machines, without the tunnels. The figures from outside are shares of each machine's own, read once in the measured part. Memory says little, since heaps were fixed and touched beforehand.
+Cores are as Linux counts them inside the machines, without the tunnels. The first run's coordinators are scaled up from 13 of the 16. The figures from outside are shares of each machine's own, read once in the measured part. Memory says little, since heaps were fixed and touched beforehand.
 In the first run a coordinator's heap held 1 GB after a young collection. On 66 machines the paused process held relays of 7,709 servers, and on 1,000 of 475.
 
 ### The first: more coordinators did not divide the work
@@ -60,10 +65,10 @@ The second run had all three mended, and coordinators that wait longer before th
 For the third cause, `LostServers` keeps a set of positions for each zone, and looks by id only for a server that has left its slot. Reviewing pages fell from 12% of the thread to 7%, but fewer zones were silent too.
 Keeping the lists and searching them only when a page might end would be cheaper still, but a server that stays dead would then hold every list since it died.
 
-One core was too little for a catalog member, which was 75 to 90% busy from outside. Two thirds of that was the tunnel and the host.
+One core was too little for a catalog member, which was 75 to 90% busy from outside. Its own process took 0.2 cores.
 
 **The offences** were 2,539 of `reported` and 12 of `members`. A search of the record for servers named outside their time found 17, all between 27 and 68 s. They had left, and were still named as missing up to 46 s later, never in an answer to act on.
-The `members` answer that we read names one of them. That is the symptom of [the fourth million](a-million-living-servers.md), whose cause was mended after this build.
+The `members` answer that we read names one of them. That is the symptom of [the fourth million](a-million-living-servers.md), two causes of which were mended after this build.
 
 ### The second: it holds, but late
 
@@ -80,7 +85,7 @@ Starting the machines took 10 minutes, and copying 60 MB to them 3 more. The fle
 - **Clocks.** chrony's offsets to one machine were under 0.08 ms at p99, and 1.1 ms at worst, in 204,000 samples. The judge's slack was 2 ms.
 - **Relays** took at most 8% of their one core, for up to 1,074 servers. Three were swapped in the measured part.
 - **About 40 servers were silent** at each look in the warm-up, as on 66 machines. That is the number that the workload keeps crashed and not yet retired, or new.
-- **Coordinators.** One was on a slow machine in the largest region, and its thread was 90% busy where the others' were 39 to 77%. It stood down once, in the surge. At calm beats, up to a quarter of all answers expired shortly before the next came.
+- **Coordinators.** One was on a slow machine in the largest region, and its thread was 90% busy where the others' were 39 to 77%. It stood down once in the measured part, during the surge. At calm beats, up to a quarter of all answers expired shortly before the next came.
   Half as many coordinators again took only an eighth off each one's thread. Every coordinator admits each new roster for every query, and answers whatever its clients watch as well as its own share.
 - **The packaged agent** ran on 998 machines' own `/proc`, with a small cluster of its own, and took 0.45% of a core and 68 MB at the median. Its three fleet-wide queries were bounded at 217 of 228 beats, and the region was cut off for 11.
   Every answer had 998 members, and every count held 998. Its `avg(cpu_pct)` was within 0.5 of the mean of `vmstat` in each whole stretch of 36 s.
