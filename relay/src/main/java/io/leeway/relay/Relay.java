@@ -146,7 +146,9 @@ public final class Relay implements StateMachine, Link.Listener {
     if (assignment != null && (!assignment.active() || isStranded) && datagram.beginsReport()) {
       port.send(from, new StandbyReply(datagram.source()));
     }
-    if (!isActive() && datagram instanceof Hello) {
+    // A relay that has just started must ask again for the reports that it has had to drop.
+    if ((!isActive() && datagram instanceof Hello)
+        || (assignment == null && datagram.beginsReport())) {
       keepAddress(datagram.source(), from);
     }
     if (assignment == null || !assignment.active()) {
