@@ -3,6 +3,11 @@ package io.leeway.simulation.scenario;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.protocol.datagram.ReportRequest;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.simulation.world.Wiretap;
+import io.leeway.simulation.world.Host;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.link.evidence.Digest;
 import io.leeway.protocol.join.SourceStatus;
@@ -68,6 +73,31 @@ class OrSilentTest {
     fleet.runBeats(3);
 
     assertThat(statuses).isNotEmpty().allMatch(SourceStatus::reporting);
+  }
+
+  @Test
+  void aServerThatReportedBeforeItsRelayHadARosterIsAskedAgain() {
+    fleet.world.coordinators().forEach(Host::kill);
+    fleet.world.relays().forEach(Host::kill);
+    fleet.world.network().corrupt(server, sent -> sent instanceof Hello ? List.of() : List.of(sent));
+    fleet.world.relays().forEach(Host::start);
+    fleet.runBeats(2);
+    server.kill();
+    List<Host> asked = new ArrayList<>();
+    fleet.world.network().tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, MessageCodec.Message message) {
+                if (message instanceof ReportRequest) {
+                  asked.add(to);
+                }
+              }
+            });
+
+    fleet.world.coordinators().forEach(Host::start);
+    fleet.runBeats(5);
+
+    assertThat(asked).contains(server);
   }
 
   @ParameterizedTest
