@@ -35,7 +35,10 @@ _SPELLS_S = {
     "repeated": (4, 7),
     "late": (1, 9),
 }
-_LATE_BY = 12  # Collections.
+# A sender that has split a collection is refused until its daemon restarts. Only these zones'
+# senders split, so that the others' messes still meet daemons that believe them.
+SPLITTING_ZONES = ("z1", "z3")
+LATE_BY = 12  # Collections, of which there is one a second.
 _DELTA, _CUMULATIVE = 1, 2
 
 
@@ -155,7 +158,8 @@ class _Senders:
                 sender.sendto("\n".join(lines).encode("latin-1"), address)
 
     def send_otlp(self):
-        """A late collection's deltas are sent on time too, since a missing delta is zero."""
+        """A sender that splits sends a late collection's deltas on time too."""
+        splits = self._daemon.startswith(SPLITTING_ZONES)
         late, last_ms = defaultdict(list), _now_ms()
         for n in itertools.count():
             time.sleep(max(0, last_ms + 1000 - _now_ms()) / 1000)
@@ -163,9 +167,12 @@ class _Senders:
             parts = self._actor.dice.sample("ab", 2)
             halves = [self._half(part, earlier_ms, last_ms) for part in parts]
             if self._makes("late"):
-                late[n + _LATE_BY] = [self._actor.dice.choice([halves[0], sum(halves, [])])]
+                if not splits:
+                    late[n + LATE_BY] = [sum(halves, [])]
+                    continue
+                late[n + LATE_BY] = [self._actor.dice.choice([halves[0], sum(halves, [])])]
                 halves = [[m for m in half if m["name"] == "deltas"] for half in halves]
-            requests = halves if self._makes("split") else [sum(halves, [])]
+            requests = halves if splits and self._makes("split") else [sum(halves, [])]
             requests = requests + requests[:1] * self._makes("repeated") + late.pop(n, [])
             for metrics in requests:
                 self._post(metrics)
