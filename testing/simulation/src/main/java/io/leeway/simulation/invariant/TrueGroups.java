@@ -8,6 +8,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.simulation.truth.TrueValue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +57,15 @@ final class TrueGroups {
             || groups.stream().allMatch(group -> group.alert() == AlertState.CLEAR),
         "it is clear, and a group is not",
         answer);
+  }
+
+  /** No answer gives one group twice, as two alerts that could contradict each other. */
+  void checkDistinct(Answer answer) {
+    List<Answer.Group> all = new ArrayList<>(answer.groups());
+    all.addAll(answer.unlisted().gone());
+    if (all.stream().map(Answer.Group::labels).distinct().count() < all.size()) {
+      throw new Violation(this, "it has a group twice\n  answer: " + answer);
+    }
   }
 
   /**
