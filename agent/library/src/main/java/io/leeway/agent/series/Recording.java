@@ -81,6 +81,10 @@ final class Recording {
     return null;
   }
 
+  boolean hasSavedWindows() {
+    return !windows.isEmpty();
+  }
+
   /** Returns whether it holds anything of a metric. */
   boolean has(String metric) {
     return byMetric.containsKey(metric)

@@ -35,6 +35,9 @@ public final class ReportTimes {
   /** Reports that arrive after the first digest are passed on in batches this far apart. */
   public static final long SUPPLEMENT_US = 40_000;
 
+  /** The same in a zone whose reports keep coming late. */
+  public static final long SLOW_SUPPLEMENT_US = 200_000;
+
   /** The farthest relay stops asking then, for the news of a missing source to arrive when due. */
   public static final long GIVE_UP_US = AnswerTimes.LOCAL_DUE_US - LONGEST_ONE_WAY_US;
 
@@ -45,6 +48,11 @@ public final class ReportTimes {
 
   /** One that came and must be dated again is asked for longer, since its source is alive. */
   public static final long LAST_DATING_US = Timetable.PREVIOUS_EXPIRY_US + GRACE_US;
+
+  /**
+   * No relay asks this late, so such a request is from a backlog, which answers would only feed.
+   */
+  public static final long STALE_REQUEST_US = LAST_DATING_US + WIDEST_SPREAD_US;
 
   /** A zone whose slots are late in a wide spread is still asked for this long after them. */
   public static final long SHORTEST_ASKING_US = 130_000;

@@ -66,6 +66,7 @@ public final class QueryEvaluator {
 
   private long narrowAgainAtUs = Long.MAX_VALUE;
   private long lateReportsAtUs;
+  private long findRunsAtUs = Long.MIN_VALUE;
   private boolean hasBacklog;
 
   public QueryEvaluator(
@@ -196,6 +197,7 @@ public final class QueryEvaluator {
 
   /** Whatever has not come is no longer waited for. */
   public void onWaitEnded() {
+    findRunsAtUs = Long.MIN_VALUE;
     queue.addUnsettled(ofThisInstant(context.answered().numbers()));
   }
 
@@ -233,6 +235,11 @@ public final class QueryEvaluator {
   /** Takes one turn if it may, and returns when to be called again. */
   public long advance(TimeFix now, AnswerTimes times) {
     long nowUs = now.monotonicUs();
+    if (certifier.hasNewsOfRuns() && nowUs < findRunsAtUs) {
+      hasBacklog = false;
+      return Math.min(findRunsAtUs, tuner.flush(nowUs));
+    }
+    boolean hadNewsOfRuns = certifier.hasNewsOfRuns();
     if (nowUs >= narrowAgainAtUs) {
       narrowAgainAtUs = Long.MAX_VALUE;
       queue.addTooWide();
@@ -263,6 +270,9 @@ public final class QueryEvaluator {
     boolean hasTurn = mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && !queue.isEmpty();
     if (hasTurn) {
       conclude(pacing);
+    }
+    if (hadNewsOfRuns && !certifier.hasNewsOfRuns()) {
+      findRunsAtUs = nowUs + AnswerTimes.restAfterRunsUs(certifier.runs().members().zone().size());
     }
     hasBacklog = hasTurn && !queue.isEmpty();
     long nextUs = Math.min(narrowAgainAtUs, tuner.flush(nowUs));
@@ -382,7 +392,8 @@ public final class QueryEvaluator {
     }
     Optional<List<LiveGroup>> groups = query.groupsIn(roster);
     if (groups.isEmpty() || isIsolated()) {
-      Reason reason = isConfirmed() ? whyNoGroups(query) : Reason.CATALOG_UNCONFIRMED;
+      Reason ifConfirmed = groups.isEmpty() ? whyNoGroups(query) : Reason.ZONE_SILENT;
+      Reason reason = isConfirmed() ? ifConfirmed : Reason.CATALOG_UNCONFIRMED;
       latestAnswers.offer(Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason));
     } else if (isWorthDrafting(query)) {
       AnswerBuilder.Draft draft = draft(standing, groups.get(), builder);
@@ -436,10 +447,12 @@ public final class QueryEvaluator {
 
   /**
    * With no word from the catalog, a peer or a relay, a coordinator has nothing to tell. One that
-   * still hears its own region's relays gives what their servers report.
+   * still hears its own region's relays gives what their servers report. The catalog alone is not
+   * enough after a start, since only the others know who has been heard beyond its roster.
    */
   private boolean isIsolated() {
-    return !isConfirmed() && context.isCutOffSince(instantUs);
+    return (!isConfirmed() || context.zoneLists().hasLearntNothing())
+        && context.isCutOffSince(instantUs);
   }
 
   private Reason whyNoGroups(LiveQuery query) {
