@@ -198,6 +198,7 @@ These explain today's design.
 | entry | decision |
 | --- | --- |
 | [model-of-the-fleet](model-of-the-fleet.md) | The simulation says who must and who may be in an answer from what agents did, and not from the catalog. |
+| [sweeping-seeds](sweeping-seeds.md) | A warm JVM runs a seed in a second or two. The sweeps, a hardship of rules, and the wrong answers that they found. |
 | [simulation](simulation.md) | The production classes run in a seeded simulation. This lists the bugs that it found. |
 | [audit-history](audit-history.md) | The audit's first runs, what they found, and the reviews of changes to fault tests. |
 | [audit-in-the-field](audit-in-the-field.md) | The audit of missing members, membership and long lossy links, with its findings and reviews. |
@@ -209,6 +210,7 @@ These explain today's design.
 | [check-of-the-redesigns](check-of-the-redesigns.md) | Eight runs of the recorder and the audit on the new membership, pages, writes and time, with the cause of each kind of breach. |
 | [check-of-the-flat-path](check-of-the-flat-path.md) | Seven runs and nine scenarios on the flat path, shared terms, checkpoints and questions, with the three faults that they found. |
 | [check-of-the-million-and-rules](check-of-the-million-and-rules.md) | The review of rule files, leases as series, partial windows and the changed oracles, with six faults and every run. |
+| [scripts-of-earlier-bugs](scripts-of-earlier-bugs.md) | The earlier bugs' scripts were run again, and each that a redesign stops has a test of the project. |
 | [changed-checks](changed-checks.md) | The reviews of the checks that changed while the bugs were mended, and those that were not as strict. |
 | [clock-steps-on-a-test-host](clock-steps-on-a-test-host.md) | Why a run of CI failed on a machine that had been restored from a snapshot. |
 | [bench-harness](bench-harness.md) | The bench's processes follow the clock, and need no central driver. |
@@ -217,10 +219,13 @@ These explain today's design.
 | [changed-checks](changed-checks.md) | An independent review of the tests that the redesigns changed restored eight checks and five known issues. |
 | [traffic-counters](traffic-counters.md) | The traffic counters were checked against the kernel's. |
 | [two-cores](two-cores.md) | Clients limit their concurrent handshakes, so the fault tests pass on two cores. |
+| [final-figures](final-figures.md) | Every alternate run behind the present benchmarks, the worse ones too. |
+| [figures-up-to-the-flat-path](figures-up-to-the-flat-path.md) | The page of benchmarks as it was until the flat data path, with its charts. |
 | [earlier-figures](earlier-figures.md) | Earlier versions' runs of the reference workloads, on quiet and on starved machines. |
 | [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
 | [far-machines](far-machines.md) | Long, lossy links, power failures and cut regions, on two dozen separate machines. |
 | [a-million-living-servers](a-million-living-servers.md) | Four runs of a million servers on separate machines. They now enrol, but changes and queries still sink the coordinators. |
+| [one-coordinator-of-a-million](one-coordinator-of-a-million.md) | A rig times one coordinator of 16. A beat with most zones silent no longer costs more than a calm one, but both cost too much. |
 | [busy-coordinators](busy-coordinators.md) | What set off the collapses at scale, and what fed them: lazy indexes, far coordinators that shared nothing, and standing down while busy. |
 | [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. *Replaced by one-version.* |
 | [one-version](one-version.md) | Coordinators and relays speak one version, and one converter opens old catalogs and backups. |
