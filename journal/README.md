@@ -206,10 +206,13 @@ These explain today's design.
 | [audit-daemons](audit-daemons.md) | The audit of real daemons on messy inputs, of how pages end, and of one credential against the rest. |
 | [audit-late-withdrawals](audit-late-withdrawals.md) | Why the Python client once withdrew answers late in the audit. |
 | [audit-first-rate](audit-first-rate.md) | Why the audit once refused a true rate of bursty traffic. |
-| [audit-earlier-runs](audit-earlier-runs.md) | Every run of the audit, the recorder and the simulation before the last check. |
+| [audit-earlier-runs](audit-earlier-runs.md) | Every run of the audit, the recorder and the simulation before the check of the fixes. |
+| [check-of-the-fixes](check-of-the-fixes.md) | Every run at a7c8a84d, and how each numbered promise stood then. |
 | [check-of-the-redesigns](check-of-the-redesigns.md) | Eight runs of the recorder and the audit on the new membership, pages, writes and time, with the cause of each kind of breach. |
 | [check-of-the-flat-path](check-of-the-flat-path.md) | Seven runs and nine scenarios on the flat path, shared terms, checkpoints and questions, with the three faults that they found. |
 | [check-of-the-million-and-rules](check-of-the-million-and-rules.md) | The review of rule files, leases as series, partial windows and the changed oracles, with six faults and every run. |
+| [check-of-the-release](check-of-the-release.md) | Every run of the audit and the recorder for 0.2.0, with the cause of each breach and the changes to the audit. |
+| [review-of-the-release](review-of-the-release.md) | Whether the changed tests and oracles are as strict as before, and whether each stated limit is beyond any design. |
 | [scripts-of-earlier-bugs](scripts-of-earlier-bugs.md) | The earlier bugs' scripts were run again, and each that a redesign stops has a test of the project. |
 | [changed-checks](changed-checks.md) | The reviews of the checks that changed while the bugs were mended, and those that were not as strict. |
 | [clock-steps-on-a-test-host](clock-steps-on-a-test-host.md) | Why a run of CI failed on a machine that had been restored from a snapshot. |

@@ -1,7 +1,7 @@
 # Earlier runs of the audit, the recorder and the simulation
 
 This is history, newest first. Each section says what was known when it was written, so many of the bugs that it calls open have been mended since.
-[docs/audit.md](../docs/audit.md) has the last check.
+[The check of the fixes](check-of-the-fixes.md) came next.
 
 ## The check before the last, 3b554832 to a11d1720
 
@@ -19,7 +19,7 @@ An independent check ran these, each on four cores of a machine that ran other t
 
 The checks of lost writes and of linearizable reads notice their forgery only in the storm, since it drops the write of one of its drills.
 
-The promises are numbered as in [the list](../docs/audit.md#each-promise), and "held" is within the limits given there. **A promise with an open bug is broken** in the cases that the README's known issues then gave, even if no run met them.
+The promises are numbered as in [the list](check-of-the-fixes.md#each-promise), and "held" is within the limits given there. **A promise with an open bug is broken** in the cases that the README's known issues then gave, even if no run met them.
 
 | promises | in these runs |
 | --- | --- |
