@@ -11,7 +11,7 @@ from .workload import random_query
 _GOOD = {"query": "max(load) within 100"}
 _BAD = [
     {"query": "max(load) within"},
-    {"query": "sum(rate(load[1h:])) within 100"},
+    {"query": "sum(rate(sum(load)[1h:1m])) within 100"},
     {**_GOOD, "unknown": 1},
     {"query": _GOOD["query"] + " " * (128 << 10)},
 ]

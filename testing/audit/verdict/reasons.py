@@ -32,7 +32,8 @@ def _is_possible(r, members):
         case "value_unknown":
             return missing > 0 and all(map(r.may_be_unknown, named))
         case "zone_silent":
-            return missing >= min(Counter(r.truth.labels[id]["site"] for id in members).values())
+            by_zone = Counter(r.truth.labels[id]["site"] for id in members)
+            return missing >= min(by_zone.values(), default=1)
         case "source_silent" | "duplicate_source":
             return missing > 0
         case "warming_up":
