@@ -38,6 +38,7 @@ These explain today's design.
 | [cells](cells.md) | Gauges and series share one pipeline, in which a relay filters one number for each key of each group. |
 | [one-stretch](one-stretch.md) | A sum's keys have weights that all zones share, and each subject buys one number. A formula's width goes to its noisier terms. |
 | [forecasts](forecasts.md) | A relay lays a sum's new filter where it expects the value to go. |
+| [last-reports](last-reports.md) | Maxes, heartbeats, estimates and probes of quantiles each gave up a few reports. No setting for sums did. |
 | [readings-in-every-report](readings-in-every-report.md) | Every report carries the exact value, so probes and relays' filters need nothing more from agents. |
 | [pooled-slack](pooled-slack.md) | A relay checks a sum's members together, and not each in its own filter. *Superseded by cells, which keeps no centre for each source.* |
 | [group-reports](group-reports.md) | A relay can report a group's subtotal, max or min as one value. *Superseded by cells, in which it always does.* |
@@ -227,7 +228,8 @@ These explain today's design.
 | [earlier-figures](earlier-figures.md) | Earlier versions' runs of the reference workloads, on quiet and on starved machines. |
 | [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
 | [far-machines](far-machines.md) | Long, lossy links, power failures and cut regions, on two dozen separate machines. |
-| [a-million-living-servers](a-million-living-servers.md) | Four runs of a million servers on separate machines. They now enrol, but changes and queries still sink the coordinators. |
+| [a-million-living-servers](a-million-living-servers.md) | Seven runs of a million servers on separate machines, and two smaller ones. They hold 5,000 queries, but not 50,000. |
+| [a-thousand-small-machines](a-thousand-small-machines.md) | Living series on 66 and 1,000 machines. Late coordinators, and not the small machines, miss the targets. |
 | [one-coordinator-of-a-million](one-coordinator-of-a-million.md) | A rig times one coordinator of 16. A beat with most zones silent no longer costs more than a calm one, but both cost too much. |
 | [busy-coordinators](busy-coordinators.md) | What set off the collapses at scale, and what fed them: lazy indexes, far coordinators that shared nothing, and standing down while busy. |
 | [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. *Replaced by one-version.* |
