@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 
 from .results import Result, allowed_width, results, results_in
-from .truth import BEAT_US, aggregate
+from .truth import BEAT_US, CLAIMANT, aggregate
 
 ANY_STATUS = ("bounded", "widened", "unavailable")
 # A width this near to the bound, as a share of it, may be judged either way in floating point.
@@ -68,9 +68,12 @@ def _own_width(r, id):
     """No range is assumed of an applicant."""
     if r.truth.may_be_pending(id, r.at_us):
         return math.inf
+    if r.claimants & {id, id + CLAIMANT}:
+        # A claimant that has no key has no known limit, and may lack the gauge.
+        declared = r.truth.metrics[r.query["metric"]]
+        return declared["max"] - min(declared["min"], 0)
     least, greatest = r.truth.own_range(id, r.query["metric"])
-    # A claimant that has no key may lack the gauge, and so add nothing.
-    return greatest - (min(least, 0) if id in r.claimants else least)
+    return greatest - least
 
 
 def all_the_missing_are_listed(record):
