@@ -1,6 +1,6 @@
 # The review of changed checks and stated limits, for 0.2.0
 
-This review is independent of the changes. It read the differences from 0b04e5af to REVIEWED, and ran none of these tests.
+This review is independent of the changes. It read the differences from 0b04e5af to 3d0444d9 and the judge's change in 6185fc07, and ran none of these tests.
 A check may be replaced only if it was wrong, and then by one that is as strict for the true rule.
 
 **One excuse hid a wrong answer.** The new oracle of partial windows let a restarted server count as new whenever the product said so after a fault (`mayHaveMetAStaleRoster`).
@@ -24,6 +24,8 @@ Its rate was then bounded and too low. Now only an id's first record makes a run
 | The fuzzer's `SmallCluster` | Yes. A claimant of an id is missing by design. | Yes. It demands the true value in `reported`. |
 | `StaleRosterTest`, `Description`, and the ports to new methods | No, but their code changed. | Yes. |
 | The bench's judge of series | No. | Yes. It computes the same sums and ranks, once for each instant. |
+| The judge's new servers in zones that an answer cannot name | Yes. It demanded a server that only a silent zone's relay had heard. | **It is eased,** for answers that say `zone_silent` and whose names are cut. It goes by site, and tests each site alone against the unnamed missing, so it can excuse a new server of a zone that was heard. Bounded answers and ready servers are held as before. |
+| `LateListTest` | It went with the change that it tested, which was reverted. | Nothing replaces it. |
 | The judge's `--allow-lost-shards` | It is new, and off by default. | **No, by its nature.** A lost machine's last values are taken from the schedule, and none of its later joins or goodbyes is demanded. Its clock is not in the slack. Quote such a verdict only with the option's name. Lost clients do fail the run. |
 
 [The last review](check-of-the-million-and-rules.md#changed-tests-and-oracles) covered `TrueAlerts`, `ClockDoubts`, `Lease` and `UnlabelledServerTest`.
