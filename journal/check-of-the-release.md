@@ -6,7 +6,7 @@ This check is independent of the code. It lists every run of [the audit](../docs
 - **No whole audit passes.** Of 27 runs of its parts, 6 passed and 2 did not finish.
 - **The recorder reports breaches on nine of ten new seeds.**
 - **No run lost a write.** They found one wrong bounded answer and one false page that never ended. Both are mended.
-- **No run is of the final code.** The last are of f2a79950, and four fixes to the product came after it.
+- **No run is of the final code.** The last are of f2a79950, and several fixes to the product came after it.
 
 ## The audit's runs
 
