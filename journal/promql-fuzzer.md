@@ -61,3 +61,4 @@ Both carry a warning, and both are in [the table](../docs/series.md#differences-
 Seeds 441000 to 441399 gave 20,000 queries of steady series, of which 9,187 had values to compare, and 26,000 answers over moving ones. Three differed.
 One was wrong: `stddev` over groups said "at least 0" where an infinite group made it NaN. Two bounded differences of quantiles had no `bucket`, because it was wholly open. They now give it.
 An earlier seed, 173091, had lost its `bucket` in `minute`, which now gives a wide interval its whole range.
+With those mended, 100 seeds from each of 553000 and 554000 showed no difference over steady series.
