@@ -138,7 +138,7 @@ These explain today's design.
 | [folding](folding.md) | A coordinator folds each zone as it arrives, and plans a term only when there is news of it. Only the second gained much. |
 | [relay-by-numbers](relay-by-numbers.md) | A session names each key once, slacks are found by number, and a ranking probes only the groups that make it wide. Relays are still far from their budget. |
 | [flat-relay](flat-relay.md) | A relay decodes reports into shared rows and folds them subject by subject. That ended its garbage, and about 60% of its time. |
-| [living-series-in-real-processes](living-series-in-real-processes.md) | 60,000 servers collapsed while their queries were put. 20,000 ran, and missed every target. An overloaded relay now does less, which is not yet enough. |
+| [living-series-in-real-processes](living-series-in-real-processes.md) | 60,000 servers of series collapsed four times, and now hold at 97.7% usable on 9 central cores. What a slow zone does, and why every target is still missed. |
 | [shared-terms](shared-terms.md) | A thousand customers' alerts read one keyed term, and keep their own members. |
 | [snapshots-off-the-thread](snapshots-off-the-thread.md) | A snapshot of a million servers no longer holds a coordinator's thread. |
 | [A million in the catalog](a-million-in-the-catalog.md) | Few entries for many changes, and a start in short turns. |
@@ -198,6 +198,7 @@ These explain today's design.
 | entry | decision |
 | --- | --- |
 | [model-of-the-fleet](model-of-the-fleet.md) | The simulation says who must and who may be in an answer from what agents did, and not from the catalog. |
+| [sweeping-seeds](sweeping-seeds.md) | A warm JVM runs a seed in a second or two. The sweeps, a hardship of rules, and the wrong answers that they found. |
 | [simulation](simulation.md) | The production classes run in a seeded simulation. This lists the bugs that it found. |
 | [audit-history](audit-history.md) | The audit's first runs, what they found, and the reviews of changes to fault tests. |
 | [audit-in-the-field](audit-in-the-field.md) | The audit of missing members, membership and long lossy links, with its findings and reviews. |
@@ -218,6 +219,8 @@ These explain today's design.
 | [changed-checks](changed-checks.md) | An independent review of the tests that the redesigns changed restored eight checks and five known issues. |
 | [traffic-counters](traffic-counters.md) | The traffic counters were checked against the kernel's. |
 | [two-cores](two-cores.md) | Clients limit their concurrent handshakes, so the fault tests pass on two cores. |
+| [final-figures](final-figures.md) | Every alternate run behind the present benchmarks, the worse ones too. |
+| [figures-up-to-the-flat-path](figures-up-to-the-flat-path.md) | The page of benchmarks as it was until the flat data path, with its charts. |
 | [earlier-figures](earlier-figures.md) | Earlier versions' runs of the reference workloads, on quiet and on starved machines. |
 | [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
 | [far-machines](far-machines.md) | Long, lossy links, power failures and cut regions, on two dozen separate machines. |

@@ -52,6 +52,7 @@ final class CoordinatorLink {
   private @Nullable Route route;
   private long heardAtUs;
   private long aliveSinceUs;
+  private long echoedAtUs = Long.MIN_VALUE;
 
   /** Since when it has waited for a reply, or for the owner's next heartbeat. */
   private long waitingSinceUs;
@@ -112,6 +113,7 @@ final class CoordinatorLink {
   }
 
   void onEcho(Echo echo, long nowUs) {
+    echoedAtUs = nowUs;
     roundTrip.onEcho(echo, nowUs);
     noteArrival(echo, nowUs);
   }
@@ -222,6 +224,13 @@ final class CoordinatorLink {
     // One more than is needed, since the first reply has waited for the handshake.
     boolean measuring = roundTrip.samples() < SAMPLES_NEEDED && heartbeatsSent <= SAMPLES_NEEDED;
     boolean soon = state == State.ALIVE && (measuring || needsTime);
-    return last.sentAtUs() + (soon ? ClockTimes.RELAY_RETRY_US : IDLE_HEARTBEAT_US);
+    if (soon) {
+      return last.sentAtUs() + ClockTimes.RELAY_RETRY_US;
+    }
+    // The echo of a digest does all that a heartbeat would, but tell of a new round trip.
+    Long toldUs = last.roundTripUs();
+    boolean isTold =
+        toldUs != null && Math.abs(toldUs - roundTripUs()) <= LivenessTimes.NOTABLE_DETOUR_US;
+    return (isTold ? Math.max(last.sentAtUs(), echoedAtUs) : last.sentAtUs()) + IDLE_HEARTBEAT_US;
   }
 }
