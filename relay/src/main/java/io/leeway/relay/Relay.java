@@ -146,10 +146,18 @@ public final class Relay implements StateMachine, Link.Listener {
     if (assignment != null && (!assignment.active() || isStranded) && datagram.beginsReport()) {
       port.send(from, new StandbyReply(datagram.source()));
     }
-    if (!isActive() && datagram instanceof Hello) {
+    // A relay that has just started must ask again for the reports that it has had to drop.
+    if ((!isActive() && datagram instanceof Hello)
+        || (assignment == null && datagram.beginsReport())) {
       keepAddress(datagram.source(), from);
     }
-    if (now == null || assignment == null || !assignment.active()) {
+    if (assignment == null || !assignment.active()) {
+      return;
+    } else if (now == null) {
+      // A report that this relay cannot date still shows that its source is not silent.
+      if (sender != null && datagram.beginsReport()) {
+        sender.await(clock.monotonicUs(), assignment.timetable());
+      }
       return;
     }
     if (datagram instanceof Hello hello) {
