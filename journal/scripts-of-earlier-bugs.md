@@ -37,3 +37,29 @@ A script that does not finish proves nothing, and the redesigns stopped some on 
 ## What running them found
 
 One script that did not finish showed a real fault: a coordinator that was starting gave a 503 with no body. It was easy to take for one more script that had aged.
+
+## The runs
+
+Both runs had up to nine scripts on four cores, which is far more than they are meant for.
+
+| the 125 cases outside living/ | clean | stopped by a deliberate change | others |
+| --- | --- | --- | --- |
+| partly at 0b04e5af, and partly at 68eed5a0 | 114 | 8 | membership/m3 showed its symptom. The empty 503 stopped security/one_key_halts_relay. outside/12 lacked Node's SDK, and was clean with it. |
+| at f2a79950 | 114 | 8 | membership/m3 showed its symptom. Both cases of catalog/c8 were ended by mistake in their last step, so only the first run shows them clean. |
+
+**membership/m3 failed in both runs,** with two and four bounded answers just after its first clone was launched. It allows the clone 10 s to start, and does not check that it has.
+The likely cause is a slow start, but neither failing run recorded that. A copy that did record it saw starts of up to 6.1 s, and a widened answer within 1.9 s of each of four.
+With fewer neighbours, the script was clean at f2a79950.
+
+Of the eight scripts in living/, which want six idle cores each, six were clean at f2a79950. autoscale and for_starves **had no fleet after 150 s** on the crowded cores, and their processes' logs were not kept.
+Both were clean with four cores between them. At five joins and leaves a second, autoscale's tolerant sum of gauges was 100% usable at 68eed5a0, but its tolerant rates only 10.5%.
+
+living/stalls only prints figures. At e156716a it found no wrong interval among 9,146.
+
+| what stalls every 3 to 7 s | usable, with stalls of 0.3 s | 1 s | 3 s |
+| --- | --- | --- | --- |
+| one coordinator, or each | 100% | 100% | 100% |
+| both relays of a zone | 100% | **88.6%** | 70.5% |
+| each member of the catalog | 100% | **98.1%** | 81.1% |
+
+The aim at 1 s was 99%. admitted/k8, run by hand, shows only [the stated assumption](../docs/guarantees.md#what-no-design-can-see).
