@@ -3,18 +3,18 @@ package io.leeway.simulation.scenario;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.protocol.datagram.ReportRequest;
-import io.leeway.protocol.datagram.Hello;
-import io.leeway.protocol.wire.MessageCodec;
-import io.leeway.simulation.world.Wiretap;
-import io.leeway.simulation.world.Host;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.link.evidence.Digest;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.join.SourceStatus;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -79,12 +79,18 @@ class OrSilentTest {
   void aServerThatReportedBeforeItsRelayHadARosterIsAskedAgain() {
     fleet.world.coordinators().forEach(Host::kill);
     fleet.world.relays().forEach(Host::kill);
-    fleet.world.network().corrupt(server, sent -> sent instanceof Hello ? List.of() : List.of(sent));
+    fleet
+        .world
+        .network()
+        .corrupt(server, sent -> sent instanceof Hello ? List.of() : List.of(sent));
     fleet.world.relays().forEach(Host::start);
     fleet.runBeats(2);
     server.kill();
     List<Host> asked = new ArrayList<>();
-    fleet.world.network().tap(
+    fleet
+        .world
+        .network()
+        .tap(
             new Wiretap() {
               @Override
               public void onSent(Host from, Host to, MessageCodec.Message message) {
