@@ -95,3 +95,29 @@ In the first, only 71% of the answers were bounded during the 1% loss, and they 
 | sources send | 14.50, 15.25 | 11.33, 11.36, 11.42 |
 | off, % | 2.11, 2.30 | 1.73, 1.97, 1.43 |
 | central cores | 4.62, 5.21 | 2.28, 2.86, 2.02 |
+
+## `kestrel`, on a crowded host
+
+    testing/tools/reference-run.py kestrel --seed 7105 --seconds 76
+
+The baseline's first run reached our limit of 420 s and gave no figures, so it has two runs in place of three. The other five passed, with no offence and no unacknowledged write.
+
+| | `527fb20b`, second and third | `408045e6` |
+| --- | --- | --- |
+| bounded, % | 99.86, 99.99 | 100, 100, 100 |
+| reports | 2.148, 2.099 | **1.702, 1.743, 1.717** |
+| messages | 0.710, 0.672 | 0.452, 0.452, 0.464 |
+| sources send | 14.65, 14.61 | **11.42**, 11.32, 11.37 |
+| age p50, s | 0.360, 0.322 | 0.174, 0.135, 0.184 |
+| age p99, s | 0.480, 0.439 | **0.225**, 0.171, **0.246** |
+| off, % | 1.52, 1.43 | 1.32, 1.23, 1.34 |
+| spikes told in 250 ms, % | 99.3, 98.9 | 100, 100, 100 |
+| central cores | 3.82, 3.30 | 1.89, 1.60, 2.04 |
+| of which coordinators | 1.47, 1.24 | 0.83, 0.68, 0.88 |
+| of which a zone's lone relays | 0.028, 0.029 | **0.013, 0.013, 0.016** |
+| the agents' cores | 3.04, 2.71 | 2.39, 2.23, 2.66 |
+| allocated by coordinators; by relays, MB a second | 176, 173; 231, 229 | 62, 63, 63; 95, 95, 94 |
+| withheld, s | 55, 139 (789 in the first) | 544, 64, 60 |
+
+Cores and ages are worse than [those of `0df8d7a5`](figures-up-to-the-flat-path.md#the-baseline), which took 1.58 to 1.63 cores. The baseline's rose by about as much, so the machine is the likely cause, but the two newer commits were not alternated.
+Those earlier runs measured 30 s, which holds 17 beats in the time of 16.67, and so overstated traffic by 2%. These measure 20 whole beats. That explains most of the fall in what sources send, and about a third of the fall in reports.
