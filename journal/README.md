@@ -139,7 +139,7 @@ These explain today's design.
 | [folding](folding.md) | A coordinator folds each zone as it arrives, and plans a term only when there is news of it. Only the second gained much. |
 | [relay-by-numbers](relay-by-numbers.md) | A session names each key once, slacks are found by number, and a ranking probes only the groups that make it wide. Relays are still far from their budget. |
 | [flat-relay](flat-relay.md) | A relay decodes reports into shared rows and folds them subject by subject. That ended its garbage, and about 60% of its time. |
-| [living-series-in-real-processes](living-series-in-real-processes.md) | 60,000 servers of series collapsed four times, and now hold at 97.7% usable on 9 central cores. What a slow zone does, and why every target is still missed. |
+| [living-series-in-real-processes](living-series-in-real-processes.md) | 60,000 servers of series collapsed four times, and now hold at 98.4% usable on 9 central cores. What a slow zone does, and why every target is still missed. |
 | [shared-terms](shared-terms.md) | A thousand customers' alerts read one keyed term, and keep their own members. |
 | [snapshots-off-the-thread](snapshots-off-the-thread.md) | A snapshot of a million servers no longer holds a coordinator's thread. |
 | [A million in the catalog](a-million-in-the-catalog.md) | Few entries for many changes, and a start in short turns. |

@@ -80,7 +80,7 @@ The trial is harder than 60,000 on 32 cores in one way, since the coordinators t
 
 ## It holds, and misses every figure
 
-These runs have 60,000 servers and a profiler on. The first four had 24 cores, with other work on the other eight and some on theirs. Each was made once, and each build has many changes over the last, so the table credits none of them by itself.
+These runs have 60,000 servers, and all but the last a profiler. The first four had 24 cores, with other work on the other eight and some on theirs. Each was made once, and each build has many changes over the last, so the table credits none of them by itself.
 The changes are those to [agents](agents-from-the-first-second.md) and [coordinators](busy-coordinators.md), and the two below.
 
 | seed | coordinators | new in the build | usable; worst 10 s | age p50; p99 | reports | cores of coordinators; relays; fleet |
@@ -90,16 +90,17 @@ The changes are those to [agents](agents-from-the-first-second.md) and [coordina
 | 44007, with a warm-up of 130 s | 8 of 2 GB | | 44.4%; 2.4% | 1.36; 2.35 s | 10.9% | 7.1; 5.4; 7.9 |
 | 44010 | 6 of 3 GB | cheaper new windows; no marking of the fleet's heap; patient partials; late lists | about 97%, by a fifth of the queries. It was not judged | | | 5.1; 4.1; 5.5 |
 | 44011, at `a9161249`, on 32 idle cores | 4, by default | | 97.7%; 91.4% | 0.81; 1.50 s | 7.9% | 4.3; 4.5; 5.7 |
+| 44012, at `0e34d954`, on 32 idle cores, with no profiler | 4, by default | late lists taken out again | 98.4%; 96.0% | 0.86; 1.36 s | 7.9% | 4.3; 4.5; 5.7 |
 | needed | | | 99.9%; 98% | p99 0.8 s | 7% | 4 for both with the catalog; 4 |
 
 Seed 44006 was the first to recover from its start, which took 85 s. Seed 44007 was 99.7% usable from 68 s to 118 s, until the fleet's collector began to mark. Then new queries made every agent fill new windows from its history, and it never caught up.
 
-The last two runs had a rule that named the new servers of a zone whose digest came late. It was taken out again, since it let one instant have two memberships. Such a zone again makes the queries that may select those servers unavailable for a beat, so a late beat now costs more than it did there.
+Seeds 44010 and 44011 had a rule that named the new servers of a zone whose digest came late. It was taken out again, since it let one instant have two memberships. Such a zone again makes the queries that may select those servers unavailable for a beat, so a late beat now costs more than it did there.
 
-**What is lost is time.** In the last run, 1.7 of the 2.3 points were answers that expired before the next came, which happens at an age of 1.2 s. The reports of a beat are spread over 350 ms, and a coordinator's one thread then has some 0.5 s of work that cannot begin earlier.
+**What is lost is time.** In seed 44011, 1.7 of the 2.3 points were answers that expired before the next came, which happens at an age of 1.2 s. The reports of a beat are spread over 350 ms, and a coordinator's one thread then has some 0.5 s of work that cannot begin earlier.
 The prototype in the design takes 0.13 central cores, so the product is 70 times above that floor. Its profile is flat, and most of it waits for memory.
 
-**The bench failed all three judged runs.** Its players fell 0.9, 10 and 0.6 s behind, where it allows 0.5, and seed 44006 left six puts unacknowledged during its start. There were also 7, 1 and 3 offences of `members`.
+**The bench passed seed 44012, and failed the three judged runs before it.** Its judge had been eased in between, for some of the offences below. In those three the players fell 0.9, 10 and 0.6 s behind, where it allows 0.5, and seed 44006 left six puts unacknowledged during its start. There were also 7, 1 and 3 offences of `members`.
 Those that were printed are all answers not to be acted on, made before some peers' partials had come, which left out a server that had started under a second before and that only its relay had heard.
 The guarantees allow that if its zone was unheard. In one case the answer names the zone's only other member as missing, and in another the zone's own answers came later. The rest cannot be told from 100 names.
 
