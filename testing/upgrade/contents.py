@@ -1,9 +1,10 @@
 """Fills a cluster with one of everything. A release refuses what it does not have yet."""
 
+import subprocess
 import time
 from pathlib import Path
 
-from cluster import Cluster, wait_until
+from cluster import HTTP, Cluster, wait_until
 
 SERVERS = {"a1": ("ams", 10), "a2": ("ams", 20), "hot": ("ams", 950), "f1": ("fra", 95),
            "resting": ("fra", 40), "retired": ("fra", 50), "gone": ("fra", 60)}
@@ -48,6 +49,26 @@ def put_queries(cluster: Cluster, prefix: str) -> None:
         annotations={"leeway_rule_file": "rules.yml"})
 
 
+def apply_rules(cluster: Cluster, checkout: Path, prefix: str) -> None:
+    """Loads a recording rule, an alert that fires and one that waits, and asks a question."""
+    rules = cluster.folder / f"{prefix}.yml"
+    rules.write_text(f"""
+        groups:
+        - name: {prefix}
+          rules:
+          - record: {prefix}:load:max
+            expr: max(load{LIVE})
+          - alert: {prefix}Firing
+            expr: {prefix}:load:max > 90
+          - alert: {prefix}Waiting
+            expr: {prefix}:load:max > 90
+            for: 1h
+        """)
+    for command in (["apply", rules.name], ["ask", f"max(load{LIVE})"]):
+        subprocess.run([checkout / "leeway", *command, "--server", f"http://{HTTP['c1']}"],
+                       cwd=cluster.folder, check=False)
+
+
 def expect(cluster: Cluster, *servers: str) -> None:
     groups = [{"targets": list(servers), "labels": {"site": "fra"}}]
     write(cluster, "PUT", "inventory?force=true", groups)
@@ -66,6 +87,7 @@ def fill_snapshot(cluster: Cluster, checkout: Path) -> None:
             cluster.start_agent(checkout, name, zone, load)
     wait_for_sources(cluster, len(idle) + len(SERVERS) - 1)
     put_queries(cluster, "early")
+    apply_rules(cluster, checkout, "early")
     put(cluster, "deleted", "min(load) within 1")
     expect(cluster, "retired", "unlisted")
     for name in ("early", "ended"):
@@ -81,6 +103,7 @@ def fill_tail(cluster: Cluster, checkout: Path) -> None:
     cluster.start_agent(checkout, "a2", *SERVERS["a2"])
     wait_for_sources(cluster, enrolled + 1)
     put_queries(cluster, "late")
+    apply_rules(cluster, checkout, "late")
     put(cluster, "replaced", f"max(load{LIVE}) within 7")
     put(cluster, "by-instance", 'max(load{site="idle"}) by (instance) > 90')
     write(cluster, "DELETE", "queries/deleted")

@@ -31,7 +31,8 @@ class StoredDataTest {
   @TempDir Path folder;
 
   static List<String> releases() {
-    return List.of("fa388a0", "bbc28c73", "5f83fb2f", "version-7", "version-8", "version-9");
+    return List.of(
+        "fa388a0", "bbc28c73", "5f83fb2f", "version-7", "version-8", "version-9", "149041e4");
   }
 
   @ParameterizedTest
