@@ -51,6 +51,9 @@ public final class Expression {
       List<Term> terms,
       List<Use> uses,
       List<String> by) {
+    if (terms.stream().anyMatch(it -> !it.isOfGauge() && Specialiser.of(it, List.of()) == null)) {
+      throw syntax.refusal(ServerExpressionCodec.TOO_LARGE);
+    }
     this.isOfGroup = false;
     this.syntax = syntax;
     this.schema = schema;

@@ -24,6 +24,9 @@ public record Query(
     boolean withoutEstimates) {
   public static final long EVERY_BEAT = Long.MAX_VALUE;
 
+  private static final String TOO_LONG_IN_FULL =
+      "written out in full, it or one of its numbers is too long";
+
   private static final Set<Aggregate> ESTIMATED =
       Set.of(Aggregate.SUM, Aggregate.AVG, Aggregate.MIN, Aggregate.MAX);
 
@@ -38,12 +41,14 @@ public record Query(
   }
 
   private static Query asStored(Query query) {
+    if (query.storedText().length() > QueryParser.LONGEST_QUERY) {
+      throw new QuerySyntaxException(1, TOO_LONG_IN_FULL);
+    }
     try {
       // The catalog keeps the canonical text, and every coordinator must be able to read it.
       return parseOnce(query.storedText(), true, false);
     } catch (QuerySyntaxException e) {
-      throw new QuerySyntaxException(
-          1, "written out in full, it or one of its numbers is too long");
+      throw new QuerySyntaxException(1, TOO_LONG_IN_FULL);
     }
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Leeway adds the {@link Schema} to the text that it stores. Without one, the metrics are gauges.
  */
 final class QueryParser {
-  private static final int LONGEST_QUERY = 16_384;
+  static final int LONGEST_QUERY = 16_384;
   private static final Duration SHORTEST_TIME = Duration.ofMillis(200);
   private static final Duration LONGEST_TIME = Duration.ofHours(1);
   private static final Duration LONGEST_FOR = Duration.ofDays(7);
@@ -40,14 +40,17 @@ final class QueryParser {
   /** An irate is of samples a second apart, each of which may take a tenth of that to read. */
   private static final Bound IRATE_BOUND = new Bound(0, 0.25);
 
+  private final int length;
   private final Cursor cursor;
   private final ExpressionParser expressions;
 
-  /** A text that was accepted before is not refused for what its patterns cost. */
+  /**
+   * A query that was accepted before is not refused for its length, or for what its patterns cost.
+   */
   QueryParser(String text, boolean wasAccepted) {
-    if (text.length() > LONGEST_QUERY) {
-      throw new QuerySyntaxException(
-          LONGEST_QUERY, "a query can have at most " + LONGEST_QUERY + " characters");
+    this.length = text.length();
+    if (!wasAccepted) {
+      checkLength();
     }
     // JSON can spell half of a surrogate pair, which would be read from the log as a "?".
     if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
@@ -149,7 +152,15 @@ final class QueryParser {
         clauses.withoutEstimates());
   }
 
+  private void checkLength() {
+    if (length > LONGEST_QUERY) {
+      throw new QuerySyntaxException(
+          LONGEST_QUERY, "a query can have at most " + LONGEST_QUERY + " characters");
+    }
+  }
+
   Selector loneSelector() {
+    checkLength();
     Selector selector = expressions.selector();
     if (!cursor.atEnd()) {
       throw cursor.expected("the end of the selector");
@@ -158,6 +169,7 @@ final class QueryParser {
   }
 
   Syntax loneExpression() {
+    checkLength();
     Syntax syntax = expressions.expression();
     if (!cursor.atEnd()) {
       throw cursor.expected("the end of the expression");

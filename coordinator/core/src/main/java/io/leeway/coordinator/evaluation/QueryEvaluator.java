@@ -459,6 +459,9 @@ public final class QueryEvaluator {
     if (registry.isTooSlow(query)) {
       return Reason.TOO_SLOW;
     }
+    if (query.hasFailed()) {
+      return Reason.INTERNAL_ERROR;
+    }
     return query.isSuspended() ? Reason.OVER_CAPACITY : Reason.TOO_MANY_GROUPS;
   }
 

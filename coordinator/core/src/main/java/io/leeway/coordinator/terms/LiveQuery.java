@@ -40,6 +40,7 @@ public final class LiveQuery {
 
   private @Nullable List<LiveGroup> ungrouped;
   private boolean suspended = true;
+  private boolean hasFailed;
   private List<LiveTerm> terms = List.of();
   private StandingQuery standing;
 
@@ -85,6 +86,11 @@ public final class LiveQuery {
     return ungrouped == null
         ? requireNonNull(byRoster.get(roster.version()), "the roster was not admitted")
         : Optional.of(ungrouped);
+  }
+
+  /** Returns whether it stays suspended, until it is replaced, because opening it threw. */
+  public boolean hasFailed() {
+    return hasFailed;
   }
 
   /** In any of the rosters that are in use. */
@@ -144,6 +150,11 @@ public final class LiveQuery {
     ungrouped = followsRoster() ? null : List.of(group(EVERYONE, false));
     listTerms();
     regroup(rosters);
+  }
+
+  void fail() {
+    hasFailed = true;
+    suspend();
   }
 
   /** Gives up all that grows with the fleet. */

@@ -27,9 +27,13 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The standing queries, broken into terms so that identical expressions share their work. */
 public final class TermRegistry {
+  private static final Logger LOG = LoggerFactory.getLogger(TermRegistry.class);
+
   /** Those of the few beats that are worked on at once, and one that was learned of late. */
   private static final int ROSTERS_KEPT = 4;
 
@@ -137,7 +141,7 @@ public final class TermRegistry {
         rosters.remove(rosters.keySet().iterator().next());
       }
       review();
-      grouped.forEach(query -> query.regroup(rosters.values()));
+      regroup();
     }
   }
 
@@ -148,7 +152,7 @@ public final class TermRegistry {
   public void keepOnly(Collection<Roster> inUse) {
     long oldest = inUse.stream().mapToLong(Roster::version).min().orElseThrow();
     if (rosters.keySet().removeIf(admitted -> admitted < oldest)) {
-      grouped.forEach(query -> query.regroup(rosters.values()));
+      regroup();
     }
     review();
   }
@@ -159,7 +163,9 @@ public final class TermRegistry {
   public void findMembers(LiveQuery query) {
     rosters.values().stream()
         .max(Comparator.comparingLong(Roster::version))
-        .ifPresent(newest -> query.terms().forEach(term -> term.resolveMembers(newest)));
+        .ifPresent(
+            newest ->
+                contain(query, () -> query.terms().forEach(term -> term.resolveMembers(newest))));
   }
 
   public LiveQuery put(StandingQuery standing) {
@@ -223,6 +229,29 @@ public final class TermRegistry {
   void release(LiveTerm term, LiveGroup user) {
     groupChanges++;
     term.leave(user);
+    closeIfUnused(term);
+  }
+
+  private void regroup() {
+    grouped.forEach(query -> contain(query, () -> query.regroup(rosters.values())));
+  }
+
+  /**
+   * Does a step of opening a query. A stored query comes back at every start, so an exception must
+   * cost only that query.
+   */
+  private void contain(LiveQuery query, Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      LOG.error("cannot open the query {}, which stays unavailable", query.standing().id(), e);
+      query.fail();
+      List.copyOf(terms.values()).forEach(this::closeIfUnused);
+      version++;
+    }
+  }
+
+  private void closeIfUnused(LiveTerm term) {
     if (term.groups().isEmpty()) {
       terms.remove(term.term());
       byKey.remove(term.key());
@@ -249,8 +278,8 @@ public final class TermRegistry {
     }
     if (!isServed && !onlySummarised.contains(standing.id())) {
       query.suspend();
-    } else if (query.isSuspended()) {
-      query.resume(rosters.values());
+    } else if (query.isSuspended() && !query.hasFailed()) {
+      contain(query, () -> query.resume(rosters.values()));
     }
     frequent.remove(standing.id());
     if (isServed && standing.query().everyUs() != Query.EVERY_BEAT) {
