@@ -32,6 +32,9 @@ final class Subscription implements EventStream.Owner {
   private static final int DOUBTS_AT_ONCE = 3;
   private static final long DOUBT_GAP_US = 6_000_000;
 
+  /** An address may be a load balancer's, so its bad health keeps a watch away only so long. */
+  private static final long RECHECK_GAP_US = 3_000_000;
+
   private final Coordinators coordinators;
   private final LocalClock clock;
   private final Transport transport;
@@ -52,6 +55,7 @@ final class Subscription implements EventStream.Owner {
   private int failuresInARow;
   private long nextAttemptUs;
   private long stayUntilUs;
+  private long nextRecheckUs;
   private long nextDoubtUs = Long.MIN_VALUE;
 
   /** Whether the candidate was opened only because its coordinator is preferred. */
@@ -191,6 +195,7 @@ final class Subscription implements EventStream.Owner {
     return current != null
         && !isSilent()
         && current.selection() == wanted
+        && (current.healthy() || clock.nowUs() < nextRecheckUs)
         && ConnectionLimiter.of(transport.http(), coordinator).isKnownUnhealthy();
   }
 
@@ -256,6 +261,7 @@ final class Subscription implements EventStream.Owner {
 
   private void lost(EventStream stream, String why) {
     serving = null;
+    nextRecheckUs = clock.nowUs() + RECHECK_GAP_US;
     coordinators.failed(stream.coordinator());
     dispatcher.trouble(stream.coordinator(), why);
   }
@@ -266,6 +272,7 @@ final class Subscription implements EventStream.Owner {
       return;
     }
     failuresInARow++;
+    nextRecheckUs = clock.nowUs() + RECHECK_GAP_US;
     if (failuresInARow >= coordinators.count()) {
       // The random part keeps a crowd of clients from returning all at once.
       long pauseUs = current == null ? DISCONNECTED_PAUSE_US : UNHEALTHY_PAUSE_US;

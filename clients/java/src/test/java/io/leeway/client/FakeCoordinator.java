@@ -48,6 +48,7 @@ final class FakeCoordinator implements AutoCloseable {
   volatile long roundTripMs;
 
   private final List<HttpExchange> streams = new CopyOnWriteArrayList<>();
+  private final Set<HttpExchange> unhealthyStreams = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
   private final HttpServer server;
   private volatile int replyStatus = 200;
@@ -104,6 +105,11 @@ final class FakeCoordinator implements AutoCloseable {
   void replyWith(int status, String body) {
     replyStatus = status;
     replyBody = body;
+  }
+
+  /** Acts as a load balancer whose open streams lead to a coordinator that has become unhealthy. */
+  void makeOpenStreamsUnhealthy() {
+    unhealthyStreams.addAll(streams);
   }
 
   int openStreams() {
@@ -166,7 +172,11 @@ final class FakeCoordinator implements AutoCloseable {
 
   private void write(HttpExchange exchange, String text) {
     try {
-      exchange.getResponseBody().write(text.getBytes(UTF_8));
+      String said =
+          unhealthyStreams.contains(exchange)
+              ? text.replace("\"healthy\":true", "\"healthy\":false")
+              : text;
+      exchange.getResponseBody().write(said.getBytes(UTF_8));
       exchange.getResponseBody().flush();
     } catch (IOException clientLeft) {
       streams.remove(exchange);

@@ -78,6 +78,18 @@ class WatchTest {
   }
 
   @Test
+  void movesOffAnUnhealthyCoordinatorBehindALoadBalancer() throws InterruptedException {
+    first.opening.add(answered("a", "bounded", 100));
+    try (LeewayClient balanced = LeewayClient.builder(List.of(first.address())).build()) {
+      balanced.watch(List.of("a"), listener);
+      expect("a bounded 100");
+      first.opening.add(answered("a", "bounded", 200));
+      first.makeOpenStreamsUnhealthy();
+      expect("a bounded 200");
+    }
+  }
+
+  @Test
   void movesOffAnUnhealthyCoordinator() throws InterruptedException {
     watchOnFirst();
     second.opening.add(answered("a", "bounded", 200));

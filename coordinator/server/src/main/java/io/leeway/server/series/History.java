@@ -11,6 +11,7 @@ import io.leeway.server.series.TrackIndex.Listed;
 import io.leeway.server.series.TrackIndex.Track;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -34,6 +35,9 @@ public final class History implements AnswerListener {
   private final List<Page> pages = new ArrayList<>();
   private final TrackIndex index;
 
+  /** By query, the time until which some of its tracks have been evicted. */
+  private final Map<String, Long> incompleteUntilUs = new HashMap<>();
+
   /** Points are numbered as they come, and the ring holds the last of them. */
   private long count;
 
@@ -44,7 +48,7 @@ public final class History implements AnswerListener {
   public History(long maxBytes) {
     long pageCount = Math.max(1, maxBytes / (Page.POINTS * Page.BYTES_PER_POINT));
     capacity = Math.toIntExact(pageCount * Page.POINTS);
-    index = new TrackIndex((long) capacity * Page.BYTES_PER_POINT);
+    index = new TrackIndex((long) capacity * Page.BYTES_PER_POINT, this::onEvicted);
   }
 
   @Override
@@ -61,6 +65,7 @@ public final class History implements AnswerListener {
   @Override
   public synchronized void onDeleted(String query) {
     rankings.remove(query);
+    incompleteUntilUs.remove(query);
     Track track = index.find(Series.trackOf(query));
     if (track != null) {
       track.deleted = true;
@@ -89,6 +94,22 @@ public final class History implements AnswerListener {
 
   synchronized List<RecentRankings.Shown> rankings() {
     return rankings.all();
+  }
+
+  /** Returns the queries that lack some series, for want of room, at an instant or after it. */
+  synchronized List<String> incompleteFrom(long instantUs) {
+    return incompleteUntilUs.entrySet().stream()
+        .filter(until -> until.getValue() > instantUs)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  private void onEvicted(String query, Track track) {
+    Page page = page(track.newest);
+    long untilUs =
+        Math.min(page.endUs(slot(track.newest)), page.get(slot(track.newest)).expiresUs());
+    incompleteUntilUs.merge(query, untilUs, Math::max);
   }
 
   synchronized boolean isDeleted(Map<String, String> labels) {
@@ -127,7 +148,7 @@ public final class History implements AnswerListener {
       Track track =
           add(
               known.track(),
-              () -> Series.trackOf(answer.query(), group.labels()),
+              () -> Series.trackOf(answer, group),
               Series.pointOf(answer, group.result()));
       groups.add(
           new Listed(
@@ -205,6 +226,10 @@ public final class History implements AnswerListener {
   }
 
   private void dropOldest() {
+    if (oldest % capacity == 0) {
+      long horizonUs = page(oldest).get(slot(oldest)).timestampUs();
+      incompleteUntilUs.values().removeIf(untilUs -> untilUs < horizonUs);
+    }
     Track track = page(oldest).removeTrack(slot(oldest));
     if (track.newest == oldest) {
       index.remove(track);

@@ -30,6 +30,7 @@ public final class Selection {
       Pattern.compile("([a-zA-Z_:][\\w:]*)?\\s*(\\{.*})?", Pattern.DOTALL);
   private static final int MAX_VALUES = 250_000;
 
+  private static final int MAX_WARNINGS = 10;
   private static final int LOOKS_PER_STEP = 4;
   private static final int MOST_BYTES_PER_CHARACTER = 3;
 
@@ -140,12 +141,30 @@ public final class Selection {
     boolean isOfReported =
         name.equals(Series.REPORTED_LO.metricName())
             || name.equals(Series.REPORTED_HI.metricName());
+    boolean asksForAllGroups = matchers.size() == 2;
     if (results.isEmpty()
+        || (asksForAllGroups && !warningsFrom(history, instantUs).isEmpty())
         || results.stream().anyMatch(result -> !Double.isFinite(result.values().get(0).value()))
         || (!isOfReported && selectsUnusable(history, instantUs))) {
       throw new NoUsableInterval(query);
     }
     return results;
+  }
+
+  /** Returns what the selected series lack at an instant, or after it. */
+  public List<String> warningsFrom(History history, long instantUs) {
+    return history.incompleteFrom(instantUs).stream()
+        .filter(
+            query ->
+                matchers.stream()
+                    .allMatch(
+                        test ->
+                            !test.label().equals(Series.QUERY_LABEL) || test.accepts(query, meter)))
+        .limit(MAX_WARNINGS)
+        .map(
+            "the history had no room for some series of the query %s; its answer has them all"
+                ::formatted)
+        .toList();
   }
 
   private @Nullable String requiredValueOf(String label) {

@@ -71,6 +71,12 @@ public enum Series implements MetricFamily {
     return track;
   }
 
+  /** A group with no labels is given one, since it would otherwise pass for the whole query. */
+  static Map<String, String> trackOf(Answer answer, Answer.Group group) {
+    Map<String, String> track = trackOf(answer.query(), group.labels());
+    return track.size() > 1 ? track : trackOf(answer.query(), Map.of("leeway_group", "unlabelled"));
+  }
+
   /** The id of the query that a track belongs to. */
   static String queryOf(Map<String, String> track) {
     return requireNonNull(track.get(QUERY_LABEL));
@@ -86,7 +92,7 @@ public enum Series implements MetricFamily {
     samples.add(wholeOf(answer));
     samples.addAll(leadersOf(answer, Map.of(), answer.result()));
     for (Answer.Group group : answer.groups()) {
-      Map<String, String> track = trackOf(answer.query(), group.labels());
+      Map<String, String> track = trackOf(answer, group);
       samples.add(new Sample(track, pointOf(answer, group.result())));
       samples.addAll(leadersOf(answer, group.labels(), group.result()));
     }

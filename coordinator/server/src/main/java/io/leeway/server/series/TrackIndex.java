@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,9 +87,12 @@ final class TrackIndex {
       new TreeSet<>(
           Comparator.<Share>comparingLong(share -> share.bytes)
               .thenComparing(share -> share.query));
+  private final BiConsumer<String, Track> onEvicted;
   private long bytesLeft;
 
-  TrackIndex(long maxBytes) {
+  /** The listener is told of each track that must make room, with its query. */
+  TrackIndex(long maxBytes, BiConsumer<String, Track> onEvicted) {
+    this.onEvicted = onEvicted;
     this.bytesLeft = maxBytes;
   }
 
@@ -120,7 +124,9 @@ final class TrackIndex {
   Track add(Map<String, String> labels) {
     TrackKey key = new TrackKey(labels);
     while (bytesLeft < bytesOf(key) && !bySize.isEmpty()) {
-      remove(stalestOf(bySize.last()));
+      Track stalest = stalestOf(bySize.last());
+      onEvicted.accept(bySize.last().query, stalest);
+      remove(stalest);
     }
     Track track = new Track();
     track.key = key;

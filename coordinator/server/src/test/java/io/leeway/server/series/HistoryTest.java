@@ -359,6 +359,34 @@ class HistoryTest {
   }
 
   @Test
+  void aGroupWithNoLabelsDoesNotPassForTheWholeAnswer() {
+    Answer.Group bare = new Answer.Group(new TreeMap<>(), answer("q", 1, Status.BOUNDED).result());
+    Answer answer =
+        new Answer(
+            "q", 1, SECOND, 4 * SECOND, answer("q", 1, Status.WIDENED).result(), List.of(bare));
+    history.onAnswers(List.of(answer));
+
+    assertThat(points("q")).extracting(Point::status).containsExactly(Status.WIDENED);
+    assertThat(Series.samplesOf(answer))
+        .extracting(Series.Sample::track)
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anAnswerWhoseGroupsDoNotAllFitIsNotGivenAsWhole() {
+    History small = new History(1);
+    Answer one = answer("q", 1, Status.BOUNDED);
+    List<Answer.Group> groups =
+        IntStream.range(0, Page.POINTS / 2).mapToObj(disk -> group("disk" + disk, one)).toList();
+    small.onAnswers(List.of(new Answer("q", 1, SECOND, 4 * SECOND, one.result(), groups)));
+
+    Selection all = Selection.parse("leeway_query_usable_hi{query='q'}", WorkMeter.unlimited());
+    assertThatThrownBy(() -> all.evaluateAt(small, 2 * SECOND))
+        .isInstanceOf(Selection.NoUsableInterval.class);
+  }
+
+  @Test
   void aGroupThatHasNoUsableIntervalIsNotSilentlyLeftOut() {
     Answer whole = answer("q", 1, Status.WIDENED);
     List<Answer.Group> groups =

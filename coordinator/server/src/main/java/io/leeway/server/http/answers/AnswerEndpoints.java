@@ -166,9 +166,6 @@ public final class AnswerEndpoints {
 
   /** The reader's next request may go to a coordinator that has not heard of this instant. */
   private Future<Answer> recorded(Answer answer) {
-    if (!Snapshot.wasPublished(answer)) {
-      return Future.succeededFuture(answer);
-    }
     Future<Boolean> recorded = gateway.visit((api, reply) -> api.recordRead(answer, reply));
     return recorded.map(
         done -> {

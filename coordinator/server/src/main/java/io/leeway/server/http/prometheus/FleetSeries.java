@@ -90,10 +90,12 @@ final class FleetSeries {
       }
       warnings.add(
           "a question has values from when it was first asked, and this one has none for those times");
-    } else if (warnings.isEmpty()) {
-      warnings.addAll(
-          warningsOfEarlier(answers.values().stream().filter(Midpoints::isUsable).toList()));
     }
+    warnings.addAll(
+        warningsOfEarlier(
+            answers.values().stream()
+                .filter(one -> one.timestampUs() != latest.timestampUs())
+                .toList()));
     return Envelope.of(Envelope.matrix(linesOf(answers).stream()), warnings);
   }
 

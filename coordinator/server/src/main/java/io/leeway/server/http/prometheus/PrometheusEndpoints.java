@@ -96,7 +96,7 @@ public final class PrometheusEndpoints {
           () ->
               Envelope.of(
                   Envelope.vector(linesOf(selectionOf(text).evaluateAt(history, steps.startUs()))),
-                  List.of()));
+                  selectionOf(text).warningsFrom(history, steps.startUs())));
     }
     return ask(request, text, false)
         .compose(series -> routes.offLoop(request, () -> series.instant(steps, nowUs, questions)));
@@ -110,7 +110,8 @@ public final class PrometheusEndpoints {
           request,
           () ->
               Envelope.of(
-                  Envelope.matrix(linesOf(selectionOf(text).evaluate(history, steps))), List.of()));
+                  Envelope.matrix(linesOf(selectionOf(text).evaluate(history, steps))),
+                  selectionOf(text).warningsFrom(history, steps.startUs())));
     }
     return ask(request, text, true)
         .compose(series -> routes.offLoop(request, () -> series.range(steps, questions)));

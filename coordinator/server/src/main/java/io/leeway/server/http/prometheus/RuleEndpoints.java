@@ -53,7 +53,8 @@ record RuleEndpoints(PrometheusRoutes routes, AlertOnsets onsets) {
     return routes
         .gateway()
         .confirmUnlessAny(query -> query.query().alert() != null)
-        .compose(ready -> routes.gateway().askCostly(request, AlertSnapshot::take))
+        .compose(ready -> routes.gateway().snapshotOfAlerts(request))
+        .compose(answered -> routes.gateway().askCostly(request, AlertSnapshot::take))
         .compose(snapshot -> routes.offLoop(request, () -> envelop(snapshot, data)));
   }
 
