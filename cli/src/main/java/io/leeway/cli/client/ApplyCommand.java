@@ -1,28 +1,26 @@
 package io.leeway.cli.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.client.LeewayClient;
-import io.leeway.client.LeewayException;
 import io.leeway.client.Metric;
+import io.leeway.client.Plan;
 import io.leeway.client.Query;
 import io.leeway.model.query.Metadata;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.function.BiPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -94,8 +92,10 @@ public final class ApplyCommand implements Callable<Integer> {
   @Mixin RuleFlags ruleFlags;
   @Mixin ClientOptions options;
 
-  /** Each change and what makes it, in the order in which they must be made. */
-  private final Map<Change, Runnable> steps = new LinkedHashMap<>();
+  /**
+   * Each change of the present round and what makes it, in the order in which they must be made.
+   */
+  private final Map<Change, Consumer<Plan>> steps = new LinkedHashMap<>();
 
   /** The file's queries as the cluster last gave them, with their warnings, by id. */
   private final Map<String, Query> applied = new TreeMap<>();
@@ -117,9 +117,20 @@ public final class ApplyCommand implements Callable<Integer> {
 
   private void applyManifest(Manifest manifest) throws IOException {
     LeewayClient client = options.client();
+    Rounds rounds = new Rounds(dryRun, options::remark);
+    rounds.run(client::beginPlan, () -> planManifest(manifest, client));
+    options.print(Map.of("applied", !dryRun, "changes", rounds.made()), rounds::describe);
+    applied.values().forEach(options::warnOf);
+  }
+
+  private Rounds.Round planManifest(Manifest manifest, LeewayClient client) {
+    steps.clear();
     planMetrics(manifest, client);
     List<Query> registered = client.listQueries();
-    planQueries(manifest, registered, client);
+    registered.stream()
+        .filter(query -> manifest.queries().containsKey(query.id()))
+        .forEach(ApplyCommand::refuseIfOfRule);
+    planQueries(manifest, registered);
     if (prune) {
       // Coordinators put and delete the rankings themselves, while an alert fires.
       List<Query> strays =
@@ -130,45 +141,67 @@ public final class ApplyCommand implements Callable<Integer> {
               .toList();
       refuseToDeleteAll(
           files.get(0).toString(), "queries", manifest.queries().size(), strays.size());
-      planDeletions(strays, client);
+      planDeletions(strays);
     }
     if (pruneMetrics) {
       planMetricDeletions(manifest, client);
     }
-    make((change, refusal) -> false);
-    options.print(Map.of("applied", !dryRun, "changes", steps.keySet()), this::describe);
-    applied.values().forEach(options::warnOf);
+    return new Rounds.Round(steps, (change, refusal) -> false, false);
+  }
+
+  private static void refuseIfOfRule(Query query) {
+    if (!RulePlan.fileOf(query).isEmpty()) {
+      throw new CommandFailure(
+          Exit.CONFLICT,
+          "%s is the id of a rule of %s. Give the query another id, or delete that rule first"
+              .formatted(query.id(), RulePlan.fileOf(query)));
+    }
+  }
+
+  private Rounds.Round planRules(RulePlan plan, RuleSet wanted, List<Query> registered) {
+    steps.clear();
+    planQueries(plan.manifest(), registered);
+    if (prune) {
+      for (Path file : wanted.emptyFiles()) {
+        long lost =
+            plan.dropped().stream()
+                .map(RulePlan::fileOf)
+                .filter(ruleFlags.nameOf(file)::equals)
+                .count();
+        refuseToDeleteAll(file.toString(), "rules", 0, (int) lost);
+      }
+      planDeletions(plan.dropped());
+    }
+    return new Rounds.Round(steps, plan::takeRefusal, true);
   }
 
   /** Returns whether every rule can run. */
   private boolean applyRules() throws IOException {
     ruleFlags.check();
-    Set<Path> read = new HashSet<>();
-    List<Rule> rules = new ArrayList<>();
-    for (Path file : files) {
-      rules.addAll(
-          read.add(file.toAbsolutePath().normalize()) ? RuleFile.read(file, ruleFlags) : List.of());
-    }
+    RuleSet wanted = RuleSet.read(files, ruleFlags, prune);
     LeewayClient client = options.client();
-    List<Query> registered = client.listQueries();
-    RulePlan plan = new RulePlan(files, rules, registered, ruleFlags, prune);
-    planQueries(plan.manifest(), registered, client);
-    if (prune) {
-      List<Query> dropped = plan.dropped();
-      dropped.stream()
-          .collect(Collectors.groupingBy(RulePlan::fileOf))
-          .forEach(
-              (file, some) -> refuseToDeleteAll(file, "rules", plan.rulesIn(file), some.size()));
-      planDeletions(dropped, client);
-    }
-    make(plan::takeRefusal);
+    ClusterFacts facts = new ClusterFacts(client, options::remark);
+    Set<Rule.Remark> warnings = new LinkedHashSet<>();
+    AtomicReference<RulePlan> latest = new AtomicReference<>();
+    Rounds rounds = new Rounds(dryRun, options::remark);
+    rounds.run(
+        client::beginPlan,
+        () -> {
+          List<Query> registered = client.listQueries();
+          RulePlan next = new RulePlan(wanted, registered, facts);
+          latest.set(next);
+          warnings.addAll(next.warnings());
+          return planRules(next, wanted, registered);
+        });
+    RulePlan plan = requireNonNull(latest.get());
     List<Rule.Remark> refusals = plan.refusals();
     options.print(
-        Map.of("applied", !dryRun, "changes", steps.keySet(), "refused", refusals), this::describe);
+        Map.of("applied", !dryRun, "changes", rounds.made(), "refused", refusals),
+        rounds::describe);
     applied.values().forEach(options::warnOf);
-    plan.warnings().forEach(warning -> options.remark("warning: " + warning));
+    warnings.forEach(warning -> options.remark("warning: " + warning));
     refusals.forEach(refusal -> options.remark(refusal.toString()));
-    if (rules.isEmpty()) {
+    if (wanted.rules().isEmpty()) {
       options.remark("warning: there are no rules in " + files);
     } else if (!refusals.isEmpty()) {
       options.remark(
@@ -201,13 +234,14 @@ public final class ApplyCommand implements Callable<Integer> {
       if (!wanted.equals(old)) {
         steps.put(
             new Change("metric", wanted.name(), old == null ? null : spell(old), spell(wanted)),
-            () -> client.putMetric(wanted));
+            plan -> plan.putMetric(wanted));
       }
     }
   }
 
   /** Texts are compared in their canonical spelling, which is how the cluster lists them. */
-  private void planQueries(Manifest manifest, List<Query> all, LeewayClient client) {
+  private void planQueries(Manifest manifest, List<Query> all) {
+    applied.clear();
     Map<String, Query> registered = new TreeMap<>();
     all.forEach(query -> registered.put(query.id(), query));
     manifest
@@ -227,18 +261,18 @@ public final class ApplyCommand implements Callable<Integer> {
                         id,
                         old == null ? null : spell(old.query(), metadataOf(old)),
                         wanted),
-                    () ->
+                    plan ->
                         applied.put(
                             id,
-                            client.putQuery(id, text, metadata.labels(), metadata.annotations())));
+                            plan.putQuery(id, text, metadata.labels(), metadata.annotations())));
               }
             });
   }
 
-  private void planDeletions(List<Query> queries, LeewayClient client) {
+  private void planDeletions(List<Query> queries) {
     for (Query old : queries) {
       steps.put(
-          new Change("query", old.id(), old.query(), null), () -> client.deleteQuery(old.id()));
+          new Change("query", old.id(), old.query(), null), plan -> plan.deleteQuery(old.id()));
     }
   }
 
@@ -251,7 +285,7 @@ public final class ApplyCommand implements Callable<Integer> {
       if (!wanted.contains(old.name())) {
         steps.put(
             new Change("metric", old.name(), spell(old), null),
-            () -> client.deleteMetric(old.name()));
+            plan -> plan.deleteMetric(old.name()));
       }
     }
   }
@@ -264,45 +298,6 @@ public final class ApplyCommand implements Callable<Integer> {
           "%s has no %s, so all %d would be deleted. Nothing was changed; if you mean it, add --force"
               .formatted(file, kind, inCluster));
     }
-  }
-
-  /** Stops at the first step that fails, unless the failure is taken as that step's alone. */
-  private void make(BiPredicate<Change, LeewayException> takeFailure) {
-    if (dryRun) {
-      return;
-    }
-    int made = 0;
-    for (Map.Entry<Change, Runnable> step : new LinkedHashMap<>(steps).entrySet()) {
-      try {
-        step.getValue().run();
-        made++;
-      } catch (LeewayException e) {
-        if (takeFailure.test(step.getKey(), e)) {
-          steps.remove(step.getKey());
-          continue;
-        }
-        String progress =
-            "stopped at %s %s, after %d of %d changes; apply the file again to make the rest"
-                .formatted(step.getKey().kind(), step.getKey().name(), made, steps.size());
-        // A refusal's exit code means that nothing was changed, which is untrue after the first
-        // step.
-        if (made > 0 && e.kind() != LeewayException.Kind.UNAVAILABLE) {
-          throw new CommandFailure(Exit.FAILED, e.getMessage() + "\n" + progress);
-        }
-        options.remark(progress);
-        throw e;
-      }
-    }
-  }
-
-  private String describe() {
-    if (steps.isEmpty()) {
-      return "Nothing to change.";
-    }
-    String count = steps.size() + (steps.size() == 1 ? " change" : " changes");
-    String outcome = dryRun ? "Would make " + count + "." : "Made " + count + ".";
-    return Stream.concat(steps.keySet().stream().map(Change::toString), Stream.of(outcome))
-        .collect(Collectors.joining(System.lineSeparator()));
   }
 
   private static Metadata metadataOf(Query query) {

@@ -3,6 +3,7 @@ package io.leeway.cli.client;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * One rule, as its file has it. A time that is not given is empty.
@@ -38,6 +39,17 @@ record Rule(
   /** Returns what the cluster knows the rule's file by. */
   String fileName() {
     return flags.nameOf(file);
+  }
+
+  /** Returns the labels that its query has. That of a recording rule has none. */
+  SortedMap<String, String> labelsOfQuery() {
+    SortedMap<String, String> all = new TreeMap<>();
+    if (isAlert) {
+      all.putAll(labels);
+      all.values().removeIf(String::isEmpty);
+      all.put("alertname", name);
+    }
+    return all;
   }
 
   Remark remark(String reason) {

@@ -1,7 +1,6 @@
 package io.leeway.cli.client;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.cli.CommandFailure;
@@ -11,7 +10,6 @@ import io.leeway.client.LeewayException.Kind;
 import io.leeway.client.Query;
 import io.leeway.model.query.Metadata;
 import io.leeway.protocol.datagram.Names;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,15 +21,18 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * The queries that some rule files ask for. A rule's id is its name, with a number if that is
- * taken. It keeps the id when rules are edited or moved in their file, and so keeps its pages.
- * Other files' rules that read what these files record, or once recorded, are written again too.
+ * taken. It keeps the id when rules are edited or moved, and so keeps its pages. Other files' rules
+ * that read what these files record, or once recorded, are written again too.
  */
 final class RulePlan {
+  private static final Pattern METRIC_NAME = Pattern.compile("[a-zA-Z_:][\\w:]*");
+
+  private final ClusterFacts facts;
   private final boolean prunes;
   private final Set<String> fileNames;
   private final Set<String> ruleNames;
@@ -43,34 +44,41 @@ final class RulePlan {
   private final List<Query> dropped;
   private final List<Rule.Remark> warnings = new ArrayList<>();
 
-  RulePlan(
-      List<Path> files, List<Rule> own, List<Query> registered, RuleFlags flags, boolean prunes) {
-    this.prunes = prunes;
+  RulePlan(RuleSet wanted, List<Query> registered, ClusterFacts facts) {
+    List<Rule> own = wanted.rules();
+    this.facts = facts;
+    this.prunes = wanted.prunes();
     this.ruleNames = own.stream().map(Rule::name).collect(toSet());
     this.rules = new ArrayList<>(own);
-    this.fileNames = files.stream().map(flags::nameOf).collect(toSet());
-    if (flags.name == null) {
-      registered.stream()
-          .filter(query -> !fileOf(query).isEmpty() && !owns(query))
-          .collect(groupingBy(RulePlan::fileOf))
-          .forEach(this::refuseIfMovedFrom);
-    }
+    Set<String> renamed = MovedFiles.formerNames(wanted, registered);
+    this.fileNames = Stream.concat(wanted.fileNames().stream(), renamed.stream()).collect(toSet());
     OtherRules others =
         new OtherRules(
             registered,
             (name, file) -> fileNames.contains(file) && (prunes || ruleNames.contains(name)));
+    Set<String> exported = exportedBefore(registered);
     this.translator =
         new RuleTranslator(
-            Stream.concat(own.stream(), others.rules().keySet().stream()), others.unknownRecords());
+            Stream.concat(own.stream(), others.rules().keySet().stream()),
+            others.unknownRecords(),
+            name -> exported.contains(name) || facts.isExported(name));
     own.forEach(this::translate);
     warnings.addAll(translator.warnings());
-    assignIds(registered);
+    List<Query> earlier =
+        registered.stream().filter(query -> fileNames.contains(fileOf(query))).toList();
+    byId.putAll(RuleIds.assign(wanted, entries, earlier, renamed, registered));
+    Set<String> refusedNames = reasons.keySet().stream().map(Rule::name).collect(toSet());
     this.dropped =
-        registered.stream().filter(query -> owns(query) && !byId.containsKey(query.id())).toList();
+        earlier.stream()
+            .filter(
+                query -> !byId.containsKey(query.id()) && !refusedNames.contains(ruleNameOf(query)))
+            .toList();
+    addPlaceholders(earlier);
     Set<String> recorded =
         own.stream().filter(rule -> !rule.isAlert()).map(Rule::name).collect(toSet());
     refuseIfReadersCannotFollow(others, recorded, registered);
     others.rules().forEach((rule, query) -> follow(rule, query, recorded));
+    leaveOutWhatWasRefused();
   }
 
   /** Returns the name of the rule file that put a query, or the empty text. */
@@ -118,17 +126,14 @@ final class RulePlan {
     return rules.size();
   }
 
-  int rulesIn(String fileName) {
-    return (int) rules.stream().filter(rule -> rule.fileName().equals(fileName)).count();
-  }
-
   /** Returns true, and notes it, if a step failed because the cluster refuses one rule. */
   boolean takeRefusal(Change step, LeewayException failure) {
     Rule rule = byId.get(step.name());
-    if (rule == null || (failure.kind() != Kind.BAD_REQUEST && failure.kind() != Kind.CONFLICT)) {
+    Manifest.Entry entry = entries.get(rule);
+    if (entry == null || (failure.kind() != Kind.BAD_REQUEST && failure.kind() != Kind.CONFLICT)) {
       return false;
     }
-    reasons.put(rule, String.valueOf(failure.getMessage()));
+    facts.noteRefusal(step.name(), entry, String.valueOf(failure.getMessage()));
     return true;
   }
 
@@ -144,24 +149,49 @@ final class RulePlan {
     return warnings;
   }
 
-  private boolean owns(Query query) {
-    return fileNames.contains(fileOf(query));
+  /** A name stays exported once a reader has taken it so, though its servers may be down today. */
+  private static Set<String> exportedBefore(List<Query> registered) {
+    Set<String> names = new HashSet<>();
+    for (Query query : registered) {
+      RuleSource source = RuleSource.of(query);
+      if (source != null && !source.reads().isEmpty()) {
+        source.reads().values().stream()
+            .flatMap(Set::stream)
+            .filter(metricsOf(query)::contains)
+            .forEach(names::add);
+      }
+    }
+    return names;
   }
 
-  /** To take a file that has moved for a new one would double each of its pages. */
-  private void refuseIfMovedFrom(String otherFile, List<Query> itsQueries) {
-    Set<String> names =
-        rules.stream()
-            .filter(rule -> otherFile.endsWith("/" + rule.file().getFileName()))
-            .map(Rule::name)
+  /** Without a placeholder, another file would take a refused rule's name for an exporter's. */
+  private void addPlaceholders(List<Query> earlier) {
+    leaveOutWhatWasRefused();
+    Set<String> running =
+        earlier.stream()
+            .filter(query -> !query.query().equals(RuleTranslator.PLACEHOLDER))
+            .map(Query::id)
             .collect(toSet());
-    if (2 * itsQueries.stream().map(RulePlan::ruleNameOf).filter(names::contains).count()
-        > itsQueries.size()) {
-      throw new CommandFailure(
-          Exit.CONFLICT,
-          "%s has put rules of these names. If this is the same file, add --name '%s'. If it is another, give it a --name of its own"
-              .formatted(otherFile, otherFile));
-    }
+    byId.forEach(
+        (id, rule) -> {
+          if (reasons.containsKey(rule)
+              && !rule.isAlert()
+              && !running.contains(id)
+              && METRIC_NAME.matcher(rule.name()).matches()) {
+            entries.put(rule, translator.placeholderOf(rule));
+          }
+        });
+  }
+
+  private void leaveOutWhatWasRefused() {
+    byId.forEach(
+        (id, rule) -> {
+          String reason = facts.refusalOf(id, entries.get(rule));
+          if (reason != null) {
+            entries.remove(rule);
+            reasons.putIfAbsent(rule, reason);
+          }
+        });
   }
 
   private void refuseIfReadersCannotFollow(
@@ -213,44 +243,5 @@ final class RulePlan {
     } catch (IllegalArgumentException e) {
       reasons.put(rule, String.valueOf(e.getMessage()));
     }
-  }
-
-  private void assignIds(List<Query> registered) {
-    Map<List<String>, List<Query>> namesakes =
-        registered.stream().collect(groupingBy(query -> List.of(fileOf(query), ruleNameOf(query))));
-    BiPredicate<Rule, Query> sameLabels =
-        alike((entry, query) -> entry.metadata().labels().equals(query.labels()));
-    BiPredicate<Rule, Query> sameText =
-        alike((entry, query) -> entry.query().toString().equals(query.query()));
-    List<Rule> rest = new ArrayList<>(rules);
-    for (BiPredicate<Rule, Query> fits :
-        List.<BiPredicate<Rule, Query>>of(
-            sameLabels.and(sameText), sameLabels, sameText, (rule, query) -> true)) {
-      for (Rule rule : List.copyOf(rest)) {
-        namesakes.getOrDefault(List.of(rule.fileName(), rule.name()), List.of()).stream()
-            .filter(query -> !byId.containsKey(query.id()) && fits.test(rule, query))
-            .findFirst()
-            .ifPresent(
-                query -> {
-                  byId.put(query.id(), rule);
-                  rest.remove(rule);
-                });
-      }
-    }
-    Set<String> taken = new HashSet<>(registered.stream().map(Query::id).toList());
-    for (Rule rule : rest) {
-      String id = rule.name();
-      for (int number = 2; !taken.add(id); number++) {
-        id = rule.name() + "-" + number;
-      }
-      byId.put(id, rule);
-    }
-  }
-
-  private BiPredicate<Rule, Query> alike(BiPredicate<Manifest.Entry, Query> test) {
-    return (rule, query) -> {
-      Manifest.Entry entry = entries.get(rule);
-      return entry != null && test.test(entry, query);
-    };
   }
 }

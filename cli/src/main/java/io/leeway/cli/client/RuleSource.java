@@ -35,7 +35,9 @@ record RuleSource(
 
   private static final ObjectMapper JSON =
       new ObjectMapper()
-          .setDefaultPropertyInclusion(JsonInclude.Include.NON_EMPTY)
+          .setDefaultPropertyInclusion(
+              JsonInclude.Value.construct(
+                  JsonInclude.Include.NON_EMPTY, JsonInclude.Include.ALWAYS))
           .setDefaultSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY));
 
   /** Returns null if the query has no source that can be read. */

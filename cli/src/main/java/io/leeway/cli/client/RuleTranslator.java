@@ -23,22 +23,47 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Makes the query that means what a rule does in Prometheus. */
 final class RuleTranslator {
   private static final String BOUND_OF_RECORDS = "1%";
+
+  /** This has no series, so the recording rule that it stands in for has no value. */
+  static final String PLACEHOLDER = "sum(leeway_refused_rule) within 1%";
+
+  /** Prometheus makes these itself, so only a server that reads a Prometheus can have them. */
+  private static final Set<String> OF_PROMETHEUS =
+      Set.of(
+          "ALERTS",
+          "ALERTS_FOR_STATE",
+          "scrape_body_size_bytes",
+          "scrape_duration_seconds",
+          "scrape_sample_limit",
+          "scrape_samples_post_metric_relabeling",
+          "scrape_samples_scraped",
+          "scrape_series_added",
+          "scrape_timeout_seconds");
+
   private static final Pattern TIME = Pattern.compile("(\\d+(ms|[smhdwy]))+");
   private static final Pattern READS_VALUE = Pattern.compile("\\{\\{[^}]*(\\$value|\\.Value)\\b");
 
-  private final RecordedRules recorded = new RecordedRules();
+  private final RecordedRules recorded;
+  private final Predicate<String> isExported;
   private final Map<String, String> recordedElsewhere;
   private final Map<String, List<Rule>> recordsByName;
   private final List<Rule.Remark> warnings = new ArrayList<>();
 
-  /** Takes all the rules that are known, and the files of the other recorded names. */
-  RuleTranslator(Stream<Rule> rules, Map<String, String> recordedElsewhere) {
+  /**
+   * Takes all the rules that are known, the files of the other recorded names, and a test of
+   * whether servers give series of a name.
+   */
+  RuleTranslator(
+      Stream<Rule> rules, Map<String, String> recordedElsewhere, Predicate<String> isExported) {
+    this.isExported = isExported;
+    this.recorded = new RecordedRules(isExported);
     this.recordedElsewhere = recordedElsewhere;
     // The order makes a reader's text the same, whichever files are applied together.
     this.recordsByName =
@@ -77,6 +102,9 @@ final class RuleTranslator {
         throw new IllegalArgumentException(
             "%s is recorded by %s; apply both files together"
                 .formatted(name, recordedElsewhere.get(name)));
+      } else if (OF_PROMETHEUS.contains(name) && !records(name) && !isExported.test(name)) {
+        throw new IllegalArgumentException(
+            "Prometheus makes %s itself, and Leeway has no such series".formatted(name));
       }
     }
     try {
@@ -87,6 +115,12 @@ final class RuleTranslator {
       // The column is of a text that the user has not seen.
       throw new IllegalArgumentException(e.problem(), e);
     }
+  }
+
+  /** Returns what keeps the source of a recording rule that cannot run, for other files to read. */
+  Manifest.Entry placeholderOf(Rule record) {
+    return new Manifest.Entry(
+        Query.parse(PLACEHOLDER), withSource(metadataOf(record), sourceOf(record).toJson()));
   }
 
   private Query alertOf(Rule rule) {
@@ -163,7 +197,7 @@ final class RuleTranslator {
     }
   }
 
-  private static String canonical(String expression) {
+  static String canonical(String expression) {
     try {
       return Syntax.parse(expression).toString();
     } catch (QuerySyntaxException refusedWithItsRule) {
@@ -172,7 +206,7 @@ final class RuleTranslator {
   }
 
   private Metadata metadataOf(Rule rule) {
-    Map<String, String> labels = new TreeMap<>();
+
     Map<String, String> annotations = new TreeMap<>(rule.annotations());
     if (rule.isAlert()) {
       rule.labels()
@@ -184,14 +218,11 @@ final class RuleTranslator {
                           .formatted(name));
                 }
                 checkTemplate(rule, name, text);
-                labels.put(name, text);
               });
-      labels.values().removeIf(String::isEmpty);
-      labels.put("alertname", rule.name());
       annotations.forEach((name, text) -> checkTemplate(rule, name, text));
     }
     annotations.put(Metadata.RULE_FILE, rule.fileName());
-    return Metadata.of(labels, annotations);
+    return Metadata.of(rule.labelsOfQuery(), annotations);
   }
 
   private void checkTemplate(Rule rule, String name, String text) {

@@ -73,7 +73,8 @@ class ApplyCommandTest {
     assertThat(coordinator.leeway("apply", file).out()).endsWith("Made 2 changes.\n");
     assertThat(coordinator.received.keySet())
         .filteredOn(request -> !request.startsWith("GET"))
-        .containsExactlyInAnyOrder("PUT /v1/queries/new", "PUT /v1/queries/tighter");
+        .containsExactlyInAnyOrder(
+            "PUT /v1/plan", "PUT /v1/queries/new", "PUT /v1/queries/tighter");
   }
 
   @Test
@@ -92,7 +93,8 @@ class ApplyCommandTest {
     String file = manifest(dir, "");
 
     Run refused = coordinator.leeway("apply", file, option);
-    assertThat(coordinator.received.keySet()).allMatch(request -> request.startsWith("GET"));
+    assertThat(coordinator.received.keySet())
+        .allMatch(request -> request.matches("GET .*|PUT /v1/plan"));
     assertThat(refused.exit()).isEqualTo(2);
     assertThat(refused.err()).contains("--force");
 

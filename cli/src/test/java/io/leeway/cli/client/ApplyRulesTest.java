@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.leeway.cli.client.StubCoordinator.Reply;
 import io.leeway.cli.client.StubCoordinator.Run;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class ApplyRulesTest {
@@ -30,10 +35,18 @@ class ApplyRulesTest {
   private static final String DOWN = "{alert: Down, expr: up == 0, for: 1m, keep_firing_for: 1h}";
 
   private final StubCoordinator coordinator = new StubCoordinator();
-  private final Map<String, JsonNode> registered = new TreeMap<>();
+  private final Map<String, JsonNode> registered = new ConcurrentSkipListMap<>();
+
+  /**
+   * Someone else's write, which comes just before the next one. It returns whether they conflict.
+   */
+  private final AtomicReference<BooleanSupplier> rival = new AtomicReference<>(() -> false);
+
   @TempDir Path dir;
 
   ApplyRulesTest() throws IOException {
+    coordinator.review(this::keepQueries);
+    exportersGive();
     for (String id : List.of("Hot", "Hot-2", "Hot-3", "Down", "busy", "Busy")) {
       coordinator.reply("PUT /v1/queries/" + id, 200, "{}");
       coordinator.reply("DELETE /v1/queries/" + id, 200, "{}");
@@ -240,6 +253,165 @@ class ApplyRulesTest {
   }
 
   @Test
+  void aNamesakeThatAnotherCommandPutsMeanwhileIsNotOverwritten() throws IOException {
+    apply(file("b.yml", WARM));
+    JsonNode theirs = registered.remove("Hot");
+    rival.set(() -> registered.put("Hot", theirs) == null);
+
+    assertThat(apply(file("a.yml", HOT)).exit()).isZero();
+    assertThat(textOf("Hot")).startsWith("t > 80");
+    assertThat(textOf("Hot-2")).startsWith("t > 90");
+  }
+
+  @Test
+  void aReaderFollowsARecordingRuleThatAnotherCommandChangesMeanwhile() throws IOException {
+    apply(file("a.yml", "{record: busy, expr: load > 9}"));
+    JsonNode theirs = registered.get("busy");
+    apply(file("a.yml", "{record: busy, expr: load > 5}"));
+    rival.set(() -> registered.put("busy", theirs) == null);
+
+    assertThat(apply(file("b.yml", "{alert: Busy, expr: count(busy) > 3}")).exit()).isZero();
+    assertThat(textOf("Busy")).startsWith("count(load > 9)");
+  }
+
+  @Test
+  void aRuleThatCannotRunKeepsItsEarlierVersionWhateverItsNamesakesDo() throws IOException {
+    String refused = HOT.replace("t > 90", "'max_over_time(t[1h:5m]) > 90'");
+    apply(file("a.yml", HOT));
+    apply(file("a.yml", WARM, refused));
+    assertThat(textOf("Hot")).startsWith("t > 90");
+    assertThat(textOf("Hot-2")).startsWith("t > 80");
+
+    apply(file("a.yml", refused.replace("critical", "page")), "--prune");
+    assertThat(textOf("Hot")).startsWith("t > 90");
+  }
+
+  @Test
+  void anEmptiedFileOfANamedSetPrunesNothingUnlessForced() throws IOException {
+    String kept = file("a.yml", HOT);
+    apply(kept, file("b.yml", DOWN), "--name", "team");
+
+    assertThat(apply(kept, file("b.yml"), "--name", "team", "--prune").err()).contains("--force");
+    assertThat(registered).containsOnlyKeys("Hot", "Down");
+  }
+
+  @Test
+  void aManifestCannotReplaceARule() throws IOException {
+    apply(file("a.yml", HOT));
+    coordinator.reply("GET /v1/metrics", 200, "{\"metrics\":[]}");
+    Path manifest = Files.writeString(dir.resolve("a.toml"), "[queries]\nHot = 'sum(x) within 1'");
+
+    assertThat(apply(manifest.toString()).err()).contains("Hot is the id of a rule");
+    assertThat(textOf("Hot")).startsWith("t > 90");
+  }
+
+  @Test
+  void readersOfARecordedNameAlsoSeeTheSeriesThatServersGiveUnderIt() throws IOException {
+    exportersGive("busy");
+    String rules =
+        file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: sum(busy) > 3}");
+    apply(rules);
+    assertThat(textOf("Busy")).startsWith("sum(load or busy) > 3");
+
+    exportersGive();
+    assertThat(apply(rules).out()).isEqualTo("Nothing to change.\n");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1855: series that get a recorded name after the last apply stay hidden")
+  void readersOfARecordedNameWouldSeeSeriesThatComeLater() throws IOException {
+    apply(file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: sum(busy) > 3}"));
+    assertThat(textOf("Busy")).contains("busy");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1605: only a wholly empty file needs --force")
+  void aFileThatWasCutShortPrunesNothingUnlessForced() throws IOException {
+    apply(
+        file(
+            "a.yml",
+            DOWN,
+            WARM,
+            HOT,
+            "{alert: Busy, expr: load > 3}",
+            "{record: busy, expr: load}"));
+    apply(file("a.yml", DOWN), "--prune");
+    assertThat(registered).hasSize(5);
+  }
+
+  @Test
+  void aLaterFileReadsARecordingRuleThatCannotRunByItself() throws IOException {
+    coordinator.review(
+        (request, prepared) ->
+            request.endsWith("/busy")
+                    && coordinator.received.getOrDefault(request, "").contains("\"query\":\"topk")
+                ? new Reply(400, "{\"error\":{\"code\":\"invalid\",\"message\":\"no\"}}")
+                : keepQueries(request, prepared));
+    assertThat(apply(file("a.yml", "{record: busy, expr: 'topk by (queue) (1, load)'}")).exit())
+        .isEqualTo(1);
+
+    assertThat(apply(file("b.yml", "{alert: Busy, expr: busy > 3}")).exit()).isZero();
+    assertThat(textOf("Busy")).contains("topk", "load");
+  }
+
+  @Test
+  void aRenamedFileKeepsItsIdsAndItsOldRecordingRulesGo() throws IOException {
+    String alerts = file("c.yml", "{alert: Busy, expr: count(busy) > 3}");
+    apply(file("a.yml", "{record: busy, expr: load > 5}", HOT), alerts);
+    Files.delete(dir.resolve("a.yml"));
+
+    apply(file("b.yml", "{record: busy, expr: load > 9}", HOT), "--prune");
+    assertThat(registered).containsOnlyKeys("busy", "Busy", "Hot");
+    assertThat(textOf("Busy")).startsWith("count(load > 9) > 3");
+  }
+
+  @Test
+  void aNewBoundKeepsTheIdsOfNamesakes() throws IOException {
+    String hotter = HOT.replace("90", "95");
+    apply(file("a.yml", HOT));
+    apply(file("a.yml", hotter, HOT));
+    apply(file("a.yml", hotter, HOT), "--within", "2%");
+    assertThat(textOf("Hot")).startsWith("t > 90 within 2%");
+  }
+
+  @Test
+  void aRuleThatMovesToAnotherFileKeepsItsId() throws IOException {
+    apply(file("a.yml", DOWN, HOT), file("b.yml", WARM));
+    apply(file("a.yml", DOWN), file("b.yml", WARM, HOT), "--prune");
+    assertThat(registered).containsOnlyKeys("Down", "Hot", "Hot-2");
+    assertThat(textOf("Hot")).startsWith("t > 90");
+  }
+
+  @Test
+  void aLabelThatARecordingRuleRemovesIsRemembered() throws IOException {
+    String alerts = file("b.yml", "{alert: Busy, expr: busy > 3}");
+    apply(file("a.yml", "{record: busy, expr: load, labels: {job: ''}}"), alerts);
+    assertThat(apply(alerts).out()).isEqualTo("Nothing to change.\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      load | count(ALERTS) > 3 | Prometheus makes ALERTS
+      scrape_duration_seconds | busy > 3 | Prometheus makes scrape_duration_seconds
+      5 | load > on () group_left busy{team="web"} | in the recording rule busy: no series can pass
+      predict_linear(load[5m], 60) | busy offset 1m > 3 | in the recording rule busy: it reads the time
+      """)
+  void aReaderThatCannotBeWrittenOutExactlyIsRefused(String record, String alert, String reason)
+      throws IOException {
+    Run run =
+        apply(
+            file(
+                "a.yml",
+                "{record: busy, expr: '" + record + "'}",
+                "{alert: Busy, expr: '" + alert + "'}"));
+    assertThat(run.err()).contains("Busy: " + reason);
+    assertThat(registered).doesNotContainKey("Busy");
+  }
+
+  @Test
   void aFileThatHasMovedDoesNotDoubleItsRules() throws IOException {
     String first = file("one/a.yml", HOT, DOWN);
     apply(first);
@@ -295,21 +467,36 @@ class ApplyRulesTest {
 
   /** Runs the command against the queries that earlier runs have left. */
   private Run apply(String... arguments) throws IOException {
-    coordinator.received.clear();
+    return coordinator.leeway(
+        Stream.concat(Stream.of("apply"), Stream.of(arguments)).toArray(String[]::new));
+  }
+
+  private void exportersGive(String... metrics) {
     coordinator.reply(
-        "GET /v1/queries", 200, JSON.writeValueAsString(Map.of("queries", registered.values())));
-    Run run =
-        coordinator.leeway(
-            Stream.concat(Stream.of("apply"), Stream.of(arguments)).toArray(String[]::new));
-    for (Map.Entry<String, String> request : coordinator.received.entrySet()) {
-      String id = request.getKey().replaceFirst(".*/", "");
-      if (request.getKey().startsWith("DELETE")) {
-        registered.remove(id);
-      } else if (run.out().contains("+ query " + id + ":")) {
-        registered.put(id, ((ObjectNode) JSON.readTree(request.getValue())).put("id", id));
-      }
+        "GET /api/v1/label/__name__/values",
+        200,
+        JSON.valueToTree(Map.of("data", metrics)).toString());
+  }
+
+  private Reply keepQueries(String request, Reply prepared) {
+    String id = request.replaceFirst(".*/", "");
+    if (request.equals("GET /v1/queries")) {
+      return new Reply(200, JSON.valueToTree(Map.of("queries", registered.values())).toString());
+    } else if (!request.contains(" /v1/queries/") || prepared.status() != 200) {
+      return prepared;
+    } else if (rival.getAndSet(() -> false).getAsBoolean()) {
+      return new Reply(503, "{\"error\":{\"code\":\"stale_write\",\"message\":\"stale\"}}");
+    } else if (request.startsWith("DELETE")) {
+      registered.remove(id);
+      return prepared;
     }
-    return run;
+    try {
+      registered.put(
+          id, ((ObjectNode) JSON.readTree(coordinator.received.get(request))).put("id", id));
+      return prepared;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private String textOf(String id) {

@@ -12,24 +12,32 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** Gives the replies that a test has prepared, and runs commands against itself. */
 final class StubCoordinator implements AutoCloseable {
   record Run(int exit, String out, String err) {}
 
-  private record Reply(int status, String body) {}
+  record Reply(int status, String body) {}
 
   /** The body of each request, by its method and path. */
   final Map<String, String> received = new ConcurrentHashMap<>();
 
   private final Map<String, Reply> replies = new ConcurrentHashMap<>();
+  private volatile BiFunction<String, Reply, Reply> review = (request, prepared) -> prepared;
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
   StubCoordinator() throws IOException {
     server.createContext("/", this::handle);
     server.start();
+    reply("PUT /v1/plan", 200, "{\"sequence\":1}");
+  }
+
+  /** Lets a test see each request, by its method and path, and change the prepared reply. */
+  void review(BiFunction<String, Reply, Reply> reviewer) {
+    review = reviewer;
   }
 
   void reply(String methodAndPath, int status, String body) {
@@ -59,6 +67,7 @@ final class StubCoordinator implements AutoCloseable {
     Reply reply =
         replies.getOrDefault(
             request, new Reply(404, "{\"error\":{\"code\":\"not_found\",\"message\":\"none\"}}"));
+    reply = review.apply(request, reply);
     exchange.getResponseHeaders().add("Leeway-Now-Us", "1100000");
     exchange.sendResponseHeaders(reply.status(), 0);
     exchange.getResponseBody().write(reply.body().getBytes(UTF_8));

@@ -45,6 +45,10 @@ public final class LeewayClient implements AutoCloseable {
 
   record Deletion(long revision) {}
 
+  record Begun(long sequence) {}
+
+  record Names(List<String> data) {}
+
   record Retirement(long effectiveUs) {}
 
   private final LocalClock clock = new LocalClock();
@@ -77,8 +81,7 @@ public final class LeewayClient implements AutoCloseable {
   /** The same, with the labels and annotations that its alerts are to have in Alertmanager. */
   public Query putQuery(
       String id, String query, Map<String, String> labels, Map<String, String> annotations) {
-    Map<String, Object> body = Map.of("query", query, "labels", labels, "annotations", annotations);
-    return requests.put(path("queries", id), body, Query.class);
+    return requests.put(path("queries", id), definitionOf(query, labels, annotations), Query.class);
   }
 
   public Query getQuery(String id) {
@@ -144,18 +147,35 @@ public final class LeewayClient implements AutoCloseable {
     return start(Selection.ALL, listener);
   }
 
+  /** Begins a plan. No write of an earlier one, by any client, can be made after this returns. */
+  public Plan beginPlan() {
+    return new Plan(requests, requests.put("/v1/plan", Map.of(), Begun.class).sequence());
+  }
+
+  /** Returns the names of the metrics that are declared, or that a sample of the servers have. */
+  public List<String> listMetricNames() {
+    return requests.getOfFleet("/api/v1/label/__name__/values", Names.class).data();
+  }
+
   public void putMetric(Metric metric) {
-    Map<String, Object> declaration =
-        Map.of(
-            "unit",
-            metric.unit(),
-            "min",
-            metric.min(),
-            "max",
-            metric.max(),
-            "resolution",
-            metric.resolution());
-    requests.put(path("metrics", metric.name()), declaration, Object.class);
+    requests.put(path("metrics", metric.name()), declarationOf(metric), Object.class);
+  }
+
+  static Map<String, Object> declarationOf(Metric metric) {
+    return Map.of(
+        "unit",
+        metric.unit(),
+        "min",
+        metric.min(),
+        "max",
+        metric.max(),
+        "resolution",
+        metric.resolution());
+  }
+
+  static Map<String, Object> definitionOf(
+      String query, Map<String, String> labels, Map<String, String> annotations) {
+    return Map.of("query", query, "labels", labels, "annotations", annotations);
   }
 
   /** Deletes a metric's declaration if there is one. It is refused while a query uses it. */

@@ -46,7 +46,8 @@ final class Requests {
   private static final String SEQUENCE_HEADER = "Leeway-Sequence";
   private static final String AFTER_SEQUENCE_HEADER = "Leeway-After-Sequence";
   private static final String KEY_HEADER = "Idempotency-Key";
-  private static final String STALE_WRITE = "stale_write";
+  private static final String PLANNED_HEADER = "Leeway-Planned";
+  static final String STALE_WRITE = "stale_write";
 
   /** A successful reply, who gave it, and what it tells of that coordinator's clock. */
   record Reply<T>(T body, URI coordinator, ServerTime time) {}
@@ -100,11 +101,27 @@ final class Requests {
     }
   }
 
-  /** While puts are slow each waits longer, since a second attempt would only make them slower. */
+  /** Returns the sequence of the last reply. */
+  long sequence() {
+    return sequence;
+  }
+
+  /** Starts a write that is refused if its thing, or another plan, has come after a sequence. */
+  HttpRequest.Builder plannedAfter(long seen) {
+    return write()
+        .header(AFTER_SEQUENCE_HEADER, Long.toString(seen))
+        .header(PLANNED_HEADER, "true");
+  }
+
   <T> T put(String path, Object body, Class<T> type) {
+    return put(write(), path, body, type);
+  }
+
+  /** While puts are slow each waits longer, since a second attempt would only make them slower. */
+  <T> T put(HttpRequest.Builder write, String path, Object body, Class<T> type) {
     long attemptUs =
         Math.max(ATTEMPT_US, Math.min(2 * lastPutTookUs, timeoutUs / ATTEMPTS_AT_LEAST));
-    Reply<T> reply = send(withJson(write(), "PUT", Json.write(body)), path, type, attemptUs);
+    Reply<T> reply = send(withJson(write, "PUT", Json.write(body)), path, type, attemptUs);
     lastPutTookUs = clock.nowUs() - reply.time().sentUs();
     return reply.body();
   }
@@ -123,6 +140,11 @@ final class Requests {
         QUESTION_ATTEMPT_US);
   }
 
+  /** Like {@link #ask}, for a read with no body. */
+  <T> T getOfFleet(String path, Class<T> type) {
+    return send(transport.newRequest().GET(), path, type, QUESTION_ATTEMPT_US).body();
+  }
+
   /** A document that grows with the cluster, so each attempt may take all the time that is left. */
   String download(String path) {
     return send(transport.newRequest().GET(), path, JsonNode.class, timeoutUs).body().toString();
@@ -134,7 +156,11 @@ final class Requests {
   }
 
   <T> T delete(String path, Class<T> type) {
-    return send(write().DELETE(), path, type).body();
+    return delete(write(), path, type);
+  }
+
+  <T> T delete(HttpRequest.Builder write, String path, Class<T> type) {
+    return send(write.DELETE(), path, type).body();
   }
 
   private static HttpRequest.Builder withJson(

@@ -52,7 +52,8 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 class AccessTest {
   private static final Set<String> PUBLIC =
       Set.of("GET /healthz", "GET /readyz", "HEAD /healthz", "HEAD /readyz", "GET /");
-  private static final Set<String> WRITES = Set.of("PUT /v1/queries/:id", "DELETE /v1/queries/:id");
+  private static final Set<String> WRITES =
+      Set.of("PUT /v1/queries/:id", "DELETE /v1/queries/:id", "PUT /v1/plan");
 
   private static final Set<String> DEPLOYS =
       Set.of("PUT /v1/maintenance/:id", "DELETE /v1/maintenance/:id");

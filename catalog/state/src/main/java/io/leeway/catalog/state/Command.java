@@ -151,7 +151,9 @@ public interface Command extends MessageCodec.Message {
     /** What the write replaces. */
     public enum Scope {
       INVENTORY,
-      EVERYTHING
+      EVERYTHING,
+      /** It replaces the plans under way: see {@link WriteKey.Check#PLANNED}. */
+      PLAN
     }
 
     @Override

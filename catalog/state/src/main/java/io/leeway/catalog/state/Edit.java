@@ -23,6 +23,8 @@ record Edit(String thing, @Nullable String before, @Nullable String after) {
 
   static final String INVENTORY = "inventory";
 
+  static final String PLAN = "plan";
+
   /** Stands for the text of a thing that a client can only remove. */
   private static final String PRESENT = "present";
 
@@ -117,6 +119,7 @@ record Edit(String thing, @Nullable String before, @Nullable String after) {
     int expected = catalog.fleet().inventory().size();
     return switch (scope) {
       case INVENTORY -> new Edit(INVENTORY, expected == 0 ? null : expected + " sources", "loaded");
+      case PLAN -> new Edit(PLAN, PRESENT, PRESENT);
       case EVERYTHING -> new Edit(EVERYTHING, null, "restored");
     };
   }

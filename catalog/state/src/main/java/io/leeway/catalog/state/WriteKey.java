@@ -21,7 +21,9 @@ public record WriteKey(String id, Check check, long sequence, String writer) {
     /** Its client named no sequence, so it may only create, or repeat what is in force. */
     PLAIN,
     /** Like {@code STRICT}, for a part of the {@link Command.BeginWrite} of that sequence. */
-    PART
+    PART,
+    /** Like {@code STRICT}, and also refused if another plan has begun since {@code sequence}. */
+    PLANNED
   }
 
   public WriteKey(String id, Check check, long sequence) {

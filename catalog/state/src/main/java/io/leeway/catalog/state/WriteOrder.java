@@ -79,12 +79,15 @@ final class WriteOrder {
     return switch (key.check()) {
       case NONE -> null;
       case PLAIN -> edits.stream().allMatch(this::undoesNothing) ? null : NEEDS_SEQUENCE;
-      case STRICT, PART ->
-          key.sequence() > sequence
-                  || edits.stream().anyMatch(edit -> lastWriteOf(edit.thing()) > key.sequence())
-              ? STALE
-              : null;
+      case STRICT, PART -> isOvertaken(key, edits) ? STALE : null;
+      case PLANNED ->
+          isOvertaken(key, edits) || lastWriteOf(Edit.PLAN) > key.sequence() ? STALE : null;
     };
+  }
+
+  private boolean isOvertaken(WriteKey key, List<Edit> edits) {
+    return key.sequence() > sequence
+        || edits.stream().anyMatch(edit -> lastWriteOf(edit.thing()) > key.sequence());
   }
 
   private boolean undoesNothing(Edit edit) {

@@ -71,6 +71,18 @@ class WriteOrderTest {
   }
 
   @Test
+  void aPlanEndsTheWritesOfEarlierPlansAndNoOthers() {
+    Request held = request(Check.PLANNED, put("50%"));
+    Request unplanned = request(Check.STRICT, put("2%"));
+    apply(request(Check.STRICT, new Command.BeginWrite(Command.BeginWrite.Scope.PLAN)));
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
+
+    assertThat(apply(held)).isEqualTo(Kind.STALE);
+    assertThat(apply(unplanned)).isEqualTo(Kind.DONE);
+    assertThat(apply(request(Check.PLANNED, put("1%")))).isEqualTo(Kind.DONE);
+  }
+
+  @Test
   void aNumberFromAnotherCatalogIsRefused() {
     assertThat(apply(new Request(new WriteKey("k", Check.STRICT, 99), put("1%"))))
         .isEqualTo(Kind.STALE);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,13 @@ public final class RecordedRules {
   private record Rule(String expression, SortedMap<String, String> labels) {}
 
   private final Map<String, List<Rule>> byName = new HashMap<>();
+  private final Predicate<String> isExported;
   private final Set<String> beingWritten = new HashSet<>();
+
+  /** Takes a test of whether servers give series of a name, which its readers then see too. */
+  public RecordedRules(Predicate<String> isExported) {
+    this.isExported = isExported;
+  }
 
   /** Several rules may record series of one name. */
   public void add(String name, String expression, SortedMap<String, String> labels) {
@@ -72,8 +79,10 @@ public final class RecordedRules {
     }
     try {
       Syntax written =
-          byName.getOrDefault(reader.metric(), List.of()).stream()
-              .flatMap(rule -> Stream.ofNullable(readBy(reader, rule)))
+          Stream.concat(
+                  byName.getOrDefault(reader.metric(), List.of()).stream()
+                      .flatMap(rule -> Stream.ofNullable(readBy(reader, rule))),
+                  Stream.<Syntax>of(reader).filter(same -> isExported.test(reader.metric())))
               .reduce(RecordedRules::either)
               .orElseThrow(() -> reader.refusal("no series can pass " + reader.selector()));
       if (written.parts().count() > MAX_PARTS) {
@@ -99,6 +108,9 @@ public final class RecordedRules {
       }
     }
     Syntax written = Syntax.parse(rule.expression()).rewritten(this::writtenOut);
+    if (Shapes.isScalar(written) && !tests.stream().allMatch(test -> test.accepts(""))) {
+      return null;
+    }
     for (Matcher test : tests) {
       written = written == null ? null : tested(written, test);
     }
@@ -112,7 +124,10 @@ public final class RecordedRules {
     }
     return written.rewritten(
         part -> {
-          if (part instanceof Apply && part.operands().isEmpty() && !reader.offset().isZero()) {
+          boolean readsTime =
+              (part instanceof Apply && part.operands().isEmpty())
+                  || Shapes.isCallOf(part, "predict_linear");
+          if (readsTime && !reader.offset().isZero()) {
             throw reader.refusal("it reads the time, so it cannot have an offset");
           }
           return part instanceof Series it
@@ -198,15 +213,18 @@ public final class RecordedRules {
   }
 
   private static Syntax either(Syntax one, Syntax other) {
-    return new Infix(one.column(), Operator.OR, one, other, Matching.DEFAULT);
+    return new Infix(one.column(), Operator.OR, asVector(one), asVector(other), Matching.DEFAULT);
+  }
+
+  private static Syntax asVector(Syntax syntax) {
+    return Shapes.isScalar(syntax) ? new Apply(1, "vector", List.of(syntax)) : syntax;
   }
 
   private static Syntax withLabels(Syntax syntax, SortedMap<String, String> labels) {
     Syntax labelled = syntax;
     for (Map.Entry<String, String> label : labels.entrySet()) {
       List<Syntax> arguments = new ArrayList<>();
-      arguments.add(
-          Shapes.isScalar(labelled) ? new Apply(1, "vector", List.of(labelled)) : labelled);
+      arguments.add(asVector(labelled));
       Stream.of(label.getKey(), label.getValue().replace("$", "$$"), label.getKey(), ".*")
           .forEach(text -> arguments.add(new Syntax.Text(1, text)));
       labelled = new Apply(1, "label_replace", arguments);

@@ -6,7 +6,7 @@ public final class Versions {
   public static final int CURRENT = 10;
 
   /** The version of the catalog's log and snapshots. */
-  public static final int STORED = 9;
+  public static final int STORED = 10;
 
   /** What was stored from this version on is read as it is, and anything older is converted. */
   public static final int OLDEST_UNCONVERTED = 7;

@@ -308,6 +308,26 @@ paths:
                   metrics: {type: array, items: {$ref: "#/components/schemas/Metric"}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/plan:
+    put:
+      operationId: beginPlan
+      summary: Begin a plan, which ends all earlier ones.
+      description: >-
+        A write is a step of a plan if it has the header Leeway-Planned with the value true. Such a write is refused
+        as stale_write if any plan has begun since the sequence that it names.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
+      responses:
+        "200":
+          description: No step of an earlier plan can be made from now on.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sequence]
+                properties:
+                  sequence: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/metrics/{id}:
     parameters: [$ref: "#/components/parameters/Id"]
     put:

@@ -106,6 +106,7 @@ public final class CatalogEndpoints {
     routes.add(GET, "/v1/queries/:id", this::getQuery);
     routes.add(PUT, "/v1/queries/:id", request -> putQuery(request, routes));
     routes.add(DELETE, "/v1/queries/:id", this::deleteQuery);
+    routes.add(PUT, "/v1/plan", this::beginPlan);
     routes.add(GET, "/v1/metrics", this::listMetrics);
     routes.add(PUT, "/v1/metrics/:id", this::putMetric);
     routes.add(DELETE, "/v1/metrics/:id", this::deleteMetric);
@@ -225,6 +226,12 @@ public final class CatalogEndpoints {
         && expression.terms().stream()
             .flatMap(term -> term.selector().matchers().stream())
             .allMatch(matcher -> matcher.instructions() == 0);
+  }
+
+  private Future<Reply> beginPlan(ApiRequest request) {
+    return gateway
+        .write(request, new Command.BeginWrite(Command.BeginWrite.Scope.PLAN))
+        .map(done -> Reply.json(Map.of("sequence", done.revision())));
   }
 
   private Future<Reply> deleteQuery(ApiRequest request) {

@@ -17,7 +17,8 @@ final class WriteKeys {
   private WriteKeys() {}
 
   static WriteKey of(ApiRequest request, Command command, OptionalLong seen) {
-    Check check = seen.isPresent() ? Check.STRICT : Check.PLAIN;
+    Check ifSeen = request.isPlanned() ? Check.PLANNED : Check.STRICT;
+    Check check = seen.isPresent() ? ifSeen : Check.PLAIN;
     return new WriteKey(idOf(request, command), check, seen.orElse(0), request.token());
   }
 

@@ -132,6 +132,11 @@ public final class ApiRequest {
     return given < 0 ? OptionalLong.empty() : OptionalLong.of(given);
   }
 
+  /** Returns whether the write is a step of a plan, which any later plan ends. */
+  public boolean isPlanned() {
+    return Boolean.parseBoolean(header("Leeway-Planned"));
+  }
+
   RoutingContext context() {
     return context;
   }

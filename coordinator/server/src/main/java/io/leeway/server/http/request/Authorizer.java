@@ -94,7 +94,7 @@ public final class Authorizer {
       return Access.READ;
     }
     return switch (path) {
-      case "/v1/queries/:id" -> Access.WRITE;
+      case "/v1/queries/:id", "/v1/plan" -> Access.WRITE;
       case "/v1/maintenance/:id" -> Access.DEPLOY;
       default -> Access.ADMIN;
     };
