@@ -278,3 +278,24 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1361](bug-1361-relabelled-spike-fires-the-old-alert.md) | A relabelled server's spike fired the alert of its old labels. |
 | [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. |
 | [1370](bug-1370-full-code-cache.md) | A test of a flood failed now and then, because its JVM had stopped compiling. |
+| [1721](bug-1721-question-stops-coordinators.md) | One question stopped every coordinator, at every start. |
+| [1724](bug-1724-explain-breaks-links.md) | Explaining a long query broke the links between coordinators. |
+| [1851](bug-1851-two-applies.md) | Two runs of apply undid each other. |
+| [1852](bug-1852-refused-rule-lost.md) | A rule that could not run lost its earlier version. |
+| [1853](bug-1853-held-apply.md) | An apply that failed undid the rollback after it. |
+| [1854](bug-1854-gaps-in-prune.md) | An emptied file was pruned without force, and a manifest replaced a rule. |
+| [1855](bug-1855-recorded-name-hides-series.md) | A recording rule hides the real series of its name. |
+| [1856](bug-1856-reader-of-a-refused-record.md) | An alert that read a refused recording rule was clear for ever. |
+| [1857](bug-1857-renamed-rule-file.md) | A renamed file doubled its pages. |
+| [1858](bug-1858-namesakes-swap-ids.md) | A new bound swapped the ids of namesakes. |
+| [1859](bug-1859-removed-label-forgotten.md) | A label that a recording rule removes was forgotten. |
+| [1860](bug-1860-moved-rule.md) | A rule that moved to another file lost its id. |
+| [1861](bug-1861-series-of-prometheus.md) | Rules on series that Prometheus makes loaded. |
+| [1862](bug-1862-recorded-constant.md) | A recorded constant passed every test of a label. |
+| [1865](bug-1865-offset-of-a-forecast.md) | An offset on a recorded forecast gave the present one. |
+| [1871](bug-1871-alerts-left-out.md) | Prometheus's API left out firing alerts. |
+| [1872](bug-1872-clear-in-the-history.md) | A firing alert was clear in its history. |
+| [1873](bug-1873-groups-left-out.md) | An instant query gave only some groups. |
+| [1874](bug-1874-reads-go-back.md) | Plain reads went back in time after a put. |
+| [1875](bug-1875-range-hides-an-outage.md) | A range showed an outage as a condition that did not hold. |
+| [1876](bug-1876-watch-behind-a-balancer.md) | A Java watch behind a load balancer never left an unhealthy coordinator. |
