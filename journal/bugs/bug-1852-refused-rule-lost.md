@@ -6,7 +6,7 @@ Found by an independent test of the operator's tools.
 
 **Cause.** Rules were paired with queries by their translations, and a refused rule has none.
 
-**Fix.** `RuleIds` pairs them by what the file says. A refused rule keeps every unpaired query of its name.
+**Fix.** `RuleIds` pairs them by what the file says. A refused rule keeps every unpaired query of its name. **Partly open:** a namesake that has its old expression still overwrites it.
 
 **Test.** `ApplyRulesTest.aRuleThatCannotRunKeepsItsEarlierVersionWhateverItsNamesakesDo`.
 

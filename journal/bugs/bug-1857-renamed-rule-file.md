@@ -6,7 +6,7 @@ Found by an independent test of the operator's tools.
 
 **Cause.** Only a file of the same base name was taken to have moved.
 
-**Fix.** A file that has vanished from the same folder, and most of whose rules the command has, is taken as renamed. The check for moved files also holds when `--name` is a path. A file that is both renamed and moved still passes for a new one.
+**Fix.** A file that has vanished from the same folder, and most of whose rules the command has, is taken as renamed if one rule is unchanged. Names alone were tried first, and an independent test of the fix lost another team's alert that way (2004). The check for moved files also holds when `--name` is a path. A file that is both renamed and moved still passes for a new one.
 
 **Test.** `ApplyRulesTest.aRenamedFileKeepsItsIdsAndItsOldRecordingRulesGo`.
 

@@ -38,6 +38,7 @@ final class MovedFiles {
         .forEach(
             (other, queries) -> {
               if (hasVanishedBeside(Path.of(other), own)
+                  && queries.stream().anyMatch(query -> isUnchangedIn(wanted, query))
                   && hasMostOf(queries, wanted, rule -> true)) {
                 former.add(other);
               } else if (hasMostOf(
@@ -67,5 +68,14 @@ final class MovedFiles {
     Set<String> names = wanted.rules().stream().filter(counts).map(Rule::name).collect(toSet());
     return 2 * queries.stream().map(RulePlan::ruleNameOf).filter(names::contains).count()
         > queries.size();
+  }
+
+  private static boolean isUnchangedIn(RuleSet wanted, Query query) {
+    RuleSource source = RuleSource.of(query);
+    return source != null
+        && wanted.rules().stream()
+            .filter(rule -> rule.labelsOfQuery().equals(query.labels()))
+            .map(rule -> RuleTranslator.canonical(rule.expression()))
+            .anyMatch(source.expr()::equals);
   }
 }
