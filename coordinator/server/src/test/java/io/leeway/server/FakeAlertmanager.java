@@ -19,6 +19,9 @@ final class FakeAlertmanager implements AutoCloseable {
   private final List<JsonNode> posted = new CopyOnWriteArrayList<>();
   volatile boolean isDown;
 
+  /** A post that has an alert of this name is refused whole, as by a proxy. */
+  volatile String refusedName = "";
+
   /** Posts are not answered until this is complete. */
   volatile CompletableFuture<?> postsResume = CompletableFuture.completedFuture(null);
 
@@ -69,6 +72,10 @@ final class FakeAlertmanager implements AutoCloseable {
         exchange.sendResponseHeaders(503, -1);
       } else if (exchange.getRequestMethod().equals("POST")) {
         JsonNode alerts = Http.JSON.readTree(exchange.getRequestBody());
+        if (alerts.findValuesAsText("alertname").contains(refusedName)) {
+          exchange.sendResponseHeaders(413, -1);
+          return;
+        }
         alerts.forEach(this::take);
         isStalled = !postsResume.isDone();
         postsResume.join();

@@ -68,6 +68,21 @@ class PageDeliveryTest {
   }
 
   @Test
+  void aPageThatIsRefusedHoldsUpNoOther() throws Exception {
+    alertmanager.refusedName = "Refused";
+    alertmanager.isDown = true;
+    Incident incident = fire(cluster);
+    incident.client().putQuery("Refused", TOLERANT);
+    await(() -> incident.client().answer("Refused").alert(), Alert.FIRING::equals);
+
+    alertmanager.isDown = false;
+    await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+    incident.setLoad(100, Alert.CLEAR);
+    await(() -> alertmanager.active(HOT), List::isEmpty);
+    await(incident.client()::status, status -> status.problems().toString().contains("413"));
+  }
+
+  @Test
   void anAlertThatFiresOverNoMembersHasAPageUntilItIsClear() throws Exception {
     CoordinatorHost host = cluster.coordinator("c1");
     LeewayClient client = cluster.client(host);

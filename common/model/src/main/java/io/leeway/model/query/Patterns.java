@@ -44,7 +44,7 @@ public final class Patterns {
    * What it would cost to compile, judged from its text. RE2/J sorts the hundreds of ranges of a
    * Unicode class, such as {@code \pL}, again for each mention.
    */
-  static long stepsToCompile(String pattern) {
+  public static long stepsToCompile(String pattern) {
     if (asList(pattern) != null) {
       return 0;
     }

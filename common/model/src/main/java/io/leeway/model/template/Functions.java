@@ -1,5 +1,6 @@
 package io.leeway.model.template;
 
+import java.util.function.BiFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 
@@ -21,6 +22,8 @@ import java.util.regex.Pattern;
 final class Functions {
   /** A longer result is cut, so that a chain of calls cannot fill the memory. */
   private static final int MAX_CHARACTERS = 4_000;
+
+  private static final int PATTERN_WORK_PER_STEP = 8;
 
   private static final Pattern GROUP = Pattern.compile("\\$(?:\\{(\\w+)}|(\\w+))");
 
@@ -55,8 +58,6 @@ final class Functions {
           entry("stripPort", ofText(Functions::withoutPort)),
           entry("stripDomain", ofText(Functions::withoutDomain)),
           entry("safeHtml", ofText(text -> text)),
-          entry("match", all -> matcherOf(text(all, 0), text(all, 1)).find()),
-          entry("reReplaceAll", all -> replaced(text(all, 0), text(all, 1), text(all, 2))),
           // A page cannot wait for a query, so these act as if it had found nothing.
           entry("query", all -> Map.of()),
           entry("sortByLabel", all -> Map.of()),
@@ -64,21 +65,31 @@ final class Functions {
           entry("label", all -> ""),
           entry("value", all -> Double.NaN));
 
+  /** The work of these is not in proportion to their arguments, so they count it themselves. */
+  private static final Map<String, BiFunction<Scope, List<Object>, Object>> OF_PATTERNS =
+      Map.of(
+          "match",
+          (scope, all) -> finds(scope, matcherOf(scope, text(all, 0), text(all, 1)), text(all, 1).length()),
+          "reReplaceAll",
+          (scope, all) -> replaced(scope, text(all, 0), text(all, 1), text(all, 2)));
+
   private Functions() {}
 
   static boolean has(String name) {
-    return BY_NAME.containsKey(name);
+    return BY_NAME.containsKey(name) || OF_PATTERNS.containsKey(name);
   }
 
   /** The function throws {@link IllegalArgumentException} if its arguments do not suit it. */
-  static Function<List<Object>, Object> named(String name) {
-    Call call = BY_NAME.get(name);
+  static BiFunction<Scope, List<Object>, Object> named(String name) {
+    Call plain = BY_NAME.get(name);
+    BiFunction<Scope, List<Object>, Object> call =
+        plain == null ? OF_PATTERNS.get(name) : (scope, all) -> plain.apply(all);
     if (call == null) {
       throw new IllegalArgumentException("\"%s\" is not supported here".formatted(name));
     }
-    return arguments -> {
+    return (scope, arguments) -> {
       try {
-        Object result = call.apply(arguments);
+        Object result = call.apply(scope, arguments);
         return result instanceof String text && text.length() > MAX_CHARACTERS
             ? text.substring(0, MAX_CHARACTERS)
             : result;
@@ -156,11 +167,12 @@ final class Functions {
     return isNumeric ? address : address.replaceFirst("\\.[^:]*", "");
   }
 
-  private static String replaced(String pattern, String replacement, String text) {
-    Matcher matcher = matcherOf(pattern, text);
+  private static String replaced(Scope scope, String pattern, String replacement, String text) {
+    Matcher matcher = matcherOf(scope, pattern, text);
     StringBuilder result = new StringBuilder();
     int copied = 0;
-    while (result.length() < MAX_CHARACTERS && matcher.find()) {
+    while (result.length() < MAX_CHARACTERS && finds(scope, matcher, text.length() - copied)) {
+      scope.charge(replacement.length());
       // Go passes over an empty match that directly follows another.
       if (matcher.end() > copied || matcher.start() == 0) {
         result.append(text, copied, matcher.start()).append(withGroups(replacement, matcher));
@@ -185,7 +197,14 @@ final class Functions {
             });
   }
 
-  private static Matcher matcherOf(String pattern, String text) {
+  /** A search may run each instruction on each character that is left. */
+  private static boolean finds(Scope scope, Matcher matcher, int charactersLeft) {
+    scope.charge(1 + (long) matcher.pattern().programSize() * charactersLeft / PATTERN_WORK_PER_STEP);
+    return matcher.find();
+  }
+
+  private static Matcher matcherOf(Scope scope, String pattern, String text) {
+    scope.charge(Patterns.stepsToCompile(pattern) / PATTERN_WORK_PER_STEP);
     return Patterns.withinLimits(pattern).matcher(text);
   }
 }

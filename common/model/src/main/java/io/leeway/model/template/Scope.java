@@ -11,14 +11,15 @@ final class Scope {
   private static final int MAX_CHARACTERS_FILLED_IN = 2_000;
 
   /** Loops inside loops could otherwise take any time. */
-  private static final int MAX_STEPS = 10_000;
+  private static final int MAX_STEPS = 20_000;
 
   private static final int STEPS_PER_ACTION = 40;
+  private static final int STEPS_PER_PRINT = 10;
 
   private static final class Output {
     final StringBuilder text = new StringBuilder();
     int room;
-    int steps;
+    long steps;
   }
 
   private final @Nullable Scope outer;
@@ -48,7 +49,8 @@ final class Scope {
     charge(STEPS_PER_ACTION + arguments.toString().length());
   }
 
-  private void charge(int steps) {
+  /** Throws {@link IllegalArgumentException} once the template has taken too many steps. */
+  void charge(long steps) {
     output.steps += steps;
     if (output.steps > MAX_STEPS) {
       throw new IllegalArgumentException("the template takes too many steps");
@@ -64,6 +66,7 @@ final class Scope {
   }
 
   void declare(String variable, Object value) {
+    charge(1);
     variables.put(variable, value);
   }
 
@@ -73,6 +76,7 @@ final class Scope {
 
   /** Leaves out a value that has no room. */
   void printValue(String value) {
+    charge(value.length());
     append(value, output.room);
   }
 
@@ -86,6 +90,8 @@ final class Scope {
   }
 
   private void append(String text, int limit) {
+    // Words are printed before each action, if only none, so this counts every action.
+    charge(STEPS_PER_PRINT);
     output.text.append(output.text.length() + text.length() <= limit ? text : "");
   }
 

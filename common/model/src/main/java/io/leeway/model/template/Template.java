@@ -36,11 +36,16 @@ public final class Template {
     return new TemplateParser(text).template();
   }
 
+  public static boolean hasActions(String text) {
+    return text.contains("{{");
+  }
+
   /** Returns the text filled in, or as it is if it is no template that can be filled in. */
   public static String expand(String text, Data data) {
     try {
-      return text.contains("{{") ? parse(text).expand(data, text.length()) : text;
-    } catch (IllegalArgumentException e) {
+      return hasActions(text) ? parse(text).expand(data, text.length()) : text;
+    } catch (RuntimeException e) {
+      // Whatever is wrong with one template must not keep any page from being sent.
       return text;
     }
   }

@@ -1,5 +1,6 @@
 package io.leeway.model.template;
 
+import java.util.function.BiFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -123,7 +124,7 @@ final class TemplateParser {
 
   private Value call(List<Value> piped) {
     String name = tokens.next();
-    Function<List<Object>, Object> function = Functions.named(name);
+    BiFunction<Scope, List<Object>, Object> function = Functions.named(name);
     asksQueries |= name.equals("query");
     List<Value> arguments = new ArrayList<>();
     while (!AFTER_COMMAND.contains(tokens.peek(0))) {
@@ -133,7 +134,7 @@ final class TemplateParser {
     return scope -> {
       List<Object> values = arguments.stream().map(argument -> argument.apply(scope)).toList();
       scope.chargeCall(values);
-      return function.apply(values);
+      return function.apply(scope, values);
     };
   }
 
@@ -161,6 +162,7 @@ final class TemplateParser {
   /** The first name is a variable's, or is empty for the dot. */
   private static Value path(List<String> names) {
     return scope -> {
+      scope.charge(names.size());
       Object value = names.get(0).isEmpty() ? scope.dot() : scope.get(names.get(0));
       for (String field : names.subList(1, names.size())) {
         value = field.isEmpty() ? value : Functions.elementOf(value, field);

@@ -1,5 +1,7 @@
 package io.leeway.model.template;
 
+import java.util.stream.IntStream;
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -47,6 +49,38 @@ class TemplateTest {
             "{{ $a := \"aaaaaaaa\" }}" + "{{ $a = print $a $a $a $a }}".repeat(100))) {
       assertThat(expand(text, 1)).isEqualTo(text);
     }
+  }
+
+  @Test
+  void anArgumentOfTheWrongTypeFailsOnlyItsTemplate() {
+    for (String key : List.of("0", "$value", "true", "$labels")) {
+      String text = "{{ index $labels %s }}".formatted(key);
+      assertThat(expand(text, 1)).isEqualTo(text);
+    }
+  }
+
+  @Test
+  void workThatCallsFewFunctionsIsLimitedToo() {
+    String loops = "{{range $labels}}".repeat(3) + "%s" + "{{end}}".repeat(3);
+    for (String text :
+        List.of(
+            loops.formatted("{{$}}".repeat(780)),
+            loops.formatted("{{$a := 1}}".repeat(340)),
+            loops.formatted("{{match `" + "\\pL".repeat(100) + "` `a`}}"),
+            "{{reReplaceAll `(.*){60}b|a` `` `" + "a".repeat(3_000) + "`}}")) {
+      assertThat(expand(text, 1)).isEqualTo(text);
+    }
+  }
+
+  @Test
+  void anOrdinaryLoopOverManyLabelsIsWithinTheLimit() {
+    Map<String, String> labels = new TreeMap<>();
+    IntStream.range(10, 40).forEach(index -> labels.put("label" + index, "host.example.org:9100"));
+    String text = "{{ range $k, $v := $labels }}{{ $k }}={{ reReplaceAll `:.*` `` $v }} {{ end }}";
+
+    assertThat(Template.expand(text, new Template.Data(labels, 1, "", Map.of(), "")))
+        .startsWith("label10=host.example.org ")
+        .endsWith("label39=host.example.org ");
   }
 
   private static String expand(String template, double value) {

@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import io.leeway.server.series.LabelOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.catalog.state.Page;
@@ -21,8 +22,15 @@ final class AlertMessages {
   private static final String WITHHELD = "LeewayAlertsWithheld";
   private static final String NUMBER_LABEL = "leeway_page";
 
+  private static final int MAX_CHARACTERS_REMEMBERED = 10_000_000;
+
   private final Map<String, String> clusterLabels;
   private final Supplier<String> console;
+
+  /** Labels are needed at every look, so a rule's are filled in once: by their templates, and then by series. */
+  private final Map<Map<String, String>, Map<Map<String, String>, Map<String, String>>> filledIn = LabelOrder.newMap();
+
+  private int charactersRemembered;
 
   AlertMessages(Map<String, String> clusterLabels, Supplier<String> consoleUrl) {
     this.clusterLabels = clusterLabels;
@@ -37,7 +45,7 @@ final class AlertMessages {
     Map<String, String> series = seriesOf(metadata, page);
     Map<String, String> labels = new TreeMap<>(metadata.labels());
     if (metadata.isOfRuleFile()) {
-      labels.putAll(expand(metadata.labels(), series, Facts.NONE));
+      labels.putAll(labelsOfRule(metadata, series));
       labels.values().removeIf(String::isEmpty);
       series.entrySet().removeAll(labels.entrySet());
     }
@@ -83,6 +91,24 @@ final class AlertMessages {
     }
     Map<String, String> templates = metadata.annotationsToSend();
     return expand(templates, metadata.isOfRuleFile() ? seriesOf(metadata, page) : labels, facts);
+  }
+
+  private synchronized Map<String, String> labelsOfRule(Metadata rule, Map<String, String> series) {
+    if (rule.labels().values().stream().noneMatch(Template::hasActions)) {
+      return rule.labels();
+    } else if (charactersRemembered > MAX_CHARACTERS_REMEMBERED) {
+      filledIn.clear();
+      charactersRemembered = 0;
+    }
+    return filledIn
+        .computeIfAbsent(rule.labels(), first -> LabelOrder.newMap())
+        .computeIfAbsent(
+            new TreeMap<>(series),
+            first -> {
+              Map<String, String> labels = expand(rule.labels(), series, Facts.NONE);
+              charactersRemembered += labels.toString().length() + series.toString().length();
+              return labels;
+            });
   }
 
   /** To Prometheus, and so to a rule, an empty label is no label. */

@@ -27,6 +27,17 @@ record AlertmanagerAlert(
     return annotations;
   }
 
+  /** Returns the same alert with its templates filled in once and for all. */
+  AlertmanagerAlert filledIn() {
+    Map<String, String> filled = written.get();
+    return new AlertmanagerAlert(labels, facts, () -> filled, link, startsAt, endsAt);
+  }
+
+  /** Returns the id of its query, or the empty text for one of Leeway's own alerts. */
+  String query() {
+    return labels.getOrDefault(QUERY_LABEL, "");
+  }
+
   /** Alertmanager refuses an alert that ends before it starts. */
   AlertmanagerAlert endingAt(Instant end) {
     return new AlertmanagerAlert(

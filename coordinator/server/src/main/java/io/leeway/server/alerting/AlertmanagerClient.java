@@ -1,5 +1,7 @@
 package io.leeway.server.alerting;
 
+import java.util.concurrent.CountDownLatch;
+import java.net.Socket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -51,6 +53,12 @@ final class AlertmanagerClient implements AutoCloseable {
   /** An address is given this long if the name has others. */
   private static final Duration TIMEOUT_PER_ADDRESS = Duration.ofSeconds(2);
 
+  /** A post whose alerts are no longer current is given this long for its reply. */
+  private static final Duration REPLY_GRACE = Duration.ofMillis(500);
+
+  private static final Duration LOOK_INTERVAL = Duration.ofMillis(50);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
   private static final int MAX_REDIRECTS = 10;
   private static final Set<Integer> REDIRECTS = Set.of(301, 302, 307, 308);
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -59,12 +67,14 @@ final class AlertmanagerClient implements AutoCloseable {
   enum Fate {
     TAKEN,
     REFUSED,
+    /** It was refused for what it held, since an empty post was then taken. */
+    REJECTED,
     UNSENT,
     /** It was sent, and may have been taken, or may be yet. */
     IN_DOUBT;
 
     boolean wasAnswered() {
-      return this == TAKEN || this == REFUSED;
+      return this == TAKEN || this == REFUSED || this == REJECTED;
     }
   }
 
@@ -112,6 +122,12 @@ final class AlertmanagerClient implements AutoCloseable {
   /** The address that last took a connection, which is tried first. */
   private @Nullable InetAddress lastReached;
 
+  /**
+   * Whether a post has been called back, and none has had a prompt reply since. The next is then waited for, since a slow
+   * proxy may drop a request whose client has gone, and no page would ever get through it.
+   */
+  private boolean isSlow;
+
   AlertmanagerClient(URI url) {
     this(url, InetAddress::getAllByName);
   }
@@ -129,7 +145,7 @@ final class AlertmanagerClient implements AutoCloseable {
         URLDecoder.decode(authority.substring(0, Math.max(0, at)).replace("+", "%2B"), UTF_8);
   }
 
-  /** A connection can take seconds to make, so it asks only then whether the alerts are current. */
+  /** Sends nothing unless the alerts are current once it has connected, and calls the post back if they expire on the way. */
   Delivery post(List<AlertmanagerAlert> alerts, BooleanSupplier areCurrent)
       throws InterruptedException {
     Fate onFailure = Fate.UNSENT;
@@ -151,8 +167,14 @@ final class AlertmanagerClient implements AutoCloseable {
                 "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8)));
           }
           onFailure = Fate.IN_DOUBT;
-          Response response = exchange(request, body);
+          long sentNs = System.nanoTime();
+          Future<Response> reply = exchange(request, body);
+          if (!awaitWhileCurrent(reply, request, areCurrent)) {
+            return new Delivery(Fate.IN_DOUBT, "it did not reply in time");
+          }
+          Response response = await(reply);
           if (!REDIRECTS.contains(response.status) || response.location == null) {
+            isSlow &= alerts.isEmpty() || System.nanoTime() - sentNs > REPLY_GRACE.toNanos();
             return deliveryBy(response);
           }
           url = new URL(url, response.location);
@@ -240,8 +262,41 @@ final class AlertmanagerClient implements AutoCloseable {
     throw failure;
   }
 
-  private static Response exchange(HttpClientRequest request, Buffer body)
-      throws IOException, InterruptedException {
+  /**
+   * Returns whether the exchange is over. A partition is not waited out, since the kernel would
+   * deliver the post when it healed.
+   */
+  private boolean awaitWhileCurrent(Future<?> reply, HttpClientRequest request, BooleanSupplier areCurrent)
+      throws InterruptedException {
+    CountDownLatch over = new CountDownLatch(1);
+    reply.onComplete(result -> over.countDown());
+    long sentNs = System.nanoTime();
+    while (System.nanoTime() - sentNs < TIMEOUT.toNanos()) {
+      boolean hasExpired = !areCurrent.getAsBoolean();
+      if (over.await((hasExpired ? REPLY_GRACE : LOOK_INTERVAL).toNanos(), TimeUnit.NANOSECONDS)) {
+        return true;
+      } else if (hasExpired && !(isSlow && takesAnotherConnection(request))) {
+        isSlow = true;
+        break;
+      }
+    }
+    return reply.isComplete();
+  }
+
+  /** A peer that is only slow takes one, and a peer behind a partition does not. */
+  private static boolean takesAnotherConnection(HttpClientRequest request) {
+    var peer = ((ConnectionBase) request.connection()).channel().remoteAddress();
+    try (Socket probe = new Socket(Proxy.NO_PROXY)) {
+      if (peer != null) {
+        probe.connect(peer, (int) PROBE_TIMEOUT.toMillis());
+      }
+      return probe.isConnected();
+    } catch (IOException outOfReach) {
+      return false;
+    }
+  }
+
+  private static Future<Response> exchange(HttpClientRequest request, Buffer body) {
     Future<Response> reply =
         request
             .response()
@@ -257,7 +312,7 @@ final class AlertmanagerClient implements AutoCloseable {
                                     text.toString(UTF_8))));
     request.exceptionHandler(reportedByTheReply -> {});
     request.putHeader("Content-Type", "application/json").end(body);
-    return await(reply);
+    return reply;
   }
 
   /**

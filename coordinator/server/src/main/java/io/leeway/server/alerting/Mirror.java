@@ -1,5 +1,7 @@
 package io.leeway.server.alerting;
 
+import java.util.function.Predicate;
+import java.util.HashSet;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.Page;
@@ -35,22 +37,26 @@ final class Mirror {
   /** An alert is posted this often while a proxy may yet repeat an end that had its labels. */
   private static final Duration GUARD_INTERVAL = Duration.ofSeconds(2);
 
+  /** An end is repeated until it is this old, for an Alertmanager whose clock is behind. */
+  private static final Duration MAX_CLOCK_LAG = Duration.ofMinutes(15);
+
   /** No more alerts are posted that often, or a wide relapse would flood Alertmanager. */
   private static final int MAX_GUARDED = 1_000;
 
   /**
    * The latest post of an alert.
    *
+   * @param isStarted whether Alertmanager has taken a start, and no end since
    * @param mayReviveUntil until when a start that had no reply may still arrive, and undo an end
    */
   private record Posted(
-      AlertmanagerAlert alert, Instant at, boolean wasTaken, Instant mayReviveUntil) {
+      AlertmanagerAlert alert, Instant at, Fate fate, boolean isStarted, Instant mayReviveUntil) {
     boolean isEnd() {
       return !alert.endsAt().isAfter(at);
     }
 
     boolean needsEnd(Instant now) {
-      return !isEnd() || !wasTaken || isOld(at, now);
+      return !isEnd() || fate != Fate.TAKEN || isOld(at, now);
     }
   }
 
@@ -63,10 +69,8 @@ final class Mirror {
   /** Until when a copy of each end that was posted may arrive, by its labels. */
   private final Map<Map<String, String>, Instant> mayEndUntil = LabelOrder.newMap();
 
-  /** When each end that has yet to be repeated was first seen here, by its version. */
-  private Map<Long, Instant> endsSeenAt = Map.of();
-
-  private Instant startedAt = Instant.MAX;
+  /** When each delivered end was last repeated from here, or else first seen, by its version. */
+  private Map<Long, Instant> endsSeenAt = new HashMap<>();
 
   Mirror(String receiver, AlertingOptions options, Supplier<String> consoleUrl) {
     this.receiver = receiver;
@@ -86,7 +90,6 @@ final class Mirror {
    */
   List<AlertmanagerAlert> due(AlertSnapshot snapshot, boolean isConfirmed) {
     Instant now = snapshot.now();
-    startedAt = startedAt.isAfter(now) ? now : startedAt;
     mayEndUntil.values().removeIf(now::isAfter);
     Map<Map<String, String>, AlertmanagerAlert> wanted = LabelOrder.newMap();
     ownAlerts.after(snapshot).forEach(alert -> wanted.put(alert.labels(), alert));
@@ -125,7 +128,7 @@ final class Mirror {
                 Optional.ofNullable(posted.get(alert.labels()))
                     .map(Posted::at)
                     .orElse(Instant.MIN)));
-    return due;
+    return Batches.inTurns(due, AlertmanagerAlert::query);
   }
 
   /**
@@ -133,11 +136,13 @@ final class Mirror {
    */
   List<PageEnds.End> dueEnds(AlertSnapshot snapshot) {
     Set<String> queries = posted.keySet().stream().map(Mirror::queryOf).collect(toSet());
+    Predicate<PageEnds.End> isOver = hasNoOpenPage(snapshot);
     return snapshot.ends().stream()
+        .filter(end -> !snapshot.pagingElsewhere().contains(end.query()))
         .filter(
             end -> {
               Posted last = queries.contains(end.query()) ? posted.get(labelsOf(end)) : null;
-              return last == null
+              return last == null || !isOver.test(end)
                   ? !end.receivers().contains(receiver)
                   : last.needsEnd(snapshot.now());
             })
@@ -145,24 +150,39 @@ final class Mirror {
   }
 
   /**
-   * Returns the ends that are due a second time. A start that was on its way may have undone the
-   * first, and its sender may have stopped since. No such start is still being sent after the
-   * interval, and the catalog records the repetition, so any coordinator can make it.
+   * Returns the ends that are due again. A start that was on its way may have undone the first, and
+   * its sender may have stopped since. No such start is still being sent after the interval, and the
+   * catalog records that repetition, so any coordinator can make it.
+   *
+   * <p>Alertmanager also ignores an end until its own clock has reached it. So each is repeated,
+   * with its first date, whenever its age has doubled.
    */
   List<PageEnds.End> endsToRepeat(AlertSnapshot snapshot) {
     Map<Long, Instant> seenAt = new HashMap<>();
     List<PageEnds.End> due = new ArrayList<>();
+    Instant now = snapshot.now();
     for (PageEnds.End end : snapshot.ends()) {
-      if (end.receivers().contains(receiver) && !end.receivers().contains(receiverOfRepeats)) {
-        Instant at = endsSeenAt.getOrDefault(end.page().version(), snapshot.now());
+      if (end.receivers().contains(receiver)) {
+        Instant at = endsSeenAt.getOrDefault(end.page().version(), now);
         seenAt.put(end.page().version(), at);
-        if (isOld(at, snapshot.now())) {
+        Duration ageThen = Duration.between(snapshot.pastInstantOf(end.page().atUs()), at);
+        boolean hasDoubled =
+            ageThen.compareTo(MAX_CLOCK_LAG) < 0
+                && !now.isBefore(at.plus(ageThen).plus(RESEND_INTERVAL));
+        if (isOld(at, now) && (hasDoubled || !end.receivers().contains(receiverOfRepeats))) {
           due.add(end);
         }
       }
     }
     endsSeenAt = seenAt;
-    return due;
+    return due.stream()
+        .filter(end -> !snapshot.pagingElsewhere().contains(end.query()))
+        .filter(hasNoOpenPage(snapshot))
+        .toList();
+  }
+
+  void onEndsTaken(List<PageEnds.End> ends, Instant now) {
+    ends.forEach(end -> endsSeenAt.put(end.page().version(), now));
   }
 
   /** Returns the name under which the catalog records that an end has been taken again. */
@@ -170,19 +190,20 @@ final class Mirror {
     return receiverOfRepeats;
   }
 
-  /**
-   * Returns the starts of those pages that came and went before any coordinator could post them.
-   */
+  /** Returns the starts of those ended pages that Alertmanager is not known to have taken. */
   List<AlertmanagerAlert> missedStarts(List<PageEnds.End> ends, AlertSnapshot snapshot) {
     return ends.stream()
-        .filter(end -> !posted.containsKey(labelsOf(end)) && !end.receivers().contains(receiver))
-        .filter(end -> !snapshot.pastInstantOf(end.page().sinceUs()).isBefore(startedAt))
+        .filter(end -> !end.receivers().contains(receiver))
+        .filter(hasNoOpenPage(snapshot))
+        .filter(end -> Stream.ofNullable(posted.get(labelsOf(end))).noneMatch(Posted::isStarted))
         .map(end -> startOf(end, snapshot))
         .toList();
   }
 
+  /** Returns what to post for some ends, which is nothing for one whose page goes on in another row. */
   List<AlertmanagerAlert> endsOf(List<PageEnds.End> ends, AlertSnapshot snapshot) {
     return ends.stream()
+        .filter(hasNoOpenPage(snapshot))
         .map(end -> startOf(end, snapshot).endingAt(snapshot.pastInstantOf(end.page().atUs())))
         .toList();
   }
@@ -199,10 +220,28 @@ final class Mirror {
       } else if (fate == Fate.IN_DOUBT) {
         until = latestArrival;
       }
-      Posted next = new Posted(alert, now, fate == Fate.TAKEN, until);
+      boolean isStarted =
+          fate == Fate.TAKEN ? alert.endsAt().isAfter(now) : last != null && last.isStarted;
+      Posted next = new Posted(alert, now, fate, isStarted, until);
       boolean isOver = !next.needsEnd(now) && until.isBefore(now);
       posted.compute(alert.labels(), (same, old) -> isOver ? null : next);
     }
+  }
+
+  /**
+   * Tests whether no open page has an end's labels. Alertmanager knows a page by those alone, and
+   * different rows of a query can have the same, as after an edit.
+   */
+  private Predicate<PageEnds.End> hasNoOpenPage(AlertSnapshot snapshot) {
+    Set<String> queriesRead = new HashSet<>();
+    Set<Map<String, String>> open = Collections.newSetFromMap(LabelOrder.newMap());
+    return end -> {
+      AlertSnapshot.Entry alert = snapshot.alerts().get(end.query());
+      if (alert != null && queriesRead.add(end.query())) {
+        alert.pages().forEach(page -> open.add(messages.labels(end.query(), alert.query().metadata(), page)));
+      }
+      return !open.contains(labelsOf(end));
+    };
   }
 
   /** Returns an alert's pages, and notes the labels of those that are closing. */
@@ -233,8 +272,10 @@ final class Mirror {
    */
   private boolean isUpToDate(AlertmanagerAlert alert, boolean isClosing, Instant now) {
     Posted last = posted.get(alert.labels());
-    if (last == null || !last.wasTaken || last.isEnd() || isOld(last.at, now)) {
+    if (last == null || last.isEnd() || isOld(last.at, now)) {
       return false;
+    } else if (last.fate != Fate.TAKEN) {
+      return last.fate == Fate.REJECTED;
     }
     boolean needsGuard =
         mayEndUntil.containsKey(alert.labels()) && !now.isBefore(last.at.plus(GUARD_INTERVAL));
@@ -252,7 +293,7 @@ final class Mirror {
   private AlertmanagerAlert startOf(PageEnds.End end, AlertSnapshot snapshot) {
     Posted last = posted.get(labelsOf(end));
     return last != null
-        ? last.alert
+        ? last.alert.endingAt(snapshot.now().plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS))
         : messages.page(
             end.query(), end.metadata(), end.page(), PageFacts.ofEnded(end.page()), snapshot);
   }

@@ -1,5 +1,12 @@
 package io.leeway.server.alerting;
 
+import io.leeway.protocol.time.CatalogTimes;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.server.alerting.AlertmanagerClient.Delivery;
@@ -16,7 +23,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,12 +31,13 @@ import org.slf4j.LoggerFactory;
 final class Notifier implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Notifier.class);
 
-  private static final int ALERTS_PER_REQUEST = 200;
-
   /** Rows that were read longer ago are not posted, since one may have ended meanwhile. */
   private static final Duration SNAPSHOT_LIFETIME = Duration.ofSeconds(3);
 
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  /** A page that is still rejected has been tried again within this time. */
+  private static final Duration REJECTION_MEMORY = Duration.ofSeconds(30);
 
   private final AlertmanagerClient alertmanager;
   private final Mirror mirror;
@@ -38,6 +45,15 @@ final class Notifier implements AutoCloseable {
 
   /** What the catalog has yet to be told of posts that are no longer on their way. */
   private final Deque<PageChange.SettlePost> unsettled = new ArrayDeque<>();
+
+  /** The versions of the ends that were rejected each by itself, the longest untried first. */
+  private final Set<Long> rejectedEnds = new LinkedHashSet<>();
+
+  private Instant rejectedEndsTriedAt = Instant.MIN;
+  private Instant rejectedAt = Instant.MIN;
+
+  /** Why a page was lately rejected, though others may get through. */
+  private volatile @Nullable String rejection;
 
   private Instant triedAt = Instant.MIN;
   private volatile @Nullable String problem;
@@ -51,9 +67,10 @@ final class Notifier implements AutoCloseable {
     return alertmanager.toString();
   }
 
-  /** Returns why the latest post failed, or null if it did not. */
+  /** Returns why the latest post failed or some page is rejected, or else null. */
   @Nullable String problem() {
-    return problem;
+    String latestProblem = problem;
+    return latestProblem == null ? rejection : latestProblem;
   }
 
   void offer(AlertSnapshot snapshot) {
@@ -84,6 +101,9 @@ final class Notifier implements AutoCloseable {
 
   private void send(AlertSnapshot seen, CoordinatorAccess coordinator)
       throws ExecutionException, InterruptedException {
+    if (rejectedAt.plus(REJECTION_MEMORY).isBefore(seen.now())) {
+      rejection = null;
+    }
     boolean isInReach = true;
     if (!mirror.due(seen, true).isEmpty()) {
       triedAt = seen.now();
@@ -95,9 +115,11 @@ final class Notifier implements AutoCloseable {
     }
     List<PageEnds.End> repeats = mirror.endsToRepeat(seen);
     if (settle(coordinator) && isInReach) {
-      sendEnds(mirror.dueEnds(seen), receiver(), coordinator);
+      List<PageEnds.End> due = mirror.dueEnds(seen);
+      sendEnds(nextOf(due), receiver(), coordinator);
       if (problem == null) {
-        sendEnds(repeats, mirror.receiverOfRepeats(), coordinator);
+        sendEnds(nextOf(repeats), mirror.receiverOfRepeats(), coordinator);
+        retryRejectedEnds(seen, coordinator);
       }
     }
   }
@@ -109,50 +131,136 @@ final class Notifier implements AutoCloseable {
     boolean isConfirmed = coordinator.confirmCatalog();
     BooleanSupplier isCurrent = isConfirmed ? sinceConfirmation : lifetimeFromNow();
     AlertSnapshot snapshot = coordinator.snapshotOfAllPages();
-    for (List<AlertmanagerAlert> batch : batchesOf(mirror.due(snapshot, isConfirmed))) {
-      if (!isCurrent.getAsBoolean()) {
-        break;
+    List<AlertmanagerAlert> due = mirror.due(snapshot, isConfirmed);
+    for (int sent = 0; sent < due.size() && isCurrent.getAsBoolean(); ) {
+      List<AlertmanagerAlert> batch = Batches.firstOf(due.subList(sent, due.size()));
+      if (!postApart(batch, isCurrent, snapshot.now())) {
+        // Rows that have merely expired must not hold up the ends.
+        return isConfirmed && problem == null;
       }
-      Fate fate = note(alertmanager.post(batch, isCurrent));
-      mirror.onPosted(batch, fate, snapshot.now());
-      if (!fate.wasAnswered()) {
-        return false;
-      }
+      sent += batch.size();
     }
     return isConfirmed;
   }
 
-  /**
-   * The catalog is told of a post of ends first, so that it can keep the next page apart from it.
-   */
-  private void sendEnds(List<PageEnds.End> ends, String takenBy, CoordinatorAccess coordinator)
+  /** Halves a batch until each rejected page is alone. Returns whether every post had a reply. */
+  private boolean postApart(List<AlertmanagerAlert> batch, BooleanSupplier isCurrent, Instant now)
+      throws InterruptedException {
+    Fate fate = isCurrent.getAsBoolean() ? post(batch, isCurrent, now) : Fate.UNSENT;
+    int half = batch.size() / 2;
+    return fate == Fate.REJECTED && half > 0
+        ? postApart(batch.subList(0, half), isCurrent, now)
+            && postApart(batch.subList(half, batch.size()), isCurrent, now)
+        : fate.wasAnswered();
+  }
+
+  private List<PageEnds.End> nextOf(List<PageEnds.End> due) {
+    return Batches.inTurns(due, PageEnds.End::query).stream()
+        .filter(end -> !rejectedEnds.contains(end.page().version()))
+        .limit(Batches.MAX_ALERTS)
+        .toList();
+  }
+
+  /** Each try takes two writes to the catalog, so it stops at the first that fails. */
+  private void retryRejectedEnds(AlertSnapshot seen, CoordinatorAccess coordinator)
       throws ExecutionException, InterruptedException {
-    if (ends.isEmpty()) {
+    if (rejectedEnds.isEmpty() || !Mirror.isOld(rejectedEndsTriedAt, seen.now())) {
       return;
     }
-    long post = ThreadLocalRandom.current().nextLong();
-    List<Long> versions = batchesOf(ends).get(0).stream().map(end -> end.page().version()).toList();
-    Fate fate = Fate.UNSENT;
-    if (coordinator.submit(new PageChange.BeginPost(post, versions)).get()) {
-      AlertSnapshot snapshot = coordinator.snapshot();
-      List<PageEnds.End> begun =
-          snapshot.ends().stream().filter(end -> end.posts().containsKey(post)).toList();
-      List<AlertmanagerAlert> missed = mirror.missedStarts(begun, snapshot);
-      if (missed.isEmpty() || post(missed, snapshot).wasAnswered()) {
-        fate = post(mirror.endsOf(begun, snapshot), snapshot);
+    rejectedEndsTriedAt = seen.now();
+    Instant lapsed = seen.now().minus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS);
+    Map<Long, PageEnds.End> ends = new HashMap<>();
+    seen.ends().forEach(end -> ends.put(end.page().version(), end));
+    rejectedEnds.retainAll(ends.keySet());
+    for (long version : List.copyOf(rejectedEnds)) {
+      PageEnds.End end = requireNonNull(ends.get(version));
+      if (seen.pastInstantOf(end.page().atUs()).isAfter(lapsed)) {
+        rejectedEnds.remove(version);
+        if (sendEnds(List.of(end), receiver(), coordinator) != Fate.TAKEN) {
+          return;
+        }
       }
     }
+  }
+
+  /**
+   * The catalog is told of a post of ends first, so that it can keep the next page apart from it.
+   * Ends that are rejected together are halved until each rejected one is alone.
+   */
+  private Fate sendEnds(List<PageEnds.End> ends, String takenBy, CoordinatorAccess coordinator)
+      throws ExecutionException, InterruptedException {
+    if (ends.isEmpty()) {
+      return Fate.TAKEN;
+    }
+    long post = ThreadLocalRandom.current().nextLong();
+    List<Long> versions = ends.stream().map(end -> end.page().version()).toList();
+    Fate fate =
+        coordinator.submit(new PageChange.BeginPost(post, versions)).get()
+            ? postEnds(post, coordinator.snapshot())
+            : Fate.UNSENT;
     if (fate != Fate.IN_DOUBT) {
       unsettled.add(new PageChange.SettlePost(post, fate == Fate.TAKEN ? takenBy : ""));
       settle(coordinator);
     }
+    int half = ends.size() / 2;
+    if (fate == Fate.REJECTED && half == 0) {
+      rejectedEnds.addAll(versions);
+    } else if (fate == Fate.REJECTED
+        && sendEnds(ends.subList(0, half), takenBy, coordinator).wasAnswered()) {
+      sendEnds(ends.subList(half, ends.size()), takenBy, coordinator);
+    }
+    return fate;
   }
 
-  private Fate post(List<AlertmanagerAlert> alerts, AlertSnapshot snapshot)
-      throws InterruptedException {
-    Fate fate = note(alertmanager.post(alerts, () -> true));
-    mirror.onPosted(alerts, fate, snapshot.now());
+  /** Returns what became of a post's ends. They follow only starts that have been taken. */
+  private Fate postEnds(long post, AlertSnapshot snapshot) throws InterruptedException {
+    List<PageEnds.End> begun =
+        snapshot.ends().stream().filter(end -> end.posts().containsKey(post)).toList();
+    if (begun.stream().anyMatch(end -> snapshot.pagingElsewhere().contains(end.query()))) {
+      return Fate.UNSENT;
+    }
+    Fate ofStarts = postAll(mirror.missedStarts(begun, snapshot), snapshot.now());
+    if (ofStarts != Fate.TAKEN) {
+      return ofStarts == Fate.REJECTED ? ofStarts : Fate.UNSENT;
+    }
+    Fate fate = postAll(mirror.endsOf(begun, snapshot), snapshot.now());
+    if (fate == Fate.TAKEN) {
+      mirror.onEndsTaken(begun, snapshot.now());
+    }
     return fate;
+  }
+
+  /** Stops at the first request that is not taken, and returns its fate. */
+  private Fate postAll(List<AlertmanagerAlert> alerts, Instant now) throws InterruptedException {
+    Fate fate = Fate.TAKEN;
+    for (int sent = 0; sent < alerts.size() && fate == Fate.TAKEN; ) {
+      List<AlertmanagerAlert> batch = Batches.firstOf(alerts.subList(sent, alerts.size()));
+      fate = post(batch, () -> true, now);
+      sent += batch.size();
+    }
+    return fate;
+  }
+
+  private Fate post(List<AlertmanagerAlert> batch, BooleanSupplier isCurrent, Instant now)
+      throws InterruptedException {
+    Delivery delivery = alertmanager.post(batch, isCurrent);
+    if (delivery.fate() != Fate.REFUSED
+        || note(alertmanager.post(List.of(), () -> true)) != Fate.TAKEN) {
+      mirror.onPosted(batch, delivery.fate(), now);
+      return note(delivery);
+    }
+    if (batch.size() == 1) {
+      mirror.onPosted(batch, Fate.REJECTED, now);
+      String why =
+          "cannot deliver a page of %s to %s: %s"
+              .formatted(batch.get(0).labels().get(AlertmanagerAlert.NAME_LABEL), alertmanager, delivery.problem());
+      if (rejection == null) {
+        LOG.warn("This coordinator {}", why);
+      }
+      rejection = why;
+      rejectedAt = now;
+    }
+    return Fate.REJECTED;
   }
 
   /** Returns whether the catalog has been told of every post that is over. */
@@ -182,11 +290,5 @@ final class Notifier implements AutoCloseable {
   private static BooleanSupplier lifetimeFromNow() {
     long fromNs = System.nanoTime();
     return () -> System.nanoTime() - fromNs < SNAPSHOT_LIFETIME.toNanos();
-  }
-
-  private static <T> List<List<T>> batchesOf(List<T> all) {
-    return IntStream.iterate(0, from -> from < all.size(), from -> from + ALERTS_PER_REQUEST)
-        .mapToObj(from -> all.subList(from, Math.min(all.size(), from + ALERTS_PER_REQUEST)))
-        .toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -33,6 +34,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AlertmanagerClientTest {
+  /** Any post is given up after 10 s, so one that lasts so long was not called back. */
+  private static final int BEFORE_THE_TIMEOUT_S = 7;
+
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final Set<String> received = ConcurrentHashMap.newKeySet();
@@ -64,7 +68,14 @@ class AlertmanagerClientTest {
   @Test
   void nothingIsPostedFromAnAnswerThatExpiredWhileTheConnectionWasMade() throws Exception {
     URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    AlertmanagerClient client = new AlertmanagerClient(url);
+    AtomicBoolean areCurrent = new AtomicBoolean(true);
+    AlertmanagerClient client =
+        new AlertmanagerClient(
+            url,
+            host -> {
+              areCurrent.set(false);
+              return InetAddress.getAllByName(host);
+            });
     List<AlertmanagerAlert> pages =
         List.of(
             new AlertmanagerAlert(
@@ -75,7 +86,7 @@ class AlertmanagerClientTest {
                 Instant.EPOCH,
                 Instant.EPOCH));
 
-    assertThat(client.post(pages, () -> false).fate()).isEqualTo(Fate.UNSENT);
+    assertThat(client.post(pages, areCurrent::get).fate()).isEqualTo(Fate.UNSENT);
     assertThat(received).isEmpty();
 
     assertThat(client.post(pages, () -> true).fate()).isEqualTo(Fate.TAKEN);
@@ -84,7 +95,7 @@ class AlertmanagerClientTest {
 
   /** What Alertmanager has no room to receive waits in the sender's kernel, as in a partition. */
   @Test
-  void aPostThatHasNotArrivedWhenItIsGivenUpNeverArrives() throws Exception {
+  void aPostThatHasNotArrivedWhenItsAnswersExpireNeverArrives() throws Exception {
     List<AlertmanagerAlert> pages =
         List.of(page("a".repeat(30_000)), page("b".repeat(30_000)), page("last"));
     try (ServerSocket deaf = new ServerSocket()) {
@@ -92,14 +103,16 @@ class AlertmanagerClientTest {
       deaf.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       URI url = URI.create("http://127.0.0.1:" + deaf.getLocalPort());
       try (AlertmanagerClient client = new AlertmanagerClient(url)) {
-        FutureTask<Fate> posted = new FutureTask<>(() -> client.post(pages, () -> true).fate());
+        AtomicBoolean areCurrent = new AtomicBoolean(true);
+        FutureTask<Fate> posted = new FutureTask<>(() -> client.post(pages, areCurrent::get).fate());
         new Thread(posted).start();
         try (Socket connection = deaf.accept()) {
           InputStream request = connection.getInputStream();
           request.readNBytes(1_000);
+          areCurrent.set(false);
 
           Throwable failure =
-              catchThrowable(() -> assertThat(posted.get()).isEqualTo(Fate.IN_DOUBT));
+              catchThrowable(() -> assertThat(posted.get(BEFORE_THE_TIMEOUT_S, TimeUnit.SECONDS)).isEqualTo(Fate.IN_DOUBT));
 
           assertThatExceptionOfType(SocketException.class).isThrownBy(request::readAllBytes);
           assertThat(failure).isNull();
@@ -110,9 +123,50 @@ class AlertmanagerClientTest {
 
   /** A proxy may drop a request whose client has gone, and then no page would ever get through. */
   @Test
-  void anAlertmanagerThatIsSlowerThanAnAnswerLastsIsWaitedFor() throws Exception {
-    mayReply = () -> new CompletableFuture<Void>().completeOnTimeout(null, 4, TimeUnit.SECONDS);
-    assertThat(postTo("")).isEqualTo(Fate.TAKEN);
+  void anAlertmanagerThatIsSlowerThanAnAnswerLastsIsWaitedForTheNextTime() throws Exception {
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    CompletableFuture<Void> firstReply = new CompletableFuture<>();
+    try (AlertmanagerClient client = new AlertmanagerClient(url)) {
+      mayReply = () -> firstReply;
+      assertThat(client.post(List.of(page("a")), () -> requests.get() == 0).fate())
+          .isEqualTo(Fate.IN_DOUBT);
+      mayReply = () -> new CompletableFuture<Void>().completeOnTimeout(null, 4, TimeUnit.SECONDS);
+      firstReply.complete(null);
+
+      assertThat(client.post(List.of(page("b")), () -> requests.get() == 1).fate())
+          .isEqualTo(Fate.TAKEN);
+    } finally {
+      firstReply.complete(null);
+    }
+  }
+
+  /** A port that takes no more connections stands in for a partition. */
+  @Test
+  void aPostAfterASlowOneIsCalledBackOnceAlertmanagerIsOutOfReach() throws Exception {
+    List<AlertmanagerAlert> pages = List.of(page("a".repeat(60_000)), page("last"));
+    ServerSocket deaf = new ServerSocket();
+    deaf.setReceiveBufferSize(2_048);
+    deaf.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    URI url = URI.create("http://127.0.0.1:" + deaf.getLocalPort());
+    try (deaf;
+        AlertmanagerClient client = new AlertmanagerClient(url)) {
+      for (boolean isCutOff : List.of(false, true)) {
+        AtomicBoolean areCurrent = new AtomicBoolean(true);
+        FutureTask<Fate> posted = new FutureTask<>(() -> client.post(pages, areCurrent::get).fate());
+        new Thread(posted).start();
+        try (Socket connection = deaf.accept()) {
+          InputStream request = connection.getInputStream();
+          request.readNBytes(1_000);
+          if (isCutOff) {
+            deaf.close();
+          }
+          areCurrent.set(false);
+
+          assertThat(posted.get(BEFORE_THE_TIMEOUT_S, TimeUnit.SECONDS)).isEqualTo(Fate.IN_DOUBT);
+          assertThatExceptionOfType(SocketException.class).isThrownBy(request::readAllBytes);
+        }
+      }
+    }
   }
 
   private static AlertmanagerAlert page(String site) {

@@ -1,5 +1,8 @@
 package io.leeway.server.alerting;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.leeway.server.alerting.Snapshots.FIRING;
 import static io.leeway.server.alerting.Snapshots.page;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -92,13 +95,13 @@ class MirrorTest {
   }
 
   @Test
-  void aCoordinatorThatHasRestartedSendsOnlyTheEndsThatNobodyHasDelivered() {
+  void aCoordinatorThatHasRestartedSendsOnlyThePagesWhoseEndsNobodyHasDelivered() {
     end("am");
     assertThat(post(Fate.TAKEN)).isEmpty();
     end("another");
     assertThat(post(Fate.TAKEN))
         .extracting(AlertmanagerAlert::endsAt)
-        .containsExactly(Instant.ofEpochSecond(110));
+        .containsExactly(snapshot().now().plus(Duration.ofDays(1)), Instant.ofEpochSecond(110));
   }
 
   @Test
@@ -289,6 +292,59 @@ class MirrorTest {
     query = Snapshots.query("vector(1) for 0s", Map.of());
     assertThat(post(Fate.UNSENT).get(0).endsAt())
         .isEqualTo(snapshot().now().plus(Duration.ofMinutes(4)));
+  }
+
+  @Test
+  void noEndIsSentUnderTheLabelsOfAnOpenPage() {
+    post(Fate.TAKEN);
+    end("am");
+    pages = List.of(page(Map.of()));
+
+    for (int wait : List.of(1, 15, 15)) {
+      second += wait;
+      assertThat(post(Fate.TAKEN)).allMatch(alert -> alert.endsAt().isAfter(snapshot().now()));
+      assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFUSED", "IN_DOUBT"})
+  void aPageWhoseStartWasNeverTakenIsStartedBeforeItIsEnded(Fate fate) {
+    post(fate);
+    end("another");
+    post(fate);
+
+    assertThat(post(Fate.TAKEN))
+        .extracting(alert -> alert.endsAt().isAfter(snapshot().now()))
+        .containsExactly(true, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 30, 200, 890})
+  void anEndReachesAnAlertmanagerWhoseClockIsBehind(int lagS) {
+    end("am");
+    List<Integer> obeyedAfterS = new ArrayList<>();
+    for (int ageS = 0; ageS < 7_200; ageS++, second++) {
+      List<PageEnds.End> due = mirror.endsToRepeat(snapshot());
+      for (AlertmanagerAlert end : mirror.endsOf(due, snapshot())) {
+        ends.get(0).receivers().add(mirror.receiverOfRepeats());
+        if (!end.endsAt().isAfter(snapshot().now().minusSeconds(lagS))) {
+          obeyedAfterS.add(ageS);
+        }
+      }
+      mirror.onEndsTaken(due, snapshot().now());
+    }
+    assertThat(obeyedAfterS).hasSizeBetween(1, 7);
+    assertThat(obeyedAfterS.get(0)).isLessThanOrEqualTo(2 * lagS + 15);
+  }
+
+  @Test
+  void aWideAlertWithLongTextsIsPostedInSmallRequests() {
+    query =
+        Snapshots.query("max(load{instance=~'" + "host|".repeat(1_500) + "a'}) by (site) > 90", Map.of());
+    pages = IntStream.range(0, 150).mapToObj(site -> page(Map.of("site", "s" + site))).toList();
+
+    assertThat(Batches.firstOf(mirror.due(snapshot(), true))).hasSizeBetween(1, 21);
   }
 
   private void end(String deliveredTo) {
