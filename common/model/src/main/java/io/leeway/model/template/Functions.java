@@ -1,6 +1,5 @@
 package io.leeway.model.template;
 
-import java.util.function.BiFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 
@@ -12,6 +11,7 @@ import java.time.DateTimeException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.DoubleFunction;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -69,7 +69,8 @@ final class Functions {
   private static final Map<String, BiFunction<Scope, List<Object>, Object>> OF_PATTERNS =
       Map.of(
           "match",
-          (scope, all) -> finds(scope, matcherOf(scope, text(all, 0), text(all, 1)), text(all, 1).length()),
+          (scope, all) ->
+              finds(scope, matcherOf(scope, text(all, 0), text(all, 1)), text(all, 1).length()),
           "reReplaceAll",
           (scope, all) -> replaced(scope, text(all, 0), text(all, 1), text(all, 2)));
 
@@ -199,7 +200,8 @@ final class Functions {
 
   /** A search may run each instruction on each character that is left. */
   private static boolean finds(Scope scope, Matcher matcher, int charactersLeft) {
-    scope.charge(1 + (long) matcher.pattern().programSize() * charactersLeft / PATTERN_WORK_PER_STEP);
+    scope.charge(
+        1 + (long) matcher.pattern().programSize() * charactersLeft / PATTERN_WORK_PER_STEP);
     return matcher.find();
   }
 

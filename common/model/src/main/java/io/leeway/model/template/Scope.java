@@ -76,7 +76,6 @@ final class Scope {
 
   /** Leaves out a value that has no room. */
   void printValue(String value) {
-    charge(value.length());
     append(value, output.room);
   }
 

@@ -1,10 +1,10 @@
 package io.leeway.model.template;
 
-import java.util.function.BiFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -65,7 +65,13 @@ final class TemplateParser {
           : scope -> scope.assign(variable, value.apply(scope));
     }
     Value value = pipeline();
-    return scope -> scope.printValue(Formats.plain(value.apply(scope)));
+    return scope -> {
+      Object result = value.apply(scope);
+      String text = Formats.plain(result);
+      // A text takes no work to spell, but a map is spelt anew each time.
+      scope.charge(result instanceof String ? 0 : text.length());
+      scope.printValue(text);
+    };
   }
 
   private Consumer<Scope> control() {

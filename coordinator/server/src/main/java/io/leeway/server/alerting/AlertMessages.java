@@ -1,6 +1,5 @@
 package io.leeway.server.alerting;
 
-import io.leeway.server.series.LabelOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.catalog.state.Page;
@@ -9,6 +8,7 @@ import io.leeway.model.template.Template;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.server.alerting.PageFacts.Facts;
 import io.leeway.server.series.ExportedLabels;
+import io.leeway.server.series.LabelOrder;
 import java.net.URLEncoder;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -27,8 +27,12 @@ final class AlertMessages {
   private final Map<String, String> clusterLabels;
   private final Supplier<String> console;
 
-  /** Labels are needed at every look, so a rule's are filled in once: by their templates, and then by series. */
-  private final Map<Map<String, String>, Map<Map<String, String>, Map<String, String>>> filledIn = LabelOrder.newMap();
+  /**
+   * Labels are needed at every look, so a rule's are filled in once: by their templates, and then
+   * by series.
+   */
+  private final Map<Map<String, String>, Map<Map<String, String>, Map<String, String>>> filledIn =
+      LabelOrder.newMap();
 
   private int charactersRemembered;
 

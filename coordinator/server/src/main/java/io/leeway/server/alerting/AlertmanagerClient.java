@@ -1,7 +1,5 @@
 package io.leeway.server.alerting;
 
-import java.util.concurrent.CountDownLatch;
-import java.net.Socket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -26,6 +24,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ProxySelector;
+import java.net.Socket;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLDecoder;
@@ -37,6 +36,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -123,8 +123,9 @@ final class AlertmanagerClient implements AutoCloseable {
   private @Nullable InetAddress lastReached;
 
   /**
-   * Whether a post has been called back, and none has had a prompt reply since. The next is then waited for, since a slow
-   * proxy may drop a request whose client has gone, and no page would ever get through it.
+   * Whether a post has been called back, and none has had a prompt reply since. The next is then
+   * waited for, since a slow proxy may drop a request whose client has gone, and no page would ever
+   * get through it.
    */
   private boolean isSlow;
 
@@ -145,7 +146,10 @@ final class AlertmanagerClient implements AutoCloseable {
         URLDecoder.decode(authority.substring(0, Math.max(0, at)).replace("+", "%2B"), UTF_8);
   }
 
-  /** Sends nothing unless the alerts are current once it has connected, and calls the post back if they expire on the way. */
+  /**
+   * Sends nothing unless the alerts are current once it has connected, and calls the post back if
+   * they expire on the way.
+   */
   Delivery post(List<AlertmanagerAlert> alerts, BooleanSupplier areCurrent)
       throws InterruptedException {
     Fate onFailure = Fate.UNSENT;
@@ -266,7 +270,8 @@ final class AlertmanagerClient implements AutoCloseable {
    * Returns whether the exchange is over. A partition is not waited out, since the kernel would
    * deliver the post when it healed.
    */
-  private boolean awaitWhileCurrent(Future<?> reply, HttpClientRequest request, BooleanSupplier areCurrent)
+  private boolean awaitWhileCurrent(
+      Future<?> reply, HttpClientRequest request, BooleanSupplier areCurrent)
       throws InterruptedException {
     CountDownLatch over = new CountDownLatch(1);
     reply.onComplete(result -> over.countDown());

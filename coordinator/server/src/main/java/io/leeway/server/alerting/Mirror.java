@@ -1,7 +1,5 @@
 package io.leeway.server.alerting;
 
-import java.util.function.Predicate;
-import java.util.HashSet;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.Page;
@@ -18,11 +16,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -39,6 +39,8 @@ final class Mirror {
 
   /** An end is repeated until it is this old, for an Alertmanager whose clock is behind. */
   private static final Duration MAX_CLOCK_LAG = Duration.ofMinutes(15);
+
+  private static final Duration LEAST_REPEAT_INTERVAL = RESEND_INTERVAL.multipliedBy(2);
 
   /** No more alerts are posted that often, or a wide relapse would flood Alertmanager. */
   private static final int MAX_GUARDED = 1_000;
@@ -151,8 +153,8 @@ final class Mirror {
 
   /**
    * Returns the ends that are due again. A start that was on its way may have undone the first, and
-   * its sender may have stopped since. No such start is still being sent after the interval, and the
-   * catalog records that repetition, so any coordinator can make it.
+   * its sender may have stopped since. No such start is still being sent after the interval, and
+   * the catalog records that repetition, so any coordinator can make it.
    *
    * <p>Alertmanager also ignores an end until its own clock has reached it. So each is repeated,
    * with its first date, whenever its age has doubled.
@@ -168,7 +170,7 @@ final class Mirror {
         Duration ageThen = Duration.between(snapshot.pastInstantOf(end.page().atUs()), at);
         boolean hasDoubled =
             ageThen.compareTo(MAX_CLOCK_LAG) < 0
-                && !now.isBefore(at.plus(ageThen).plus(RESEND_INTERVAL));
+                && !now.isBefore(at.plus(Collections.max(List.of(ageThen, LEAST_REPEAT_INTERVAL))));
         if (isOld(at, now) && (hasDoubled || !end.receivers().contains(receiverOfRepeats))) {
           due.add(end);
         }
@@ -200,7 +202,9 @@ final class Mirror {
         .toList();
   }
 
-  /** Returns what to post for some ends, which is nothing for one whose page goes on in another row. */
+  /**
+   * Returns what to post for some ends, which is nothing for one whose page goes on in another row.
+   */
   List<AlertmanagerAlert> endsOf(List<PageEnds.End> ends, AlertSnapshot snapshot) {
     return ends.stream()
         .filter(hasNoOpenPage(snapshot))
@@ -238,7 +242,10 @@ final class Mirror {
     return end -> {
       AlertSnapshot.Entry alert = snapshot.alerts().get(end.query());
       if (alert != null && queriesRead.add(end.query())) {
-        alert.pages().forEach(page -> open.add(messages.labels(end.query(), alert.query().metadata(), page)));
+        alert
+            .pages()
+            .forEach(
+                page -> open.add(messages.labels(end.query(), alert.query().metadata(), page)));
       }
       return !open.contains(labelsOf(end));
     };

@@ -1,22 +1,23 @@
 package io.leeway.server.alerting;
 
-import io.leeway.protocol.time.CatalogTimes;
-import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.PageEnds;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.server.alerting.AlertmanagerClient.Delivery;
 import io.leeway.server.alerting.AlertmanagerClient.Fate;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
@@ -253,7 +254,10 @@ final class Notifier implements AutoCloseable {
       mirror.onPosted(batch, Fate.REJECTED, now);
       String why =
           "cannot deliver a page of %s to %s: %s"
-              .formatted(batch.get(0).labels().get(AlertmanagerAlert.NAME_LABEL), alertmanager, delivery.problem());
+              .formatted(
+                  batch.get(0).labels().get(AlertmanagerAlert.NAME_LABEL),
+                  alertmanager,
+                  delivery.problem());
       if (rejection == null) {
         LOG.warn("This coordinator {}", why);
       }

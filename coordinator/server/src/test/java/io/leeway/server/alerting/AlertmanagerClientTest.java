@@ -1,6 +1,5 @@
 package io.leeway.server.alerting;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -25,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -104,7 +104,8 @@ class AlertmanagerClientTest {
       URI url = URI.create("http://127.0.0.1:" + deaf.getLocalPort());
       try (AlertmanagerClient client = new AlertmanagerClient(url)) {
         AtomicBoolean areCurrent = new AtomicBoolean(true);
-        FutureTask<Fate> posted = new FutureTask<>(() -> client.post(pages, areCurrent::get).fate());
+        FutureTask<Fate> posted =
+            new FutureTask<>(() -> client.post(pages, areCurrent::get).fate());
         new Thread(posted).start();
         try (Socket connection = deaf.accept()) {
           InputStream request = connection.getInputStream();
@@ -112,7 +113,10 @@ class AlertmanagerClientTest {
           areCurrent.set(false);
 
           Throwable failure =
-              catchThrowable(() -> assertThat(posted.get(BEFORE_THE_TIMEOUT_S, TimeUnit.SECONDS)).isEqualTo(Fate.IN_DOUBT));
+              catchThrowable(
+                  () ->
+                      assertThat(posted.get(BEFORE_THE_TIMEOUT_S, TimeUnit.SECONDS))
+                          .isEqualTo(Fate.IN_DOUBT));
 
           assertThatExceptionOfType(SocketException.class).isThrownBy(request::readAllBytes);
           assertThat(failure).isNull();
@@ -152,7 +156,8 @@ class AlertmanagerClientTest {
         AlertmanagerClient client = new AlertmanagerClient(url)) {
       for (boolean isCutOff : List.of(false, true)) {
         AtomicBoolean areCurrent = new AtomicBoolean(true);
-        FutureTask<Fate> posted = new FutureTask<>(() -> client.post(pages, areCurrent::get).fate());
+        FutureTask<Fate> posted =
+            new FutureTask<>(() -> client.post(pages, areCurrent::get).fate());
         new Thread(posted).start();
         try (Socket connection = deaf.accept()) {
           InputStream request = connection.getInputStream();

@@ -1,8 +1,5 @@
 package io.leeway.server.alerting;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.leeway.server.alerting.Snapshots.FIRING;
 import static io.leeway.server.alerting.Snapshots.page;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +24,9 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MirrorTest {
   private final Mirror mirror =
@@ -341,7 +341,8 @@ class MirrorTest {
   @Test
   void aWideAlertWithLongTextsIsPostedInSmallRequests() {
     query =
-        Snapshots.query("max(load{instance=~'" + "host|".repeat(1_500) + "a'}) by (site) > 90", Map.of());
+        Snapshots.query(
+            "max(load{instance=~'" + "host|".repeat(1_500) + "a'}) by (site) > 90", Map.of());
     pages = IntStream.range(0, 150).mapToObj(site -> page(Map.of("site", "s" + site))).toList();
 
     assertThat(Batches.firstOf(mirror.due(snapshot(), true))).hasSizeBetween(1, 21);
