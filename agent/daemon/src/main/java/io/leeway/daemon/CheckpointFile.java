@@ -22,20 +22,33 @@ import java.util.zip.CheckedOutputStream;
  * The file in which a daemon keeps its store for its next run. Samples are dated by the monotonic
  * clock, so the file is believed only by the same server, and only while that clock runs on.
  *
- * <p>It has a mark, a version, the server's id, the boot's id, both clocks, a byte that is ignored,
+ * <p>It has a mark, a version, the server's id, the boot's id, both clocks, its kind,
  * the store's parts with their lengths, and a CRC-32C of all that.
  */
 record CheckpointFile(Path path, String id, String boot, Clock clock) {
   private static final int MARK = 0x4c57_4350;
   private static final int VERSION = 1;
+  // These are the kinds. A file of kind 0 does not say whether its run went on after writing it.
+  private static final int OF_A_CLEAN_STOP = 1;
+  private static final int OF_NOTES = 2;
+
   private static final long OLDEST_US = 15 * 60_000_000L;
 
   /** The two clocks must agree this well on the file's age, or else the host has slept. */
   private static final long AGREEMENT_US = 1_000_000;
 
-  /** Replaces the file. It is not forced to disk, since no later boot would believe it. */
+  /** Saves a store whose inputs have all stopped. */
   void save(SeriesStore store) throws IOException {
-    List<byte[]> parts = store.save();
+    write(OF_A_CLEAN_STOP, store.save());
+  }
+
+  /** Saves what the next run may use if this one crashes. */
+  void saveNotes(SeriesStore store) throws IOException {
+    write(OF_NOTES, List.of(store.saveNotes()));
+  }
+
+  /** Replaces the file. It is not forced to disk, since no later boot would believe it. */
+  private void write(int kind, List<byte[]> parts) throws IOException {
     Path draft = path.resolveSibling(path.getFileName() + ".new");
     Files.createDirectories(path.resolveSibling(""));
     Files.deleteIfExists(draft);
@@ -55,7 +68,7 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
       out.writeUTF(boot);
       out.writeLong(clock.monotonicUs());
       out.writeLong(clock.wallUs());
-      out.writeBoolean(false);
+      out.writeByte(kind);
       out.writeInt(parts.size());
       for (byte[] part : parts) {
         out.writeInt(part.length);
@@ -69,9 +82,11 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
   /**
    * Hands the file's contents to a store that has had no scrape, and deletes the file.
    *
+   * @return whether windows go on, as they do only after a clean stop
    * @throws IOException to say why it is not believed, in which case the store is as it was
    */
-  void restore(SeriesStore store) throws IOException {
+  boolean restore(SeriesStore store) throws IOException {
+    int kind;
     CRC32C checksum = new CRC32C();
     List<byte[]> parts = new ArrayList<>();
     try (DataInputStream in =
@@ -79,7 +94,7 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
             new CheckedInputStream(
                 new BufferedInputStream(Files.newInputStream(path)), checksum))) {
       checkHeader(in);
-      in.readBoolean();
+      kind = in.readByte();
       for (int left = in.readInt(); left > 0; left--) {
         parts.add(in.readNBytes(Math.max(0, in.readInt())));
       }
@@ -87,8 +102,14 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
     } catch (EOFException e) {
       throw new IOException("it is cut short", e);
     }
+    require(kind == OF_A_CLEAN_STOP || kind == OF_NOTES, "it does not show a clean stop");
     Files.delete(path);
+    if (kind == OF_NOTES) {
+      store.restoreNotes(parts.get(0));
+      return false;
+    }
     store.restore(parts);
+    return true;
   }
 
   private void checkHeader(DataInputStream in) throws IOException {

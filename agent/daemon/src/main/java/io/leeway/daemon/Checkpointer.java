@@ -22,7 +22,7 @@ final class Checkpointer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
-  /** After a crash, this and the restart must fit in the minute that a rate of 5m can bridge. */
+  /** The inputs' notes are saved this often, and the windows only at a clean stop. */
   private static final long PERIOD_S = 30;
 
   private static final long PATIENCE_S = 5;
@@ -38,7 +38,7 @@ final class Checkpointer implements AutoCloseable {
   Checkpointer(SeriesStore store, Supplier<DaemonConfig> config) {
     this.store = store;
     this.config = config;
-    thread.scheduleWithFixedDelay(this::save, 0, PERIOD_S, TimeUnit.SECONDS);
+    thread.scheduleWithFixedDelay(() -> save(false), 0, PERIOD_S, TimeUnit.SECONDS);
   }
 
   /** Gives a new store what the last run saved, if that can be believed. */
@@ -46,8 +46,11 @@ final class Checkpointer implements AutoCloseable {
     CheckpointFile file = fileOf(config);
     if (file != null && Files.isRegularFile(file.path())) {
       try {
-        file.restore(store);
-        LOG.info("Windows go on from {}", file.path());
+        if (file.restore(store)) {
+          LOG.info("Windows go on from {}", file.path());
+        } else {
+          LOG.warn("Windows start again, since the last run did not stop cleanly");
+        }
       } catch (IOException | RuntimeException e) {
         LOG.warn("Windows start again, without {}: {}", file.path(), e.getMessage());
       }
@@ -60,7 +63,7 @@ final class Checkpointer implements AutoCloseable {
     if (thread.isShutdown()) {
       return;
     }
-    thread.execute(this::save);
+    thread.execute(() -> save(true));
     thread.shutdown();
     try {
       thread.awaitTermination(PATIENCE_S, TimeUnit.SECONDS);
@@ -69,11 +72,13 @@ final class Checkpointer implements AutoCloseable {
     }
   }
 
-  private void save() {
+  private void save(boolean hasStopped) {
     CheckpointFile file = fileOf(config.get());
     try {
-      if (file != null) {
+      if (file != null && hasStopped) {
         file.save(store);
+      } else if (file != null) {
+        file.saveNotes(store);
       }
       isFailing = false;
     } catch (IOException | RuntimeException e) {

@@ -36,11 +36,15 @@ final class Collector {
   /** The scheduler waits for one step at most, so it is left only the end of a longer interval. */
   private static final long SCHEDULED_US = 950_000;
 
+  private static final long LONGEST_HOLD_US = 500_000;
+
   private final Input input;
   private final Supplier<Agent> agent;
+  private final StallDetector stalls;
   private final Duration interval;
   private final long intervalUs;
   private final long timeoutUs;
+  private final long windowUs;
   private final Thread thread;
   private final TokenBucket warnings =
       new TokenBucket(WARNINGS_IN_A_BURST, WARNINGS_PER_SECOND, Clock.SYSTEM.monotonicUs());
@@ -49,18 +53,20 @@ final class Collector {
   private volatile boolean working;
   private volatile long sampledAtUs;
 
-  private Collector(Input input, Supplier<Agent> agent, Sampling sampling) {
+  private Collector(Input input, Supplier<Agent> agent, Sampling sampling, StallDetector stalls) {
+ this.stalls = stalls;
     this.input = input;
     this.agent = agent;
     this.interval = input.interval().orElse(sampling.interval());
     this.intervalUs = MICROSECONDS.convert(interval);
     this.timeoutUs = MICROSECONDS.convert(input.timeout().orElse(interval));
+    this.windowUs = MICROSECONDS.convert(sampling.window());
     this.thread = new Thread(this::run, "collect " + input.name());
   }
 
   /** The supplier gives the daemon's present agent, which a reload may replace. */
-  static Collector start(Input input, Supplier<Agent> agent, Sampling sampling) {
-    Collector collector = new Collector(input, agent, sampling);
+  static Collector start(Input input, Supplier<Agent> agent, Sampling sampling, StallDetector stalls) {
+    Collector collector = new Collector(input, agent, sampling, stalls);
     collector.thread.setDaemon(true);
     collector.thread.start();
     return collector;
@@ -93,8 +99,12 @@ final class Collector {
   }
 
   private void collect() throws InterruptedException {
-    long beganAtUs = Clock.SYSTEM.monotonicUs();
+    long beganAtUs = stalls.tick();
     InputSample sample = takeSample();
+    if (input.timeout().isPresent() && stalls.hasStalledSince(beganAtUs)) {
+      // The agent was slow, and perhaps not the exporter, so the page is read again at once.
+      return;
+    }
     scheduler().awaitClearOfBeat();
     publish(sample);
     long untilDueUs = beganAtUs + intervalUs - Clock.SYSTEM.monotonicUs();
@@ -113,7 +123,11 @@ final class Collector {
     if (stopped) {
       throw new InterruptedException();
     }
-    input.metrics().forEach(metric -> agent.get().gauge(metric).set(sample.get(metric)));
+    // A gauge's age counts from now, so it must not take a value that a stall has held back.
+    boolean isCurrent = Clock.SYSTEM.monotonicUs() - sampledAtUs <= LONGEST_HOLD_US;
+    for (String metric : input.metrics()) {
+      agent.get().gauge(metric).set(isCurrent ? sample.get(metric) : Double.NaN);
+    }
     input.publish(sample);
     noteFailing(!working);
   }
@@ -141,7 +155,12 @@ final class Collector {
     working = problem.isEmpty();
     logChange(problem, nowUs);
     sampledAtUs = nowUs;
-    return stale ? new InputSample(Clock.SYSTEM) : sample;
+    if (stale) {
+      sample.clear();
+    } else if (!agent.get().series().slips().sparesWindow(windowUs, nowUs)) {
+      sample.clearRates();
+    }
+    return sample;
   }
 
   private void logChange(String problem, long nowUs) {

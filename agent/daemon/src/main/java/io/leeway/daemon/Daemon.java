@@ -1,5 +1,6 @@
 package io.leeway.daemon;
 
+import io.leeway.protocol.time.Clock;
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
 import io.leeway.agent.series.SeriesLimits;
@@ -31,6 +32,7 @@ public final class Daemon implements AutoCloseable {
   private final List<Input> stopped = new ArrayList<>();
 
   private final Checkpointer checkpointer;
+  private final StallDetector stalls = new StallDetector(Clock.SYSTEM);
   private volatile DaemonConfig config;
   private volatile Agent agent;
 
@@ -38,6 +40,7 @@ public final class Daemon implements AutoCloseable {
     this.config = config;
     this.agent = agent;
     this.checkpointer = new Checkpointer(agent.series(), () -> this.config);
+ stalls.start();
   }
 
   /** Fails only for errors that retrying cannot fix, such as a port in use. Inputs may be down. */
@@ -80,6 +83,7 @@ public final class Daemon implements AutoCloseable {
     collectors.forEach(Collector::stop);
     agent.close();
     checkpointer.close();
+ stalls.close();
   }
 
   /**
@@ -145,7 +149,7 @@ public final class Daemon implements AutoCloseable {
             .toList();
     withSeries.forEach(input -> input.limitBytes(SeriesLimits.INPUT_BYTES / withSeries.size()));
     for (Input input : inputs) {
-      collectors.add(Collector.start(input, () -> agent, config.sampling()));
+      collectors.add(Collector.start(input, () -> agent, config.sampling(), stalls));
     }
     LOG.info(
         "{} reports {} to {}",

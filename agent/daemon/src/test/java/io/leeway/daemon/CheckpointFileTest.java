@@ -64,6 +64,25 @@ class CheckpointFileTest {
   }
 
   @Test
+  void aCrashDoesNotTakeBackARiseThatWasReported() throws IOException {
+    runForAnHour();
+    new CheckpointFile(path(), "s1", "boot", before).saveNotes(before.store);
+    before.nowUs += 10_000_000;
+    feedBefore.publish(feedBefore.newScrape().add("x", Labels.NONE, 1e6).build(), before.nowUs);
+
+    after.nowUs = before.nowUs;
+    new CheckpointFile(path(), "s1", "boot", after).restore(after.store);
+    after.store.setExpressions(EXPRESSIONS);
+    Feed page = pageOf(after);
+    for (int second = 3_730; second < 4_020; second += 10) {
+      publish(after, page, second);
+      assertThat(after.read(EXPRESSIONS.get(0))).isEqualTo("WINDOW_FILLING");
+    }
+    publish(after, page, 4_030);
+    assertThat(after.read(EXPRESSIONS.get(0))).isEqualTo("1.25");
+  }
+
+  @Test
   void aFileThatIsTornOrDamagedAnywhereIsNotBelieved() throws IOException {
     runForAnHour();
     byte[] whole = Files.readAllBytes(path());

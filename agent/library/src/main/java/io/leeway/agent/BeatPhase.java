@@ -17,6 +17,9 @@ record BeatPhase(Timetable timetable, long fromUs, long untilUs) {
   /** Covers drift since the beat was seen, and a thread that is a little slow to wake. */
   private static final long MARGIN_US = 10_000;
 
+  /** A value is held back for no longer than this, since the one before stands meanwhile. */
+  private static final long LONGEST_WAIT_US = 100_000;
+
   /** The next time to sample, when a beat is divided into steps no longer than the interval. */
   long sampleAfter(long nowUs, long intervalUs) {
     int parts = timetable.partsNoLongerThan(intervalUs);
@@ -24,11 +27,15 @@ record BeatPhase(Timetable timetable, long fromUs, long untilUs) {
     return originUs + timetable.subBeatAfter(nowUs - originUs, parts);
   }
 
-  /** The first time, from now on, at which a new value cannot be mistaken for one at a beat. */
+  /**
+   * Returns the first time at which a new value cannot be mistaken for one at a beat, or the present
+   * if that is too far off.
+   */
   long clearOfBeatAt(long nowUs) {
     long windowFromUs = fromUs - ClockTimes.UNSEEN_LAG_US - MARGIN_US;
     long windowUs = untilUs + MARGIN_US - windowFromUs;
     long intoWindowUs = Math.floorMod(nowUs - windowFromUs, timetable.beatUs());
-    return nowUs + Math.max(0, windowUs - intoWindowUs);
+    long waitUs = Math.max(0, windowUs - intoWindowUs);
+    return waitUs <= LONGEST_WAIT_US ? nowUs + waitUs : nowUs;
   }
 }

@@ -1,5 +1,7 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.time.TimeFix;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.agent.series.Sheet;
@@ -35,7 +37,11 @@ final class ExpressionReporter {
   private record Decoded(EncodedExpression encoded, Optional<ServerExpression> expression) {}
 
   /** An expression that has been ordered, and the number of the token that it is charged to. */
-  private record Ordered(Decoded decoded, int token) {}
+  private record Ordered(Decoded decoded, int token) {
+    boolean isQuestion() {
+      return token == ExpressionOrder.TOKEN_OF_QUESTIONS;
+    }
+  }
 
   private final SeriesStore store;
   private final GaugeSeries gauges;
@@ -46,6 +52,7 @@ final class ExpressionReporter {
   private Sheet sheet = new Sheet();
 
   private final DroppedWindows droppedWindows = new DroppedWindows();
+  private final DroppedWindows droppedOfQuestions = new DroppedWindows();
 
   ExpressionReporter(SeriesStore store, GaugeSeries gauges) {
     this.store = store;
@@ -57,7 +64,7 @@ final class ExpressionReporter {
     for (long id : order.dropped()) {
       Ordered dropped = byId.remove(id);
       if (dropped != null) {
-        dropped.decoded().expression().ifPresent(droppedWindows::add);
+        dropped.decoded().expression().ifPresent(dropped.isQuestion() ? droppedOfQuestions::add : droppedWindows::add);
         onlyAdds = false;
       }
     }
@@ -78,13 +85,21 @@ final class ExpressionReporter {
     } else if (!fresh.isEmpty()) {
       List<ServerExpression> expressions = expressionsOf(fresh);
       gauges.atInstant().addExpressions(expressions);
-      store.addExpressions(expressions);
+      store.addExpressions(expressions, questionsOf(fresh));
       fresh.forEach(this::addLine);
     }
   }
 
   void onNewId() {
     store.onNewId();
+  }
+
+  /** Takes the time as a round trip has just given it. */
+  void onTime(TimeFix now) {
+    boolean hadNeverSlipped = store.slips().isEmpty();
+    if (store.slips().onTime(now) && hadNeverSlipped) {
+      evaluateAll();
+    }
   }
 
   void recover() {
@@ -101,15 +116,35 @@ final class ExpressionReporter {
     List<ServerExpression> all = expressionsOf(byId.values());
     gauges.atInstant().setExpressions(all);
     all.addAll(droppedWindows.windows());
-    store.setExpressions(all);
+    List<ServerExpression> questions = questionsOf(byId.values());
+    for (ServerExpression window : droppedOfQuestions.windows()) {
+      if (!all.contains(window)) {
+        all.add(window);
+        questions.add(window);
+      }
+    }
+    store.setExpressions(all, questions);
     sheet = new Sheet();
     byId.values().forEach(this::addLine);
   }
 
   private void addLine(Ordered ordered) {
     Decoded decoded = ordered.decoded();
-    Reader reader = decoded.expression().map(gauges::readerOf).orElse(Reader.NOT_EVALUATED);
+    Reader reader = decoded.expression().map(this::readerOf).orElse(Reader.NOT_EVALUATED);
     sheet.add(decoded.encoded().id(), ordered.token(), reader);
+  }
+
+  /** The sheet reads a store's own reader fastest, so a clock that has never slipped costs nothing. */
+  private Reader readerOf(ServerExpression expression) {
+    Reader reader = gauges.readerOf(expression);
+    return store.slips().isEmpty()
+        ? reader
+        : (fromUs, untilUs, into) ->
+            store.isWellTimed(expression, fromUs) ? reader.read(fromUs, untilUs, into) : Unknown.WINDOW_FILLING;
+  }
+
+  private static List<ServerExpression> questionsOf(Collection<Ordered> some) {
+    return expressionsOf(some.stream().filter(Ordered::isQuestion).toList());
   }
 
   private static List<ServerExpression> expressionsOf(Collection<Ordered> some) {
@@ -125,7 +160,8 @@ final class ExpressionReporter {
 
   /** For an instant between two readings of the monotonic clock. Null if there are none. */
   @Nullable EncodedReadings read(long fromUs, long untilUs) {
-    if (droppedWindows.expire(untilUs)) {
+    boolean hasExpired = droppedWindows.expire(untilUs);
+    if (droppedOfQuestions.expire(untilUs) || hasExpired) {
       evaluateAll();
     }
     if (byId.isEmpty()) {

@@ -10,7 +10,7 @@ import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
-import java.util.BitSet;
+
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,8 +32,8 @@ final class GaugeSeries {
   private final Feed feed;
   private final GaugesAtInstant atInstant;
 
-  /** The gauges that have had no value in this process, whose windows may bridge a restart. */
-  private final BitSet awaited = new BitSet();
+  /** Whether sampling has stopped for a while, so that no window may go on from before that. */
+  private boolean hasPaused;
 
   private long dueUs = Long.MIN_VALUE;
 
@@ -50,12 +50,13 @@ final class GaugeSeries {
     if (predecessor != null
         && Set.copyOf(predecessor.config.gauges()).equals(Set.copyOf(config.gauges()))) {
       this.feed = predecessor.feed;
+ this.hasPaused = predecessor.hasPaused;
     } else {
       this.feed =
           store.addFeedOfGauges(
               FeedConfig.of(InstrumentSampler.MAX_AGE).withOnly(config.gauges()::contains));
       feed.outlastRestartsAs("gauges " + new TreeSet<>(config.gauges()));
-      awaited.set(0, predecessor == null ? gauges.size() : 0);
+      
       if (predecessor != null) {
         predecessor.feed.close();
       }
@@ -65,8 +66,16 @@ final class GaugeSeries {
   /** Returns when it is next due. */
   long poll(long nowUs, BeatPhase phase) {
     if (!isNeeded()) {
+      hasPaused |= dueUs != Long.MIN_VALUE;
       return Long.MAX_VALUE;
+    } else if (hasPaused && nowUs - INTERVAL_US > dueUs) {
+      Scrape.Builder gap = feed.newScrape();
+      config.gauges().forEach(gauge -> gap.unknown(gauge, Unknown.NOT_EVALUATED));
+      if (!feed.tryToPublish(gap.build(), nowUs - 1)) {
+        return nowUs + RETRY_US;
+      }
     }
+    hasPaused = false;
     if (nowUs >= dueUs) {
       // This thread renews the lease, so it must not wait for an input's evaluation.
       dueUs =
@@ -110,16 +119,14 @@ final class GaugeSeries {
   }
 
   private Scrape sample(long nowUs) {
-    Scrape.Builder scrape = new Scrape.Builder(feed::wants);
+    Scrape.Builder scrape = feed.newScrape();
     for (int i = 0; i < gauges.size(); i++) {
       double value = gauges.get(i).history().latest(nowUs, config.maxAgeUs());
-      if (Double.isNaN(value) && awaited.get(i)) {
+      if (Double.isNaN(value)) {
         scrape.withhold(config.gauges().get(i));
-      } else if (Double.isNaN(value)) {
-        scrape.unknown(config.gauges().get(i), Unknown.INPUT_FAILED);
       } else {
         scrape.add(config.gauges().get(i), Labels.NONE, Gauge.valueOf(value));
-        awaited.clear(i);
+        
       }
     }
     return scrape.build();

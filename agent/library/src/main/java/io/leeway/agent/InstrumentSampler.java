@@ -30,7 +30,7 @@ record InstrumentSampler(Instrument instrument, Feed feed, SamplingScheduler sch
 
   private void sample() throws InterruptedException {
     long startUs = Clock.SYSTEM.monotonicUs();
-    Scrape.Builder scrape = new Scrape.Builder(feed::wants);
+    Scrape.Builder scrape = feed.newScrape();
     try {
       instrument.collect(scrape);
     } catch (RuntimeException e) {
@@ -43,7 +43,7 @@ record InstrumentSampler(Instrument instrument, Feed feed, SamplingScheduler sch
     if (Clock.SYSTEM.monotonicUs() - startUs > MICROSECONDS.convert(INTERVAL)) {
       feed.fail();
     } else {
-      feed.publish(scrape.build(), startUs, tookUs);
+      feed.publishRead(scrape.build(), startUs, tookUs);
     }
   }
 }

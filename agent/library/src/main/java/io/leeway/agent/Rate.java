@@ -62,6 +62,10 @@ public final class Rate {
     this.leastCoveredUs = Math.max(1, Math.min(windowUs, longestStepUs) / 4);
   }
 
+  public long windowUs() {
+    return windowUs;
+  }
+
   public double update(long nowUs, double total) {
     return update(nowUs, Map.of("", total));
   }

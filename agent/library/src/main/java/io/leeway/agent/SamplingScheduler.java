@@ -38,7 +38,7 @@ public final class SamplingScheduler {
     sleepUntil(beatPhase.get().sampleAfter(Clock.SYSTEM.monotonicUs(), intervalUs));
   }
 
-  /** Returns at once, unless the sample took so long that a beat is now at hand. */
+  /** Waits for at most 0.1 s, and only if the sample took so long that a beat is now at hand. */
   public void awaitClearOfBeat() throws InterruptedException {
     sleepUntil(beatPhase.get().clearOfBeatAt(Clock.SYSTEM.monotonicUs()));
   }

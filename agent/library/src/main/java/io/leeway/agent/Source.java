@@ -330,6 +330,7 @@ public final class Source implements StateMachine {
     reportedForUs = NEVER;
     TimeFix now = time.read();
     if (now != null) {
+      expressions.onTime(now);
       // Spread out, so that sources which started together do not all ask together.
       long delayUs =
           random.nextLong(ClockTimes.TIME_CHECK_US / 2, ClockTimes.TIME_CHECK_US * 3 / 2);
@@ -471,8 +472,9 @@ public final class Source implements StateMachine {
     List<Reading> readings = new ArrayList<>(filters.size());
     long steadyUs = timetable.beatUs();
     boolean isNearAStep = false;
+    boolean areGaugesCurrent = series.slips().sparesValue(config.maxAgeUs(), fromUs);
     for (Filter filter : filters) {
-      readings.add(filter.read(fromUs, untilUs, spikesSinceUs));
+      readings.add(areGaugesCurrent ? filter.read(fromUs, untilUs, spikesSinceUs) : Reading.UNKNOWN);
       steadyUs = Math.min(steadyUs, filter.gauge().history().steadyUs(fromUs));
       isNearAStep |=
           filter

@@ -1,5 +1,6 @@
 package io.leeway.daemon.config;
 
+import io.leeway.agent.series.MetricNames;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Function.identity;
 
@@ -8,7 +9,6 @@ import io.leeway.agent.series.Labels;
 import io.leeway.daemon.input.Endpoint;
 import io.leeway.daemon.input.HostInput;
 import io.leeway.daemon.input.Input;
-import io.leeway.daemon.input.MetricNames;
 import io.leeway.daemon.input.NginxInput;
 import io.leeway.daemon.input.PrometheusInput;
 import io.leeway.daemon.input.Sampling;

@@ -1,5 +1,10 @@
 package io.leeway.daemon.input;
 
+import java.util.TreeMap;
+import io.leeway.agent.series.InputNotes;
+import io.leeway.protocol.wire.WireWriter;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.agent.series.MetricNames;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.agent.series.Labels;
@@ -24,13 +29,13 @@ import org.jspecify.annotations.Nullable;
  * failure, what the page has had and now lacks is unknown, and not gone. If the flag has never
  * shown success, nothing tells what the page should have, so all that it could own is unknown.
  */
-final class ExporterHealth {
+final class ExporterHealth implements InputNotes.Keeper {
   private static final int MAX_NAME_CHARACTERS = 2_000_000;
 
   /** Prometheus makes these for each target, whether or not it could be read. */
   private static final Set<String> MADE_BY_SCRAPERS =
       Set.of(
-          "scrape_duration_seconds",
+          PageParser.UP, "scrape_duration_seconds",
           "scrape_samples_scraped",
           "scrape_samples_post_metric_relabeling",
           "scrape_series_added");
@@ -49,7 +54,7 @@ final class ExporterHealth {
   }
 
   /** Some metrics lack the series of devices or servers that have failed, which have the labels. */
-  record FailedParts(Predicate<String> metrics, Labels labels) {
+  record FailedParts(MetricNames metrics, Labels labels) {
     static final FailedParts NONE = new FailedParts(new MetricNames(List.of()), Labels.NONE);
 
     boolean mayHaveHad(SeriesName selector) {
@@ -67,6 +72,7 @@ final class ExporterHealth {
 
   private List<FailureFlag> failures = List.of();
   private @Nullable Unseen unseen;
+  private @Nullable MetricNames neverSeen;
   private FailedParts failedParts = FailedParts.NONE;
 
   /** The metrics that the config names in full are awaited from any collector that fails. */
@@ -76,7 +82,7 @@ final class ExporterHealth {
   }
 
   /** Builds a page's scrape, in which the metrics that a failure may have cut are withheld. */
-  Scrape judge(Scrape.Builder builder, ToIntFunction<String> linesOf) {
+  synchronized Scrape judge(Scrape.Builder builder, ToIntFunction<String> linesOf) {
     Scrape page = builder.build();
     List<FailureFlag> failing = failingFlags(page);
     failures = failing.stream().filter(this::isFailure).toList();
@@ -109,6 +115,7 @@ final class ExporterHealth {
               }
             });
     unseen = unseenIn(page, neverWorked);
+    neverSeen = neverSeenOf(neverWorked);
     failedParts = failedPartsOf(page, neverWorked);
     return failing.isEmpty() ? page : builder.build();
   }
@@ -119,6 +126,27 @@ final class ExporterHealth {
    */
   @Nullable Predicate<String> unseen() {
     return unseen;
+  }
+
+  /** Returns those of the unseen metrics that no scrape can withhold, as their names are not known. */
+  @Nullable MetricNames neverSeen() {
+    return neverSeen;
+  }
+
+  @Override
+  public synchronized void writeNotes(WireWriter out) {
+    out.list(had.entrySet(), (it, to) -> to.text(it.getKey()).unsigned(it.getValue().lines()));
+    out.list(haveWorked, (it, to) -> to.text(it.name()).labels(new TreeMap<>(it.labels().toMap())));
+  }
+
+  @Override
+  public synchronized void readNotes(WireReader in) {
+    for (Map.Entry<String, Integer> lines : in.list(one -> Map.entry(one.text(), one.index()))) {
+      remember(lines.getKey());
+      had.replace(lines.getKey(), new Had(lines.getValue(), List.of()));
+    }
+    haveWorked =
+        Set.copyOf(in.list(one -> new FailureFlag(one.text(), Labels.of(one.labels()))));
   }
 
   FailedParts failedParts() {
@@ -213,7 +241,7 @@ final class ExporterHealth {
     return shared == null || metrics.isEmpty()
         ? FailedParts.NONE
         : new FailedParts(
-            new Unseen(new MetricNames(List.copyOf(metrics)), MADE_BY_SCRAPERS), Labels.of(shared));
+            new MetricNames(List.copyOf(metrics), MADE_BY_SCRAPERS), Labels.of(shared));
   }
 
   /** Returns the patterns of the metrics that may lack the series of the flag's part. */
@@ -244,12 +272,26 @@ final class ExporterHealth {
     List<String> own =
         hasForgottenSome
             ? MetricNames.ANY.patterns()
-            : Stream.concat(
-                    neverWorked.stream(), failures.stream().filter(FailureFlag::isAboutTheTarget))
-                .filter(flag -> !flag.isAboutAFederatedTarget() || flag.part().isEmpty())
-                .flatMap(flag -> flag.mayOwn(expected).stream())
-                .distinct()
-                .toList();
+            : patternsOwnedBy(Stream.concat(
+                    neverWorked.stream(), failures.stream().filter(FailureFlag::isAboutTheTarget)));
     return own.isEmpty() ? null : new Unseen(new MetricNames(own), page.metrics().keySet());
+  }
+
+  private @Nullable MetricNames neverSeenOf(List<FailureFlag> neverWorked) {
+    List<String> own = patternsOwnedBy(neverWorked.stream());
+    if (own.isEmpty()) {
+      return null;
+    }
+    Set<String> known = new HashSet<>(had.keySet());
+    known.add(PageParser.UP);
+    return new MetricNames(own).except(known);
+  }
+
+  private List<String> patternsOwnedBy(Stream<FailureFlag> flags) {
+    return flags
+        .filter(flag -> !flag.isAboutAFederatedTarget() || flag.part().isEmpty())
+        .flatMap(flag -> flag.mayOwn(expected).stream())
+        .distinct()
+        .toList();
   }
 }

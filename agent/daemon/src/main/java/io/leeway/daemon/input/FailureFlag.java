@@ -1,5 +1,7 @@
 package io.leeway.daemon.input;
 
+import java.util.stream.Stream;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Labels;
 import java.util.HashMap;
 import java.util.List;
@@ -13,9 +15,12 @@ record FailureFlag(String name, Labels labels) {
   private static final String NODE_COLLECTORS = "node_scrape_collector_success";
   private static final String TEXT_FILES = "textfile";
 
+  /** The JMX exporter's metrics are named after the application that it reads. */
+  private static final String JMX_ERROR = "jmx_scrape_error";
+
   /** A flag with such a name is about collecting, whatever labels it has. */
   private static final Pattern ABOUT_COLLECTING =
-      Pattern.compile("^([^_]+_)?up$|scrape|collect|exporter|probe|_device_error$");
+      Pattern.compile("^([^_]+_|php_fpm_)?up$|scrape|collect|exporter|probe|_device_error$");
 
   /** The node exporter's collectors whose metrics all begin with {@code node_COLLECTOR_}. */
   private static final Pattern REGULAR_NODE_COLLECTORS =
@@ -75,7 +80,7 @@ record FailureFlag(String name, Labels labels) {
 
   /** Returns the patterns of every metric that it could have kept off the page. */
   List<String> mayOwn(MetricNames expected) {
-    if (isAboutTextFiles() || isAboutAFederatedTarget()) {
+    if (isAboutTextFiles() || isAboutAFederatedTarget() || name.equals(JMX_ERROR)) {
       return expected.patterns();
     }
     boolean isKnownCollector =
@@ -85,7 +90,11 @@ record FailureFlag(String name, Labels labels) {
     if (isKnownCollector) {
       return namedAfterCollector();
     }
-    return List.of(name.endsWith(DEVICE_ERROR) ? name.replace(DEVICE_ERROR, "_*") : prefix() + "*");
+    if (name.endsWith(DEVICE_ERROR)) {
+      return List.of(name.replace(DEVICE_ERROR, "_*"));
+    }
+    Stream<String> listed = expected.equals(MetricNames.ANY) ? Stream.empty() : expected.patterns().stream();
+    return Stream.concat(Stream.of(prefix() + "*"), listed).toList();
   }
 
   /**

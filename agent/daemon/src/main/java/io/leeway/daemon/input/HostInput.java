@@ -134,8 +134,8 @@ public final class HostInput implements Input {
     if (!sentBytes.keySet().containsAll(interfaces)) {
       throw new IOException("not all of " + interfaces + " exist: correct host.interfaces");
     }
-    sample.put(EGRESS, MEGABITS_PER_BYTE * sent.update(when, sentBytes));
-    sample.put(INGRESS, MEGABITS_PER_BYTE * received.update(when, receivedBytes));
+    sample.putRate(EGRESS, MEGABITS_PER_BYTE * sent.update(when, sentBytes));
+    sample.putRate(INGRESS, MEGABITS_PER_BYTE * received.update(when, receivedBytes));
     if (sent.isReadTooSlowly()) {
       throw new IOException(InputSample.tooSlowFor(EGRESS));
     }

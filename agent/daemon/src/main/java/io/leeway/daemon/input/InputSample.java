@@ -1,5 +1,7 @@
 package io.leeway.daemon.input;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.Scrape;
 import io.leeway.protocol.time.Clock;
@@ -18,9 +20,11 @@ public final class InputSample {
   private final Clock clock;
   private final long atUs;
   private final Map<String, Double> values = new HashMap<>();
+  private final Set<String> rates = new HashSet<>();
   private @Nullable Scrape series;
   private long seriesAtUs;
   private long doubtUs;
+  private long tookUs;
 
   /** Begins a reading now. */
   public InputSample(Clock clock) {
@@ -31,8 +35,34 @@ public final class InputSample {
   /** Makes a read, and returns the span of time in which its values were taken. */
   TimeInterval time(Read read) throws IOException {
     long beganAtUs = clock.monotonicUs();
-    read.run();
-    return new TimeInterval(beganAtUs, clock.monotonicUs());
+    try {
+      read.run();
+    } finally {
+      tookUs = clock.monotonicUs() - atUs;
+    }
+    return new TimeInterval(beganAtUs, atUs + tookUs);
+  }
+
+  /** Returns how long after its beginning the last timed read ended, or failed. */
+  long tookUs() {
+    return tookUs;
+  }
+
+  /** Makes all that it found unknown. */
+  public void clear() {
+    values.clear();
+    series = null;
+  }
+
+  /** Makes unknown the values that were divided by a time. */
+  public void clearRates() {
+    values.keySet().removeAll(rates);
+  }
+
+  /** Puts a value that was divided by a time on the monotonic clock. */
+  void putRate(String metric, double value) {
+    rates.add(metric);
+    put(metric, value);
   }
 
   /** Tells an operator what to do about a rate that its reads leave in doubt. */
@@ -79,7 +109,7 @@ public final class InputSample {
     if (series == null) {
       feed.fail();
     } else {
-      feed.publish(series, seriesAtUs, doubtUs);
+      feed.publishRead(series, seriesAtUs, doubtUs);
     }
   }
 

@@ -74,7 +74,7 @@ public final class NginxInput implements Input {
     // nginx counts the agent's own requests and connection with the rest.
     ownRequests++;
     double served = Double.parseDouble(status.group(2)) - ownRequests;
-    sample.put(REQUESTS, requests.update(when, Map.of("", served)));
+    sample.putRate(REQUESTS, requests.update(when, Map.of("", served)));
     sample.put(CONNECTIONS, Double.parseDouble(status.group(1)) - 1);
     if (log != null) {
       boolean serving = recentRequests.update(sample.atUs(), served) > 0;

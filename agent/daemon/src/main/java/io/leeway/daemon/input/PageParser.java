@@ -89,7 +89,10 @@ final class PageParser {
     this.nowS = wallUs / 1e6;
     this.scrape = scrape;
     this.samples = samples;
-    samples.values().removeIf(sample -> !sample.isOnPage);
+    // A failed read keeps the labels, so that the recording need not hold a second copy of them.
+    if (samples.values().stream().anyMatch(sample -> sample.isOnPage)) {
+      samples.values().removeIf(sample -> !sample.isOnPage);
+    }
     for (Sample sample : samples.values()) {
       sample.isOnPage = false;
     }

@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import io.leeway.agent.series.MetricNames;
 import static io.leeway.daemon.input.PageParser.UP;
 import static java.util.Objects.requireNonNull;
 
@@ -53,6 +54,9 @@ public final class PrometheusInput implements Input {
   /** What tells this page from others in a checkpoint. It is a digest, as a URL may be secret. */
   private final UUID identity;
 
+  /** This is the same without the labels, which change nothing that the exporter says. */
+  private final UUID exporter;
+
   private final MetricNames expected;
   private final Sampling sampling;
   private final FeedConfig feedConfig;
@@ -92,11 +96,8 @@ public final class PrometheusInput implements Input {
     this.endpoint = endpoint;
     this.settings = List.of(endpoint, asksForUtf8Names, labels, expected, gauges, rates, sampling);
     this.page = new Page(endpoint, asksForUtf8Names ? Page.UTF8_NAMES : Page.CLASSIC_NAMES);
-    this.identity =
-        UUID.nameUUIDFromBytes(
-            List.of(endpoint.url(), asksForUtf8Names, labels)
-                .toString()
-                .getBytes(StandardCharsets.UTF_8));
+    this.identity = digestOf(endpoint.url(), asksForUtf8Names, labels);
+    this.exporter = digestOf(endpoint.url(), asksForUtf8Names);
     this.expected = expected;
     this.sampling = sampling;
     this.health = new ExporterHealth(expected, new ExportersKernel(Path.of("/"), endpoint.url()));
@@ -143,6 +144,8 @@ public final class PrometheusInput implements Input {
   public void addFeeds(SeriesStore store) {
     Feed up = store.addFeed(feedConfig.withOnly(UP::equals));
     up.outlastRestartsAs("up " + identity);
+    up.readEvery(sampling.interval());
+    store.notes().add("health " + exporter, health);
     // A read that has not ended has not failed, so the last verdict stands until it does.
     up.standFor(sampling.maxAge().plus(endpoint.timeout()));
     feeds =
@@ -165,6 +168,7 @@ public final class PrometheusInput implements Input {
     requireNonNull(feeds).up().close();
     feeds.unseen().close();
     feeds.failedParts().close();
+    feeds.store().notes().remove(health);
   }
 
   @Override
@@ -180,7 +184,8 @@ public final class PrometheusInput implements Input {
       leftOut = Set.of();
     }
     Scrape.Builder builder =
-        new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes);
+        new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes)
+            .givingUpFirst(this::isOnlyAskedAbout);
     PageParser parser = new PageParser(builder, lastSamples, sample.wallUs());
     TimeInterval when = sample.time(() -> fetch(parser));
 
@@ -199,8 +204,10 @@ public final class PrometheusInput implements Input {
         .metrics()
         .forEach(
             (metric, family) -> {
-              if (family.problem() != null && !wants(metric)) {
-                leftOut.add(metric);
+              if (!wants(metric)) {
+                if (family.problem() != null && !family.isWithheld()) {
+                  leftOut.add(metric);
+                }
               } else if (family.problem() != null && family.problem() != Unknown.NOT_EVALUATED) {
                 problems.add(metric + " is unknown, because " + family.problem().explanation());
               }
@@ -225,19 +232,21 @@ public final class PrometheusInput implements Input {
     if (sample.hasSeries()) {
       UnknownMetrics unseen = feeds.unseen();
       FailedParts parts = health.failedParts();
-      feeds
-          .failedParts()
-          .changeTo(
-              parts.equals(FailedParts.NONE) ? null : parts.metrics(),
-              parts.labels(),
-              () -> unseen.changeTo(health.unseen(), () -> publishPage(sample)));
+      MetricNames ofParts = parts.equals(FailedParts.NONE) ? null : parts.metrics();
+      Runnable publishWithUnseen =
+          () -> unseen.changeTo(health.unseen(), health.neverSeen(), Labels.NONE, () -> publishPage(sample));
+      feeds.failedParts().changeTo(ofParts, ofParts, parts.labels(), publishWithUnseen);
     } else {
       Optional.ofNullable(pageFeed).ifPresent(Feed::fail);
     }
     Scrape.Builder scrape =
         new Scrape.Builder(up::wants).add(UP, Labels.NONE, sample.hasSeries() ? 1 : 0);
     addPagesUp(scrape, sample.hasSeries());
-    up.publish(scrape.build(), sample.atUs());
+    up.publishRead(scrape.build(), sample.atUs(), sample.tookUs());
+  }
+
+  private static UUID digestOf(Object... parts) {
+    return UUID.nameUUIDFromBytes(List.of(parts).toString().getBytes(StandardCharsets.UTF_8));
   }
 
   private void fetch(PageParser parser) throws IOException {
@@ -256,6 +265,7 @@ public final class PrometheusInput implements Input {
     if (feed == null) {
       feed = requireNonNull(feeds).store().addFeed(feedConfig.withOnly(it -> !it.equals(UP)));
       feed.outlastRestartsAs("page " + identity);
+      feed.readEvery(sampling.interval());
       pageFeed = feed;
     }
     Duration untilNext = sampling.interval().plus(lastReadTook.multipliedBy(2));
@@ -285,9 +295,16 @@ public final class PrometheusInput implements Input {
   }
 
   private boolean wants(String metric) {
+    return requireNonNull(feeds).up().wants(metric) || needsItself(metric);
+  }
+
+  private boolean isOnlyAskedAbout(String metric) {
+    return requireNonNull(feeds).up().isOnlyAskedAbout(metric) && !needsItself(metric);
+  }
+
+  private boolean needsItself(String metric) {
     return FailureFlag.mayBe(metric)
         || metric.equals(ExportersKernel.BOOT_TIME)
-        || requireNonNull(feeds).up().wants(metric)
         || choices.stream().anyMatch(choice -> choice.selector().name().equals(metric));
   }
 
@@ -314,7 +331,11 @@ public final class PrometheusInput implements Input {
     double sum = ExactSum.of(values.values());
     Rate rate = choice.rate();
     TimeInterval taken = new TimeInterval(earliestUs, latestUs);
-    sample.put(choice.gauge(), rate == null ? sum : rate.update(taken, values));
+    if (rate == null) {
+      sample.put(choice.gauge(), sum);
+    } else {
+      sample.putRate(choice.gauge(), rate.update(taken, values));
+    }
     return true;
   }
 }

@@ -104,7 +104,9 @@ public final class StatsdInput implements Input {
 
   @Override
   public void removeFeeds() {
-    requireNonNull(feed).close();
+    // What has come since the last sample is lost, and may be of any metric.
+    requireNonNull(feed).forgetHistory();
+    feed.close();
   }
 
   @Override
@@ -118,7 +120,7 @@ public final class StatsdInput implements Input {
       startAgain();
       throw new IOException("the kernel dropped datagrams: send fewer, or raise net.core.rmem_max");
     }
-    Scrape.Builder scrape = new Scrape.Builder(requireNonNull(feed)::wants);
+    Scrape.Builder scrape = requireNonNull(feed).newScrape();
     List<String> refused = series.collect(scrape, atUs);
     sample.putSeries(scrape.build(), atUs, 0);
     readGauges(sample, atUs);
@@ -156,7 +158,7 @@ public final class StatsdInput implements Input {
             silent.add(name);
           } else {
             Rate rate = rates.computeIfAbsent(metric, first -> sampling.newRate());
-            sample.put(metric, rate.update(atUs, total));
+            sample.putRate(metric, rate.update(atUs, total));
           }
         });
     if (!silent.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.leeway.daemon.input;
 
+import java.util.Optional;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
@@ -17,6 +19,7 @@ public final class UnknownMetrics implements AutoCloseable {
   private final SeriesStore store;
   private final FeedConfig config;
   private @Nullable Predicate<String> metrics;
+  private @Nullable MetricNames unrecorded;
   private Labels seriesLabels = Labels.NONE;
   private @Nullable Feed feed;
 
@@ -32,21 +35,29 @@ public final class UnknownMetrics implements AutoCloseable {
    * @param next a test that never changes, or null for no metrics. An equal one costs nothing.
    */
   public void changeTo(@Nullable Predicate<String> next, Runnable publish) {
-    changeTo(next, Labels.NONE, publish);
+    changeTo(next, null, Labels.NONE, publish);
   }
 
-  /** Makes the metrics unknown only to the selectors that may find a series with these labels. */
-  void changeTo(@Nullable Predicate<String> next, Labels nextLabels, Runnable publish) {
-    if (Objects.equals(next, metrics) && nextLabels.equals(seriesLabels)) {
+  /**
+   * Makes the metrics unknown only to the selectors that may find a series with these labels.
+   *
+   * @param nextUnrecorded those of them that the input publishes as if they had no such series.
+   *     Their windows stay unknown for as long as they reach back to this time.
+   */
+  void changeTo(
+      @Nullable Predicate<String> next, @Nullable MetricNames nextUnrecorded, Labels nextLabels, Runnable publish) {
+    if (Objects.equals(next, metrics) && Objects.equals(nextUnrecorded, unrecorded) && nextLabels.equals(seriesLabels)) {
       publish.run();
       return;
     }
     try (Feed unused = feed) {
       metrics = next;
+      unrecorded = nextUnrecorded;
       seriesLabels = nextLabels;
       Labels all = Labels.of(seriesLabels.from(config.labels()).toMap());
       feed = next == null ? null : store.addFeed(config.withLabels(all).withOnly(next));
       if (feed != null) {
+        Optional.ofNullable(unrecorded).ifPresent(feed::standInFor);
         feed.fail();
       }
       publish.run();

@@ -92,7 +92,7 @@ final class OtlpReceiver {
         hasRoom = false;
         receipt.refuse(Refusal.TOO_MANY_SENDERS, "a collection", collection.pointCount());
       } else {
-        take(collection, sender, new Scrape.Builder(feeds.unheard()::wants));
+        take(collection, sender, feeds.unheard().newScrape());
         receipt.add(sender.lastReceipt());
       }
     }

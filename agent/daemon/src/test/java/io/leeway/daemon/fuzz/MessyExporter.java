@@ -1,5 +1,6 @@
 package io.leeway.daemon.fuzz;
 
+import io.leeway.agent.series.MetricNames;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
@@ -9,7 +10,6 @@ import io.leeway.agent.series.SeriesStore;
 import io.leeway.daemon.FakeEndpoint;
 import io.leeway.daemon.input.Endpoint;
 import io.leeway.daemon.input.InputSample;
-import io.leeway.daemon.input.MetricNames;
 import io.leeway.daemon.input.PrometheusInput;
 import io.leeway.daemon.input.Sampling;
 import java.io.IOException;

@@ -1,5 +1,12 @@
 package io.leeway.daemon.input;
 
+import java.time.Duration;
+import java.util.stream.IntStream;
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.agent.series.SeriesProbe;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.io.IOException;
+import io.leeway.agent.series.MetricNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
@@ -229,16 +236,122 @@ class ExporterHealthTest {
     assertThat(valuesOf("other")).containsExactly("INPUT_FAILED");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      value = {
+        "nginx_up, nginx_connections",
+        "node_scrape_collector_success{collector='zfs'}, node_zfs_size",
+        "up{job='db'}, lag"
+      })
+  void aFailureAtTheStartIsNotRememberedAsATimeWithNoSeries(String flag, String metric) {
+    SeriesSelector earlier = new SeriesSelector(metric, List.of(), Duration.ofSeconds(10));
+    reader.series.want(earlier);
+    IntStream.range(0, 12).forEach(second -> read(flag + " 0"));
+
+    for (int second = 0; second < 15; second++) {
+      read(flag + " 1", metric + " 100");
+      assertThat(reader.series.read(earlier)).isIn("WINDOW_FILLING", "100.0");
+    }
+    assertThat(reader.series.read(earlier)).isEqualTo("100.0");
+  }
+
+  @Test
+  void oneFailureOfAnExporterThatHasWorkedLeavesTheRecordOfItsMetrics() {
+    WindowCall peak =
+        WindowCall.of(WindowCall.Function.MAX_OVER_TIME, SeriesSelector.of("nginx_connections"), Duration.ofSeconds(15));
+    IntStream.range(0, 16).forEach(second -> read("nginx_up 1", "nginx_connections 100"));
+    read("nginx_up 0");
+    IntStream.range(0, 3).forEach(second -> read("nginx_up 1", "nginx_connections 1"));
+
+    reader.series.want(peak);
+    read("nginx_up 1", "nginx_connections 1");
+
+    assertThat(reader.series.read(peak)).isEqualTo("100.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reload", "restart", "crash"})
+  void whatAHealthyPageHadIsStillAwaitedAfterA(String event) {
+    read("app_up 1", "orders 100", "part{k='a'} 1", "part{k='b'} 2");
+    SeriesProbe next = event.equals("reload") ? reader.series : new SeriesProbe();
+    next.nowUs = reader.series.nowUs;
+    if (event.equals("restart")) {
+      next.store.restore(reader.series.store.save());
+    } else if (event.equals("crash")) {
+      next.store.restoreNotes(reader.series.store.saveNotes());
+    }
+    Reader replaced = reader;
+    reader = new Reader(inputExpecting("*"), next);
+    replaced.removeFeeds();
+    next.want("orders", "part", "other");
+
+    read("app_up 0", "part{k='a'} 1");
+    assertThat(valuesOf("orders", "part", "other")).containsExactly("INPUT_FAILED", "INPUT_FAILED", "");
+    read("app_up 1", "part{k='a'} 1");
+    assertThat(valuesOf("orders", "part")).containsExactly("", "[k, a]=1.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      value = {"jmx_scrape_error 1, *, kafka_lag", "app_up 0, kafka_*, kafka_lag", "php_fpm_up{pool='www'} 0, *, php_fpm_idle"})
+  void anExporterThatHasNeverWorkedMayOwnMetricsOfOtherNames(String page, String listed, String metric) {
+    reader = readerExpecting(listed);
+    reader.series.want(metric);
+    read(page);
+
+    assertThat(valuesOf(metric)).containsExactly("INPUT_FAILED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"up", "probe_success"})
+  void aTargetThatHangsForHalfOfTheTimeIsAvailableForHalf(String metric) {
+    WindowCall mean = WindowCall.of(WindowCall.Function.AVG_OVER_TIME, SeriesSelector.of(metric), Duration.ofSeconds(40));
+    reader.series.want(mean);
+    IntStream.range(0, 21).forEach(second -> read("probe_success 1"));
+
+    endpoint.onRequest(() -> reader.series.nowUs += 5_000_000);
+    for (int hang = 0; hang < 4; hang++) {
+      read(metric.equals("up") ? "" : "probe_success 0");
+      reader.series.nowUs -= 1_000_000;
+    }
+    endpoint.onRequest(() -> {});
+    IntStream.range(0, 5).forEach(second -> read("probe_success 1"));
+
+    assertThat(reader.series.read(mean)).isEqualTo("0.5");
+  }
+
+  @Test
+  void aPagesAgeCountsFromItsReadingHoweverLateItIsPublished() throws IOException {
+    SeriesProbe server = new SeriesProbe();
+    Input input = inputExpecting("*");
+    input.addFeeds(server.store);
+    server.want("part");
+    endpoint.serve("part 1\n");
+    InputSample sample = new InputSample(server);
+    input.read(sample);
+
+    server.nowUs += 1_500_000;
+    input.publish(sample);
+    assertThat(server.read("part")).isEqualTo("1.0");
+    server.nowUs += 600_000;
+    assertThat(server.read("part")).isEqualTo("INPUT_FAILED");
+  }
+
   private Reader readerExpecting(String... patterns) {
-    return new Reader(
-        new PrometheusInput(
+    return new Reader(inputExpecting(patterns));
+  }
+
+  private Input inputExpecting(String... patterns) {
+    return new PrometheusInput(
             Endpoint.of(endpoint.url()),
             false,
             Labels.NONE,
             new MetricNames(List.of(patterns)),
             Map.of("parts", SeriesName.parse("part")),
             Map.of(),
-            Sampling.DEFAULT));
+            Sampling.DEFAULT);
   }
 
   private InputSample read(String... lines) {

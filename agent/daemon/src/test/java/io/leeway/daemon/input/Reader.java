@@ -35,4 +35,8 @@ final class Reader {
   String problem() {
     return problem;
   }
+
+  void removeFeeds() {
+    input.removeFeeds();
+  }
 }

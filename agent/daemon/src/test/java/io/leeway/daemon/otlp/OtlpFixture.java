@@ -1,11 +1,11 @@
 package io.leeway.daemon.otlp;
 
+import io.leeway.agent.series.MetricNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.SeriesProbe;
-import io.leeway.daemon.input.MetricNames;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * same samples, whenever they were begun.
  */
 final class Checkpoints {
-  private static final int STEPS = 64;
+  static final int STEPS = 64;
 
   /** Growing by a little wastes little, and it stops once the span has filled. */
   private static final int GROWTH = 4;

@@ -53,6 +53,9 @@ record Chunk(long first, List<Labels> labels, byte[] bytes, long weight) {
     private final SampleCodec codec = new SampleCodec();
     private final List<Labels> labels = new ArrayList<>(0);
     private List<Labels> series = List.of();
+    /** The same series, as the very objects that this chunk or the one before holds. */
+    private List<Labels> held = List.of();
+
     private long bytesOfGone;
 
     /** The size of the largest earlier chunk that was made in the same memory. */
@@ -73,6 +76,7 @@ record Chunk(long first, List<Labels> labels, byte[] bytes, long weight) {
       boolean fits = largest <= out.size() * 3 / 2;
       Writer next = new Writer(number, fits ? out.clear() : new WireWriter());
       next.mostBytes = fits ? largest : 0;
+ next.held = held;
       return next;
     }
 
@@ -83,6 +87,7 @@ record Chunk(long first, List<Labels> labels, byte[] bytes, long weight) {
     void add(Family family, boolean mayBeOld) {
       if (family.isWithheld()) {
         out.octet(WITHHELD);
+        held = series.isEmpty() ? series : held;
         return;
       }
       boolean isSame = family.series().equals(series);
@@ -136,11 +141,12 @@ record Chunk(long first, List<Labels> labels, byte[] bytes, long weight) {
     /** Writes runs of series that are all new, or that were neighbours before. */
     private void rearrange(List<Labels> next) {
       int[] origins = chargeForGone(next);
+      held = withHeldLabels(next);
       out.unsigned(origins.length);
       int start = 0;
       for (int i = 0; i < origins.length; i++) {
         if (origins[i] < 0) {
-          labels.add(next.get(i));
+          labels.add(held.get(i));
         }
         if (i + 1 == origins.length || origins[i + 1] != (origins[i] < 0 ? -1 : origins[i] + 1)) {
           out.signed(origins[start]).unsigned(i + 1L - start);
@@ -149,6 +155,19 @@ record Chunk(long first, List<Labels> labels, byte[] bytes, long weight) {
       }
       series = next;
       codec.rearrange(origins);
+    }
+
+    /** An input may make equal labels anew, and chunks are charged as if they shared them. */
+    @SuppressWarnings("ReferenceEquality")
+    private List<Labels> withHeldLabels(List<Labels> next) {
+      int[] origins = Origins.of(next, held);
+      Labels[] shared = new Labels[origins.length];
+      boolean isSame = true;
+      for (int i = 0; i < origins.length; i++) {
+        shared[i] = origins[i] < 0 ? next.get(i) : held.get(origins[i]);
+        isSame &= shared[i] == next.get(i);
+      }
+      return isSame ? next : List.of(shared);
     }
 
     private void writeNotes(Family family) {

@@ -1,5 +1,10 @@
 package io.leeway.agent.series;
 
+import java.util.Collections;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.HashSet;
+import io.leeway.protocol.wire.WireWriter;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
@@ -14,8 +19,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,21 +36,30 @@ final class Evaluator {
   /** The expressions to evaluate from the next scrape on, and the metrics that they name. */
   private static final class Request {
     final List<Demand> demands;
-    private volatile @Nullable Set<String> metrics;
 
-    Request(List<Demand> demands) {
+    /** Those that only one-off questions need. */
+    final Set<Demand> questions;
+
+    private volatile @Nullable Map<String, Boolean> metrics;
+
+    Request(List<Demand> demands, Set<Demand> questions) {
       this.demands = demands;
+      this.questions = questions;
     }
 
-    Set<String> metrics() {
-      Set<String> found = metrics;
+    /** Returns each metric, and whether a standing query needs it. */
+    Map<String, Boolean> metrics() {
+      Map<String, Boolean> found = metrics;
       if (found == null) {
-        found =
-            demands.stream()
-                .flatMap(demand -> demand.metrics().stream())
-                .distinct()
-                .flatMap(metric -> Stream.of(metric, SampleNotes.creationMetricOf(metric)))
-                .collect(Collectors.toUnmodifiableSet());
+        found = new HashMap<>();
+        for (Demand demand : demands) {
+          boolean isStanding = !questions.contains(demand);
+          for (String metric : demand.metrics()) {
+            found.merge(metric, isStanding, Boolean::logicalOr);
+            found.merge(SampleNotes.creationMetricOf(metric), isStanding, Boolean::logicalOr);
+          }
+        }
+        found = Map.copyOf(found);
         metrics = found;
       }
       return found;
@@ -61,11 +73,12 @@ final class Evaluator {
   private final Lock lock = new ReentrantLock();
   private final List<Root> roots = new ArrayList<>();
   private Block[] blocks = {};
-  private volatile Request requested = new Request(List.of());
+  private volatile Request requested = new Request(List.of(), Set.of());
   private @Nullable Request adopted = requested;
   private long requests = 1;
   private long ranks;
   private LostTime lost;
+  private boolean hadEarlierRun;
   private volatile boolean isIdNew;
 
   /** It stays set if a change throws, after which no node can be trusted. */
@@ -83,23 +96,31 @@ final class Evaluator {
   }
 
   /** Sets the expressions, and takes no lock to do so. */
-  void request(List<Demand> demands) {
-    if (!demands.equals(requested.demands)) {
-      requested = new Request(demands);
+  void request(List<Demand> demands, Set<Demand> questions) {
+    if (!demands.equals(requested.demands) || !questions.equals(requested.questions)) {
+      requested = new Request(demands, Set.copyOf(questions));
     }
   }
 
   /** Adds expressions, and takes no lock to do so. */
-  void requestToo(List<Demand> more) {
+  void requestToo(List<Demand> more, Set<Demand> moreQuestions) {
     List<Demand> all = new ArrayList<>(requested.demands.size() + more.size());
     all.addAll(requested.demands);
     all.addAll(more);
-    request(all);
+    Set<Demand> questions = new HashSet<>(requested.questions);
+    more.forEach(questions::remove);
+    questions.addAll(moreQuestions);
+    request(all, questions);
   }
 
   /** Says whether an expression needs the metric, and takes no lock to do so. */
   boolean wants(String metric) {
-    return requested.metrics().contains(metric);
+    return requested.metrics().containsKey(metric);
+  }
+
+  /** Says whether only questions need the metric, and takes no lock to do so. */
+  boolean isOnlyAskedAbout(String metric) {
+    return !requested.metrics().getOrDefault(metric, true);
   }
 
   /** Notes that the server's id is new, and takes no lock to do so. */
@@ -156,7 +177,8 @@ final class Evaluator {
         });
   }
 
-  void publish(Feed feed, Scrape scrape, ScrapeContext context) {
+  /** Takes a scrape, whose age counts from when it was read, or from now if that is earlier. */
+  void publish(Feed feed, Scrape scrape, ScrapeContext context, long readAtUs) {
     change(
         () -> {
           if (!feed.isClosed()) {
@@ -166,7 +188,12 @@ final class Evaluator {
               wakeAll();
               feed.noteMetricsOf(scrape);
             }
-            feed.onRead(scrape, context, clock.monotonicUs());
+            if (scrape.mayHaveLostMetrics() != (feed.loss() != null)) {
+              wakeAll();
+              graph.endLossOf(feed);
+              feed.setLoss(scrape.mayHaveLostMetrics() ? Loss.ofUnheardMetrics(feed.config()) : null);
+            }
+            feed.onRead(scrape, context, Math.min(readAtUs, clock.monotonicUs()));
             keepRecordingsWithinMemory();
             adoptRequest();
             for (Block block : blocks) {
@@ -177,27 +204,40 @@ final class Evaluator {
         });
   }
 
-  List<byte[]> save() {
-    List<byte[]> parts = new ArrayList<>();
+  void save(WireWriter index, List<byte[]> parts) {
     change(
         () -> {
           Arrays.stream(blocks).forEach(Block::settle);
-          parts.addAll(graph.save());
+          if (lost.mayHideAnyMetric()) {
+            graph.losses().add(Loss.OF_AN_EARLIER_RUN, lost.untilUs());
+          }
+          graph.save(index, parts);
         });
-    return parts;
   }
 
-  void restore(List<byte[]> saved) {
-    Iterator<byte[]> parts = saved.iterator();
-    List<Feed> earlier = WireReader.ofTrusted(parts.next()).list(in -> Feed.read(in, parts, this));
+  /**
+   * Goes on from the feeds of a run that has stopped cleanly.
+   *
+   * @param index at the losses, which the first checkpoints lack
+   */
+  void restore(List<Feed> earlier, WireReader index) {
     change(
         () -> {
           wakeAll();
           earlier.forEach(graph::add);
           earlier.forEach(graph::remove);
+          if (index.hasRemaining()) {
+            graph.restoreLosses(index);
+          }
           long lastReadUs = earlier.stream().mapToLong(Feed::readAtUs).max().orElse(lost.fromUs());
           lost = new LostTime(lastReadUs, clock.monotonicUs(), false);
+          hadEarlierRun = !earlier.isEmpty();
         });
+  }
+
+  /** Notes that an earlier run has crashed, so that the server is not new even if its id is. */
+  void onEarlierCrash() {
+    change(() -> hadEarlierRun = true);
   }
 
   /** Runs a task unless another thread is evaluating, and returns whether it did. */
@@ -249,7 +289,7 @@ final class Evaluator {
    * on those that it affects.
    */
   private void evaluate(Feed feed, Consumer<SelectorNode> change) {
-    if (isIdNew && !lost.isOfNewServer() && lost.fromUs() == Long.MIN_VALUE) {
+    if (isIdNew && !lost.isOfNewServer() && !hadEarlierRun) {
       lost = new LostTime(lost.fromUs(), lost.untilUs(), true);
     }
     List<Block> awake = new ArrayList<>();
@@ -261,7 +301,7 @@ final class Evaluator {
       }
     }
     if (!due.isEmpty()) {
-      due.sort(Comparator.comparingLong(Root::rank));
+      due.sort(Comparator.comparing(Root::isQuestion).thenComparingLong(Root::rank));
       evaluate(due, feed, change);
       awake.forEach(block -> block.tryToCompile(lost, clock));
     }
@@ -272,7 +312,7 @@ final class Evaluator {
     long nowUs = clock.monotonicUs();
     for (Root root : due) {
       root.resumeIfDue(graph, nowUs, feed.isOfGauges());
-      budget.beginTurn(root.hasHadAValue(), nowUs);
+      budget.beginTurn(root.hasHadAValue(), root.isQuestion(), nowUs);
       try {
         for (Node node : root.nodes()) {
           update(root, node, change, nowUs);
@@ -309,24 +349,42 @@ final class Evaluator {
   }
 
   /**
-   * Suspends the newest expressions that hold more than an equal share. So one metric's explosion
-   * leaves room for the small expressions, and new expressions cannot displace an older one.
+   * Suspends a standing expression only if those alone take too much, and otherwise the largest
+   * questions.
    */
   private void keepWithinMemory(long nowUs) {
     cells = Node.cellsOf(graph.nodes());
     while (cells > SeriesLimits.CELLS) {
-      List<Root> sharing = roots.stream().filter(Root::hasSeries).toList();
-      ToLongFunction<Root> cellsOf = root -> Node.cellsOf(List.of(root.nodes()));
-      long most = roots.stream().mapToLong(cellsOf).max().orElseThrow();
-      long share = Math.min(most - 1, SeriesLimits.CELLS / Math.max(1, sharing.size()));
-      Root newest =
-          roots.stream()
-              .filter(root -> cellsOf.applyAsLong(root) > share)
-              .reduce((older, newer) -> newer)
-              .orElseThrow();
-      suspend(newest, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
+      List<Root> standing = roots.stream().filter(root -> !root.isQuestion()).toList();
+      Set<Node> needed = new HashSet<>();
+      standing.forEach(root -> Collections.addAll(needed, root.nodes()));
+      ToLongFunction<Root> ownCells =
+          root -> Node.cellsOf(Arrays.stream(root.nodes()).filter(it -> !needed.contains(it)).toList());
+      Root next =
+          Node.cellsOf(needed) > SeriesLimits.CELLS
+              ? newestOverItsShare(standing)
+              : Collections.max(roots, Comparator.comparingLong(ownCells).thenComparingLong(Root::rank));
+      suspend(next, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
       cells = Node.cellsOf(graph.nodes());
     }
+  }
+
+  /**
+   * Returns the newest expression that holds more than an equal share. So one metric's explosion
+   * leaves room for the small expressions, and new expressions cannot displace an older one.
+   */
+  private static Root newestOverItsShare(List<Root> roots) {
+    long sharing = roots.stream().filter(Root::hasSeries).count();
+    long most = roots.stream().mapToLong(Evaluator::cellsOf).max().orElseThrow();
+    long share = Math.min(most - 1, SeriesLimits.CELLS / Math.max(1, sharing));
+    return roots.stream()
+        .filter(root -> cellsOf(root) > share)
+        .reduce((older, newer) -> newer)
+        .orElseThrow();
+  }
+
+  private static long cellsOf(Root root) {
+    return Node.cellsOf(List.of(root.nodes()));
   }
 
   private void keepRecordingsWithinMemory() {
@@ -373,6 +431,7 @@ final class Evaluator {
         kept == roots.size() ? List.of() : roots.stream().filter(isDropped).toList();
     hasUnusedNodes |= !dropped.isEmpty() && roots.removeIf(isDropped);
     roots.addAll(added);
+    roots.forEach(root -> root.setQuestion(request.questions.contains(root.demand())));
     blocks = Block.divide(blocks, added, dropped);
     if (hasUnusedNodes) {
       graph.keepOnly(roots);

@@ -22,7 +22,11 @@ public final class Feed implements AutoCloseable {
   private final Evaluator evaluator;
   private final FeedConfig config;
   private volatile long maxAgeUs;
+  private volatile long intervalUs = Long.MAX_VALUE;
   private final boolean isOfGauges;
+
+  /** The series whose samples the input is now missing, with no record of that. */
+  private volatile @Nullable Loss loss;
 
   // Only the evaluator changes these, under its lock.
   private boolean failed;
@@ -57,6 +61,16 @@ public final class Feed implements AutoCloseable {
     return evaluator.wants(metric);
   }
 
+  /** Returns whether only one-off questions need the metric, so that it is given up first. */
+  public boolean isOnlyAskedAbout(String metric) {
+    return evaluator.isOnlyAskedAbout(metric);
+  }
+
+  /** Begins a scrape that gathers what the expressions need. */
+  public Scrape.Builder newScrape() {
+    return new Scrape.Builder(this::wants).givingUpFirst(this::isOnlyAskedAbout);
+  }
+
   /**
    * Replaces all the input's series.
    *
@@ -69,10 +83,20 @@ public final class Feed implements AutoCloseable {
 
   /** Replaces all the input's series with values that were taken at some time in a span. */
   public void publish(Scrape scrape, long earliestUs, long doubtUs) {
-    evaluator.publish(
-        this,
-        scrape,
-        new ScrapeContext(this, earliestUs, doubtUs, evaluator.wallUs(), maxAgeUs, false));
+    publish(scrape, earliestUs, doubtUs, Long.MAX_VALUE);
+  }
+
+  private void publish(Scrape scrape, long earliestUs, long doubtUs, long readAtUs) {
+    ScrapeContext context = new ScrapeContext(this, earliestUs, doubtUs, evaluator.wallUs(), maxAgeUs, false);
+    evaluator.publish(this, scrape, context, readAtUs);
+  }
+
+  /**
+   * Publishes a read that was timed by the store's own clock. Its age counts from the end of the
+   * read, however long it has waited since.
+   */
+  public void publishRead(Scrape scrape, long beganAtUs, long tookUs) {
+    publish(scrape, beganAtUs, tookUs, beganAtUs + tookUs);
   }
 
   /**
@@ -93,6 +117,19 @@ public final class Feed implements AutoCloseable {
   /** Changes how long a scrape stands if no other follows. */
   public void standFor(Duration maxAge) {
     maxAgeUs = MICROSECONDS.convert(maxAge);
+  }
+
+  /** Says how often the input is read, unless the read before has not ended. */
+  public void readEvery(Duration interval) {
+    intervalUs = MICROSECONDS.convert(interval);
+  }
+
+  /**
+   * Says that, until this feed is closed, other feeds may record these metrics without some series
+   * that have this one's labels. A window that reaches back to that time is unknown.
+   */
+  public void standInFor(MetricNames unrecorded) {
+    loss = new Loss(unrecorded, config.labels(), false);
   }
 
   /** Empties the windows. The input's metrics are unknown until it publishes again. */
@@ -146,6 +183,18 @@ public final class Feed implements AutoCloseable {
       earlier.recording = null;
       earlier.metrics = Set.of();
     }
+  }
+
+  @Nullable Loss loss() {
+    return loss;
+  }
+
+  void setLoss(@Nullable Loss present) {
+    loss = present;
+  }
+
+  long intervalUs() {
+    return intervalUs;
   }
 
   boolean isOfEarlierRun() {

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.wire.WireReader;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -43,6 +44,8 @@ final class Graph {
   /** The closed feeds whose samples a new window could reach back to, and until when it could. */
   private final Map<Feed, Long> closed = new LinkedHashMap<>();
 
+  private final Losses losses = new Losses();
+
   Graph(Clock clock, Labels server, WorkBudget budget) {
     this.clock = clock;
     this.server = server;
@@ -70,15 +73,48 @@ final class Graph {
 
   /** Takes a feed out of use. A window that lacks its samples is unknown, even a later one. */
   void remove(Feed feed) {
-    feeds.remove(feed);
+    if (feeds.remove(feed)) {
+      endLossOf(feed);
+    }
     if (feed.metrics().isEmpty() && !feed.isOfEarlierRun()) {
       return;
     }
     closed.putIfAbsent(feed, nowUs() + 2 * Recording.KEPT_US);
     if (closed.keySet().stream().mapToLong(it -> it.metrics().size()).sum() > MOST_CLOSED_METRICS) {
-      closed.clear();
+      forgetClosedFeeds(Long.MAX_VALUE);
       recordings().forEach(Recording::startAgain);
     }
+  }
+
+  /** Notes that what a feed has been losing, if anything, was lost until now. */
+  void endLossOf(Feed feed) {
+    Loss loss = feed.loss();
+    if (loss != null) {
+      long nowUs = nowUs();
+      losses.add(loss, nowUs);
+      leaves().forEach(leaf -> leaf.onLoss(loss, nowUs));
+    }
+  }
+
+  void restoreLosses(WireReader index) {
+    losses.read(index);
+    leaves().forEach(losses::tell);
+  }
+
+  Losses losses() {
+    return losses;
+  }
+
+  /** Keeps only the metrics and labels of the closed feeds that were to be kept until before a time. */
+  private void forgetClosedFeeds(long beforeUs) {
+    closed.forEach(
+        (feed, untilUs) -> {
+          if (untilUs < beforeUs && !feed.metrics().isEmpty()) {
+            MetricNames had = new MetricNames(feed.metrics().stream().sorted().toList());
+            losses.add(new Loss(had, feed.config().labels(), false), feed.readAtUs());
+          }
+        });
+    closed.values().removeIf(untilUs -> untilUs < beforeUs);
   }
 
   /** Returns the recordings of the feeds that are in use. */
@@ -89,16 +125,15 @@ final class Graph {
   /** Prepares for a feed's scrape, which may be the first of an input that an earlier run had. */
   void beforeScrape(Feed feed) {
     if (!closed.isEmpty()) {
-      long nowUs = nowUs();
-      closed.values().removeIf(untilUs -> untilUs < nowUs);
+      forgetClosedFeeds(nowUs());
       if (feed.scrapes() == 0) {
         closed.keySet().forEach(feed::inheritFrom);
       }
     }
   }
 
-  /** Returns the parts of a checkpoint, of which the first says what the others are. */
-  List<byte[]> save() {
+  /** Writes the feeds and the losses to a checkpoint's index, and adds their samples to its parts. */
+  void save(WireWriter index, List<byte[]> parts) {
     Map<Feed, List<SavedWindow>> windows = new LinkedHashMap<>();
     feeds.forEach(feed -> windows.put(feed, new ArrayList<>()));
     closed.keySet().forEach(feed -> windows.put(feed, new ArrayList<>()));
@@ -106,11 +141,9 @@ final class Graph {
     long oldestUs = nowUs() - MICROSECONDS.convert(SeriesSelector.LONGEST_HISTORY);
     windows.keySet().removeIf(feed -> feed.readAtUs() < oldestUs);
     windows.keySet().removeIf(feed -> feed.metrics().isEmpty() && feed.recording() == null);
-    WireWriter index = new WireWriter();
-    List<byte[]> parts = new ArrayList<>();
     index.list(windows.entrySet(), (it, out) -> it.getKey().write(out, parts, it.getValue()));
-    parts.add(0, index.toBytes());
-    return parts;
+    feeds.stream().map(Feed::loss).filter(Objects::nonNull).forEach(it -> losses.add(it, nowUs()));
+    losses.write(index);
   }
 
   /** Returns an expression's nodes, each after its operands, and makes those that are new. */
@@ -226,6 +259,7 @@ final class Graph {
         new SelectorNode(new Selection(expression, selector, isGauge, server, budget));
     feeds.forEach(leaf::follow);
     closed.keySet().forEach(leaf::follow);
+    losses.tell(leaf);
     return leaf;
   }
 }

@@ -3,12 +3,17 @@ package io.leeway.agent.series;
 /**
  * The time before a store began, in which an earlier run may have read samples that it lacks.
  *
- * @param fromUs the last reading in its checkpoint, or the least long if it has none
+ * @param fromUs the last reading of a run that stopped cleanly, or else the least long
  * @param isOfNewServer whether the roster lacked the server's id, so that there was no earlier run
  */
 record LostTime(long fromUs, long untilUs, boolean isOfNewServer) {
   boolean isReachedBy(long reachUs, long nowUs) {
     return reachUs > 0 && nowUs - untilUs < reachUs;
+  }
+
+  /** Returns whether an earlier run may have had metrics that no checkpoint names. */
+  boolean mayHideAnyMetric() {
+    return fromUs == Long.MIN_VALUE && !isOfNewServer;
   }
 
   boolean isAtMost(long lengthUs) {

@@ -35,7 +35,10 @@ final class PartialWindow implements Stage {
     origin = first;
     for (int i = 0; i < values.size(); i++) {
       if (values.isPresent(i) && describe(i, values, scrape, notes, first)) {
-        addScratchTo(summaries, i * summary.fields());
+        long weight = whole instanceof SlidingWindow ? notes.weightOf(i, scrape) : 1;
+        for (long left = weight; left > 0; left--) {
+          addScratchTo(summaries, i * summary.fields());
+        }
       }
     }
     Unknown problem = whole.apply(values, scrape, notes);

@@ -50,6 +50,7 @@ final class Root {
   /** Older expressions have lower ranks. */
   private final long rank;
 
+  private boolean isQuestion;
   private boolean logged;
   private boolean hasHadAValue;
 
@@ -68,6 +69,15 @@ final class Root {
 
   long rank() {
     return rank;
+  }
+
+  /** Returns whether only one-off questions need it, so that it yields to all others. */
+  boolean isQuestion() {
+    return isQuestion;
+  }
+
+  void setQuestion(boolean isOnlyAsked) {
+    isQuestion = isOnlyAsked;
   }
 
   Node[] nodes() {

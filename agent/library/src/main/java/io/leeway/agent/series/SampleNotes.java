@@ -58,6 +58,11 @@ final class SampleNotes {
         : context.feed().config().newCounters();
   }
 
+  /** Returns how often a sample counts. One that has a timestamp of its own counts once. */
+  long weightOf(int series, ScrapeContext context) {
+    return stampUs(series) == NO_STAMP ? context.intervals() : 1;
+  }
+
   boolean hasStamps() {
     return !family.stampsUs().isEmpty();
   }

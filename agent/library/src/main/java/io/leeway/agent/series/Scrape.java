@@ -77,7 +77,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     }
 
     /** Whether the metric is unknown in this scrape alone, so that windows may bridge the gap. */
-    boolean isWithheld() {
+    public boolean isWithheld() {
       return this == WITHHELD;
     }
 
@@ -102,6 +102,11 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     return metrics.getOrDefault(metric, others);
   }
 
+  /** Returns whether the input may have dropped samples of metrics that it cannot name. */
+  boolean mayHaveLostMetrics() {
+    return others.problem() != null && others.problem() != Unknown.NOT_EVALUATED;
+  }
+
   /** Gathers series in any order, within {@link SeriesLimits}. */
   public static final class Builder {
     /** The names of the metrics that are left out may take one part in so many of the bytes. */
@@ -114,6 +119,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
 
     private final Predicate<String> wanted;
     private final Predicate<String> welcome;
+    private Predicate<String> expendable = metric -> false;
     private final Map<String, Gathered> gathered = new HashMap<>();
     private final Map<String, Family> unknown = new HashMap<>();
     private Family others = Family.NONE;
@@ -138,6 +144,12 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       this.wanted = wanted;
       this.welcome = welcome;
       this.maxBytes = maxBytes;
+    }
+
+    /** Names the wanted metrics that get only the room which the other wanted ones leave. */
+    public Builder givingUpFirst(Predicate<String> metrics) {
+      expendable = metrics;
+      return this;
     }
 
     /** Returns whether the metric is wanted, and not just gathered while there is room. */
@@ -179,10 +191,10 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       } else if (family.isSpare && !hasSpareRoom()) {
         unknown(metric, Unknown.NOT_EVALUATED);
       } else if (seriesCount > SeriesLimits.SERIES_PER_INPUT) {
-        unknown(largestMetric(it -> it.series.size()), Unknown.TOO_MANY_SERIES);
+        unknown(metricToGiveUp(it -> it.series.size()), Unknown.TOO_MANY_SERIES);
       }
       while (seriesBytes > maxBytes) {
-        unknown(largestMetric(it -> it.bytes), Unknown.TOO_MANY_SERIES);
+        unknown(metricToGiveUp(it -> it.bytes), Unknown.TOO_MANY_SERIES);
       }
       return this;
     }
@@ -312,10 +324,11 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
           && spareBytes <= Math.min(maxBytes, SeriesLimits.INPUT_BYTES) / SPARE_SHARE;
     }
 
-    private String largestMetric(ToLongFunction<Gathered> size) {
+    private String metricToGiveUp(ToLongFunction<Gathered> size) {
       return gathered.entrySet().stream()
-          .filter(it -> !it.getValue().isSpare)
-          .max(Comparator.comparingLong(it -> size.applyAsLong(it.getValue())))
+          .filter(it -> !it.getValue().isSpare && !it.getValue().series.isEmpty())
+          .max(Comparator.comparing((Map.Entry<String, Gathered> it) -> expendable.test(it.getKey()))
+          .thenComparingLong(it -> size.applyAsLong(it.getValue())))
           .orElseThrow()
           .getKey();
     }

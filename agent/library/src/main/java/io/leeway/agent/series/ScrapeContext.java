@@ -15,6 +15,14 @@ record ScrapeContext(
     return new ScrapeContext(feed, atUs, doubtUs, wallUs, maxAgeUs, true);
   }
 
+  /**
+   * Counts the intervals in which the scrape was being read. Its samples stand for as many, or else
+   * a mean would pass over the times in which an input hangs.
+   */
+  long intervals() {
+    return 1 + Math.max(0, doubtUs - 1) / feed.intervalUs();
+  }
+
   /** Converts seconds since 1970 to the input's clock. The result may be early, and is not late. */
   long timeOf(double unixSeconds) {
     return atUs + doubtUs - (wallUs - (long) (unixSeconds * 1e6));

@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.time.TimeInterval;
+import java.util.ArrayList;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.agent.series.Selection.Matches;
 import io.leeway.protocol.expression.Unknown;
@@ -60,7 +62,11 @@ final class SelectedSeries {
   private @Nullable Unknown problem = Unknown.NOT_EVALUATED;
   private boolean sampled;
   private long sampledAtUs;
+  private long sampleDoubtUs;
   private long beganAtUs = Long.MIN_VALUE;
+
+  /** The gaps that were too long for its window, and that its offset has yet to pass. */
+  private final List<TimeInterval> outages = new ArrayList<>(0);
 
   /** When it last remembered a series that had gone. */
   private long lastAbsenceUs = Long.MIN_VALUE;
@@ -148,6 +154,7 @@ final class SelectedSeries {
       stages[0].asRatesOf(indexes).settle(values, last);
     }
     sampledAtUs = last.atUs();
+ sampleDoubtUs = last.doubtUs();
     lastAbsenceUs = series.length > indexes.length ? sampledAtUs : lastAbsenceUs;
   }
 
@@ -200,7 +207,8 @@ final class SelectedSeries {
     series = Arrays.stream(places).mapToObj(place -> other.series[place]).toArray(Labels[]::new);
     values = other.values.rearranged(places, 1);
     lastSeenUs = Origins.rearranged(lastSeenUs, places);
-    sampled = other.sampled;
+    sampled = other.sampled; outages.addAll(other.outages);
+ sampleDoubtUs = other.sampleDoubtUs;
     beganAtUs = other.beganAtUs;
     lastAbsenceUs = sampledAtUs;
     problem = other.problem;
@@ -218,7 +226,8 @@ final class SelectedSeries {
     abandoned.indexes = indexes;
     abandoned.lastSeenUs = lastSeenUs;
     abandoned.values = values;
-    abandoned.sampled = sampled;
+    abandoned.sampled = sampled; abandoned.outages.addAll(outages);
+ abandoned.sampleDoubtUs = sampleDoubtUs;
     abandoned.sampledAtUs = sampledAtUs;
   }
 
@@ -295,7 +304,8 @@ final class SelectedSeries {
   SavedWindow save() {
     WireWriter out = new WireWriter().list(Arrays.asList(series), Labels::write);
     transfer(Transfer.to(out));
-    long next = Math.min(needed, Objects.requireNonNull(feed.recording()).next());
+    out.list(outages, (it, to) -> to.signed(it.earliestUs()).signed(it.latestUs()));
+ long next = Math.min(needed, Objects.requireNonNull(feed.recording()).next());
     return new SavedWindow(
         selection.expression().text(), metric, next, selection.server(), out.toBytes());
   }
@@ -308,6 +318,9 @@ final class SelectedSeries {
     }
     WireReader in = WireReader.ofTrusted(saved.state());
     restore(in.list(Labels::read).toArray(Labels[]::new), in);
+    if (in.hasRemaining()) {
+      outages.addAll(in.list(one -> new TimeInterval(one.signed(), one.signed())));
+    }
     selection = present.withServer(saved.server());
     relabel(present);
     return sampled;
@@ -346,10 +359,18 @@ final class SelectedSeries {
     return reachUs == 0 ? 0 : reachUs + reachUs / 16 + feed.maxAgeUs();
   }
 
+  /** Returns the earliest time at which a sample that its results rest on may have been read. */
+  long earliestReadUs() {
+    return feed.readAtUs() - lookBackUs();
+  }
+
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
   private boolean takeNext(Scrape samples, ScrapeContext scrape, boolean isNewest) {
     Family family = samples.family(metric);
     if (family.isWithheld()) {
+      if (isBrokenByLossBefore(scrape)) {
+        forgetHistory();
+      }
       problem = family.problem();
       return true;
     } else if (family.problem() != null) {
@@ -374,6 +395,8 @@ final class SelectedSeries {
       offered = List.copyOf(family.series());
       rearrange(selected, atUs);
     }
+    if (sampled && isGapTooLongForWindow(scrape)) {
+      outages.add(new TimeInterval(sampledAtUs, atUs + scrape.doubtUs())); }
     if (keepsSpans && stages.length > 0) {
       values.keepSpans();
     }
@@ -403,16 +426,20 @@ final class SelectedSeries {
     return feed.mayHave(metric);
   }
 
-  /** Whether its results may not be used, since its window may lack samples that there were. */
-  boolean lacksSamples(LostTime lost, long nowUs) {
+  /**
+   * Whether its results may not be used, since its window may lack samples that there were.
+   *
+   * @param isMetricHeard whether any of the leaf's inputs has had the metric
+   */
+  boolean lacksSamples(LostTime lost, long nowUs, boolean isMetricHeard) {
     if (isPartial() && isRelevant()) {
       return !feed.mayBePartial(reachUs) || beganAtUs != feed.firstSampledAtUs();
     }
-    return !lost.isOfNewServer() && mayHaveLostItsMetric(lost, nowUs);
+    return !lost.isOfNewServer() && mayHaveLostItsMetric(lost, nowUs, isMetricHeard);
   }
 
   /** An offset goes on giving a window's partial results after that window has filled. */
-  private boolean isPartial() {
+  boolean isPartial() {
     return stages.length > 0
         && stages[0] instanceof PartialWindow
         && (stages[0].isPartial() || (stages.length > 1 && beganAtUs > sampledAtUs - lookBackUs()));
@@ -422,15 +449,14 @@ final class SelectedSeries {
    * Whether the input shows no sign of the metric, but may have had it in lost time that the window
    * reaches. An empty window must then fill, or bridge that time, as one with series must.
    */
-  private boolean mayHaveLostItsMetric(LostTime lost, long nowUs) {
+  private boolean mayHaveLostItsMetric(LostTime lost, long nowUs, boolean isMetricHeard) {
     if (!lost.isReachedBy(reachUs, nowUs)
         || isRelevant()
         || !feed.config().mayHave().test(metric)) {
       return false;
     }
-    // An input that starts again has no samples to bridge from, but a checkpoint lists its metrics.
-    boolean isBridged =
-        !feed.outlastsRestarts()
+    // An input that starts again may have been sent any metric meanwhile, but not another input's.
+    boolean isBridged = isMetricHeard && !feed.outlastsRestarts()
             && selection.expression() instanceof WindowCall
             && !stages[0].needsEverySample()
             && lost.isAtMost(reachUs / LONGEST_GAP_DIVISOR);
@@ -492,7 +518,32 @@ final class SelectedSeries {
     return stages.length == 0
         || (gapUs > 0
             && gapUs <= longestUs
-            && !(scrape.followsLoss() && stages[0].needsEverySample()));
+            && !isBrokenByLossBefore(scrape)
+   && !(reachUs == selection.windowUs() && isGapTooLongForWindow(scrape)));
+  }
+
+  /**
+   * Returns whether the window alone, without its offset, is too short to bridge the gap before a
+   * scrape. After an outage, the gap lasts until the next read has ended.
+   */
+  private boolean isGapTooLongForWindow(ScrapeContext scrape) {
+    long gapUs = scrape.atUs() - sampledAtUs;
+    boolean isOutage = gapUs > scrape.maxAgeUs() || (gapUs - sampleDoubtUs) / 2 > feed.intervalUs();
+    long windowUs = isOutage ? selection.windowUs() : 0;
+    return windowUs > 0 && gapUs + scrape.doubtUs() > windowUs / LONGEST_GAP_DIVISOR;
+  }
+
+  /** Returns whether the offset now gives the result of a window that lay across an outage. */
+  private boolean isOffsetInOutage(ScrapeContext scrape) {
+    long offsetUs = reachUs - selection.windowUs();
+    long endUs = scrape.atUs() - offsetUs;
+    long errorUs = reachUs / Checkpoints.STEPS + scrape.maxAgeUs();
+    outages.removeIf(outage -> outage.latestUs() + selection.windowUs() < endUs - errorUs);
+    return !outages.isEmpty() && outages.get(0).earliestUs() < endUs + errorUs;
+  }
+
+  private boolean isBrokenByLossBefore(ScrapeContext scrape) {
+    return scrape.followsLoss() && stages.length > 0 && stages[0].needsEverySample();
   }
 
   private boolean wouldBeMisledBy(Family family) {
@@ -534,8 +585,7 @@ final class SelectedSeries {
     indexes = new int[0];
     lastSeenUs = NO_TIMES;
     values = Values.NONE;
-    offered = null;
-    sampled = false;
+    offered = null; sampled = false; outages.clear();
   }
 
   private void sample(Family family, ScrapeContext scrape, SampleNotes notes) {
@@ -547,11 +597,14 @@ final class SelectedSeries {
     for (int i = 0; i < stages.length && problem == null; i++) {
       problem = stages[i].apply(values, scrape, notes);
     }
+    if (!outages.isEmpty() && isOffsetInOutage(scrape) && problem == null) {
+      problem = Unknown.INPUT_FAILED;
+    }
     beganAtUs = sampled ? beganAtUs : scrape.atUs();
     lastAbsenceUs = series.length > indexes.length ? scrape.atUs() : lastAbsenceUs;
     sampled = true;
     sampledAtUs = scrape.atUs();
-  }
+ sampleDoubtUs = scrape.doubtUs(); }
 
   private boolean hasExpired(long atUs) {
     return series.length > indexes.length

@@ -177,8 +177,12 @@ record Selection(
 
   /** How far back it looks. */
   long reachUs() {
-    long windowUs = expression instanceof WindowCall call ? MICROSECONDS.convert(call.window()) : 0;
-    return windowUs + MICROSECONDS.convert(selector.offset());
+    return windowUs() + MICROSECONDS.convert(selector.offset());
+  }
+
+  /** Returns the length of its window, or 0 if it has none. */
+  long windowUs() {
+    return expression instanceof WindowCall call ? MICROSECONDS.convert(call.window()) : 0;
   }
 
   /** Whether an exponential bucket's edges have taken the name of one of the series' own labels. */

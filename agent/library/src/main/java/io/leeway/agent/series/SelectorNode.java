@@ -24,11 +24,18 @@ final class SelectorNode extends Node {
 
   private boolean keepsSpans;
   private boolean mayLackSamples;
+
+  // The latest losses of each kind that may affect the leaf ended at these times.
+  private long lostUntilUs = Long.MIN_VALUE;
+  private long unheardUntilUs = Long.MIN_VALUE;
+
+  private final boolean mayNeedAnEarlierRun;
   private @Nullable Gauge gauge;
 
   SelectorNode(Selection selection) {
     super(List.of());
     this.selection = selection;
+    this.mayNeedAnEarlierRun = Loss.OF_AN_EARLIER_RUN.mayAffect(selection);
   }
 
   void follow(Feed feed) {
@@ -113,11 +120,22 @@ final class SelectorNode extends Node {
     }
   }
 
+  void onLoss(Loss loss, long untilUs) {
+    if (!loss.mayAffect(selection)) {
+      return;
+    } else if (loss.isOfUnheardMetrics()) {
+      unheardUntilUs = Math.max(unheardUntilUs, untilUs);
+    } else {
+      lostUntilUs = Math.max(lostUntilUs, untilUs);
+    }
+  }
+
   /** Makes the leaf unknown while one of its windows may lack samples from lost time. */
   void allowFor(LostTime lost, long nowUs) {
-    boolean mayLack = false;
+    boolean mayLack = reachesALoss(lost, nowUs);
+    boolean isHeard = isMetricHeard();
     for (FeedPart selected : byFeed) {
-      mayLack |= selected.window().lacksSamples(lost, nowUs);
+      mayLack |= selected.window().lacksSamples(lost, nowUs, isHeard);
     }
     changed |= mayLack != mayLackSamples;
     mayLackSamples = mayLack;
@@ -213,7 +231,7 @@ final class SelectorNode extends Node {
         return false;
       }
     }
-    return true;
+    return !reachesALoss(lost, nowUs);
   }
 
   void ignoreOtherFeeds() {
@@ -230,6 +248,42 @@ final class SelectorNode extends Node {
     for (FeedPart part : byFeed) {
       changed |= part.settle(program);
     }
+  }
+
+  private boolean reachesALoss(LostTime lost, long nowUs) {
+    long reachUs = selection.reachUs();
+    boolean reachesUnheard =
+        nowUs - reachUs < unheardUntilUs
+            || (mayNeedAnEarlierRun && lost.mayHideAnyMetric() && lost.isReachedBy(reachUs, nowUs));
+    if (reachesUnheard && !isMetricHeard()) {
+      return true;
+    } else if (lostUntilUs == Long.MIN_VALUE) {
+      return false;
+    }
+    long startUs = nowUs - reachUs;
+    for (FeedPart part : byFeed) {
+      if (hasMetric(part.feed())) {
+        if (part.window().isPartial()) {
+          // The query asks for what the samples so far give, however few they are.
+          return false;
+        }
+        startUs = Math.min(startUs, part.window().earliestReadUs());
+      }
+    }
+    return startUs < lostUntilUs;
+  }
+
+  private boolean isMetricHeard() {
+    for (FeedPart part : byFeed) {
+      if (hasMetric(part.feed())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasMetric(Feed feed) {
+    return !feed.isClosed() && feed.hasHad(selection.metric());
   }
 
   private boolean isGaugeHidden() {

@@ -1,5 +1,9 @@
 package io.leeway.agent.series;
 
+import java.util.stream.Collectors;
+import io.leeway.protocol.wire.WireWriter;
+import io.leeway.protocol.wire.WireReader;
+import java.util.Iterator;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -49,6 +53,8 @@ public final class SeriesStore {
   private volatile Labels server;
   private final Evaluator evaluator;
   private final WorkBudget readingBudget;
+  private final InputNotes notes = new InputNotes();
+  private final ClockSlips slips = new ClockSlips();
 
   /** The keys are the very objects that were last set. */
   private IdentityHashMap<ServerExpression, Demand> demands = new IdentityHashMap<>(0);
@@ -112,18 +118,61 @@ public final class SeriesStore {
             });
   }
 
-  /** Returns all that a later run needs to go on with the windows. No part may be changed. */
-  public List<byte[]> save() {
-    return evaluator.save();
+  public InputNotes notes() {
+    return notes;
+  }
+
+  public ClockSlips slips() {
+    return slips;
+  }
+
+  /** Returns whether no slip of the clock has spoilt an expression's result. It never waits. */
+  public boolean isWellTimed(ServerExpression expression, long atUs) {
+    return slips.spares(expression, this::maxAgeUsOf, atUs);
   }
 
   /**
-   * Takes what an earlier run saved, before any feed has published. The caller vouches that the
-   * parts are whole, and are of this server and of this monotonic clock. Scrapes may have been
-   * taken and lost since they were saved.
+   * Returns all that a later run needs to go on with the windows, of which the first part says what
+   * the others are. No feed may publish afterwards, and no part may be changed.
    */
-  public void restore(List<byte[]> parts) {
-    evaluator.restore(parts);
+  public List<byte[]> save() {
+    WireWriter index = new WireWriter();
+    List<byte[]> parts = new ArrayList<>();
+    evaluator.save(index, parts);
+    slips.write(index);
+    notes.write(index);
+    parts.add(0, index.toBytes());
+    return parts;
+  }
+
+  /**
+   * Takes what an earlier run saved as it stopped, before any feed has published. The caller vouches
+   * that the parts are whole, and are of this server and of this monotonic clock.
+   */
+  public void restore(List<byte[]> saved) {
+    Iterator<byte[]> parts = saved.iterator();
+    WireReader index = WireReader.ofTrusted(parts.next());
+    evaluator.restore(index.list(in -> Feed.read(in, parts, evaluator)), index);
+    if (index.hasRemaining()) {
+      slips.read(index);
+      notes.read(index);
+    }
+  }
+
+  /**
+   * Returns what a later run may use if this one crashes. That is no samples, since a window that
+   * went on from them would take back whatever had been reported since.
+   */
+  public byte[] saveNotes() {
+    WireWriter out = new WireWriter();
+    notes.write(out);
+    return out.toBytes();
+  }
+
+  /** Takes the notes of an earlier run that has crashed, before any feed has published. */
+  public void restoreNotes(byte[] saved) {
+    notes.read(WireReader.ofTrusted(saved));
+    evaluator.onEarlierCrash();
   }
 
   /**
@@ -174,6 +223,16 @@ public final class SeriesStore {
    * new one has in common with an old one.
    */
   public void setExpressions(Collection<ServerExpression> expressions) {
+    setExpressions(expressions, List.of());
+  }
+
+  /**
+   * Replaces the expressions.
+   *
+   * @param questions those of the very same objects that only one-off questions need. They get the
+   *     series, memory and work that the others leave.
+   */
+  public void setExpressions(Collection<ServerExpression> expressions, Collection<ServerExpression> questions) {
     IdentityHashMap<ServerExpression, Demand> next = new IdentityHashMap<>(expressions.size());
     List<Demand> inOrder = new ArrayList<>(expressions.size());
     Map<Demand, Demand> known = new HashMap<>();
@@ -186,17 +245,22 @@ public final class SeriesStore {
       next.put(expression, demand);
       inOrder.add(demand);
     }
-    evaluator.request(inOrder);
     demands = next;
+    evaluator.request(inOrder, demandsOf(questions));
   }
 
   /** Adds some expressions, in a time that hardly depends on how many there are already. */
   public void addExpressions(Collection<ServerExpression> expressions) {
+    addExpressions(expressions, List.of());
+  }
+
+  /** Adds some expressions, of which some are only those of questions. */
+  public void addExpressions(Collection<ServerExpression> expressions, Collection<ServerExpression> questions) {
     List<Demand> added = new ArrayList<>(expressions.size());
     for (ServerExpression expression : expressions) {
       added.add(demands.computeIfAbsent(expression, first -> new Demand(first, clock)));
     }
-    evaluator.requestToo(added);
+    evaluator.requestToo(added, demandsOf(questions));
   }
 
   /** All that the expression can have been at an instant between two monotonic times. */
@@ -228,6 +292,14 @@ public final class SeriesStore {
       demand = demands.values().stream().filter(unasked::equals).findAny().orElse(unasked);
     }
     return new ResultLog.Reader(demand.log(), reading);
+  }
+
+  private Set<Demand> demandsOf(Collection<ServerExpression> some) {
+    return some.stream().map(demands::get).collect(Collectors.toUnmodifiableSet());
+  }
+
+  private long maxAgeUsOf(String metric) {
+    return evaluator.feeds().stream().filter(feed -> feed.mayHave(metric)).mapToLong(Feed::maxAgeUs).max().orElse(0);
   }
 
   private Feed add(Feed feed) {

@@ -110,7 +110,9 @@ final class SlidingWindow implements Stage {
     } else {
       summary.describe(scrape.atUs() - originUs, scrape.doubtUs(), value, scratch);
     }
-    merge(open, series * fields, scratch, 0);
+    for (long left = notes.weightOf(series, scrape); left > 0; left--) {
+      merge(open, series * fields, scratch, 0);
+    }
   }
 
   /** Writes each series' result, and ends the open pane if that is long enough. */

@@ -8,6 +8,8 @@ package io.leeway.agent.series;
  * that are left. Half of the limit is reserved for expressions that have had a value, so no stream
  * of new ones can starve them.
  *
+ * <p>Questions have steps of their own, which accrue only while the others' are at their limit.
+ *
  * <p>A report waits for an evaluation of gauges. In one of those, the new expressions also share a
  * far smaller allowance in the same way, since finding their series is what can take long.
  */
@@ -44,6 +46,8 @@ final class WorkBudget {
 
   private long filling = MOST_FILLING;
   private long steps = MOST_STEPS;
+  private long stepsOfQuestions = MOST_STEPS;
+  private boolean isTurnOfQuestion;
   private long accruedAtUs;
   private long share;
   private long spent;
@@ -65,10 +69,19 @@ final class WorkBudget {
 
   /** Gives the next expression its share. */
   void beginTurn(boolean mayUseReserve, long nowUs) {
-    steps = Math.min(MOST_STEPS, Math.max(0, steps - spent) + (nowUs - accruedAtUs) * STEPS_PER_US);
+    beginTurn(mayUseReserve, false, nowUs);
+  }
+
+  void beginTurn(boolean mayUseReserve, boolean isQuestion, long nowUs) {
+    long accrued = Math.max(0, steps - (isTurnOfQuestion ? 0 : spent)) + (nowUs - accruedAtUs) * STEPS_PER_US;
+    steps = Math.min(MOST_STEPS, accrued);
+    stepsOfQuestions =
+        Math.min(MOST_STEPS, Math.max(0, stepsOfQuestions - (isTurnOfQuestion ? spent : 0)) + accrued - steps);
+    isTurnOfQuestion = isQuestion;
+    long left = isQuestion ? stepsOfQuestions : steps;
     filling = Math.min(MOST_FILLING, filling + (nowUs - accruedAtUs) * FILLING_PER_US);
     accruedAtUs = nowUs;
-    share = Math.max(0, mayUseReserve ? steps : steps - MOST_STEPS / 2) / 2;
+    share = Math.max(0, mayUseReserve ? left : left - MOST_STEPS / 2) / 2;
     allowance -= drawsOnAllowance ? spent : 0;
     drawsOnAllowance = delaysReport && !mayUseReserve;
     long allowed = Math.max(FEW_STEPS, allowance / 2);

@@ -1,5 +1,8 @@
 package io.leeway.agent.series;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Objects;
 import static io.leeway.protocol.expression.WindowCall.Function.IDELTA;
 import static io.leeway.protocol.expression.WindowCall.Function.INCREASE;
 import static io.leeway.protocol.expression.WindowCall.Function.IRATE;
@@ -183,7 +186,7 @@ class RememberedWindowsTest extends StoreFixture {
   }
 
   @Test
-  void afterACrashARateGoesOnButAPeakThatMayHaveBeenLostIsUnknown() {
+  void afterARestartARateGoesOnButAPeakThatMayHaveBeenLostIsUnknown() {
     count(this, 0, 400);
     restart();
     next.want(over(RATE, 300), over(MAX_OVER_TIME, 300), over(RATE, 60));
@@ -370,5 +373,18 @@ class RememberedWindowsTest extends StoreFixture {
 
   private static SeriesSelector ago(int seconds) {
     return new SeriesSelector("x", List.of(), Duration.ofSeconds(seconds));
+  }
+
+  @Test
+  void theRecordingHoldsOneCopyOfLabelsThatAnInputMakesAnew() {
+    IntStream.range(0, 900).forEach(second -> scrape("x k a " + second));
+
+    Set<Labels> copies = Collections.newSetFromMap(new IdentityHashMap<>());
+    Objects.requireNonNull(feed.recording())
+        .play("x", 0, feed, (scrape, context) -> {
+              copies.addAll(scrape.family("x").series());
+              return true;
+            });
+    assertThat(copies).hasSize(1);
   }
 }

@@ -1,10 +1,10 @@
 package io.leeway.daemon.otlp;
 
+import io.leeway.agent.series.MetricNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.SeriesStore;
-import io.leeway.daemon.input.MetricNames;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.fuzz.Target;
 import io.leeway.protocol.expression.SeriesSelector;

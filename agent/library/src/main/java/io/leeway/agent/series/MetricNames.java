@@ -1,11 +1,17 @@
-package io.leeway.daemon.input;
+package io.leeway.agent.series;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** The metrics that an input is told it may have. A pattern is a name, or a prefix and a star. */
-public record MetricNames(List<String> patterns) implements Predicate<String> {
+/** The metrics that match a pattern and are no exception. A pattern is a name, or a prefix and a star. */
+public record MetricNames(List<String> patterns, Set<String> exceptions) implements Predicate<String> {
   public static final MetricNames ANY = new MetricNames(List.of("*"));
+
+  public MetricNames(List<String> patterns) {
+    this(patterns, Set.of());
+  }
 
   /** Returns the text if it is a pattern, and throws {@link IllegalArgumentException} if not. */
   public static String checkPattern(String text) {
@@ -18,15 +24,20 @@ public record MetricNames(List<String> patterns) implements Predicate<String> {
 
   @Override
   public boolean test(String metric) {
-    return patterns.stream()
-        .anyMatch(
+    return !exceptions.contains(metric) && patterns.stream().anyMatch(
             pattern ->
                 pattern.endsWith("*")
                     ? metric.regionMatches(0, pattern, 0, pattern.length() - 1)
                     : metric.equals(pattern));
   }
 
-  List<String> wholeNames() {
+  /** Returns the same patterns, with these exceptions. */
+  public MetricNames except(Set<String> metrics) {
+    return new MetricNames(
+        patterns, metrics.stream().filter(new MetricNames(patterns)).collect(Collectors.toUnmodifiableSet()));
+  }
+
+  public List<String> wholeNames() {
     return patterns.stream().filter(pattern -> !pattern.endsWith("*")).toList();
   }
 }

@@ -1,0 +1,179 @@
+package io.leeway.agent.series;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far the monotonic clock has slipped against the cluster's time, and when. That clock dates
+ * all samples, but it stands still while its host sleeps or is paused, and a time service may slew
+ * it. A window that spans a slip is not as long as it seems. Any thread may call.
+ */
+public final class ClockSlips {
+  private static final int MOST_SLIPS = 64;
+
+  /** A result that is divided by its window's length may be off by one part in so many. */
+  private static final int PARTS_OF_A_RATE = 1_000;
+
+  /** The ends of a long window or offset are known only to about one part in so many. */
+  private static final int PARTS_OF_A_WINDOW = 100;
+
+  /** Two relays may differ by this much about the time, so a smaller slip proves nothing. */
+  private static final long LEAST_US = 20_000;
+
+  /** Between two readings the clock lost this much time, or gained it if that is negative. */
+  private record Slip(long fromUs, long untilUs, long lostUs) {}
+
+  /** The least and the most that the clock had lost in all, during some of its readings. */
+  private record Lag(long leastUs, long mostUs) {
+    long furthestFromUs(Lag other) {
+      return Math.max(mostUs - other.leastUs, other.mostUs - leastUs);
+    }
+  }
+
+  private final List<Slip> slips = new ArrayList<>(0);
+  private @Nullable TimeFix known;
+
+  ClockSlips() {}
+
+  /** Takes the time as a round trip has just given it, and returns whether that shows a slip. */
+  public synchronized boolean onTime(TimeFix now) {
+    TimeFix last = known == null ? now : known;
+    TimeInterval expected = last.at(now.monotonicUs());
+    TimeInterval told = now.time();
+    long lostUs =
+        Math.max(0, told.earliestUs() - expected.latestUs())
+            + Math.min(0, told.latestUs() - expected.earliestUs());
+    // Keeping only what both allow makes a slew add up, even if each round trip could hide it.
+    known =
+        new TimeFix(
+            now.monotonicUs(),
+            new TimeInterval(
+                Math.max(told.earliestUs(), expected.earliestUs() + lostUs),
+                Math.min(told.latestUs(), expected.latestUs() + lostUs)));
+    if (lostUs != 0) {
+      add(new Slip(last.monotonicUs(), now.monotonicUs(), lostUs));
+    }
+    return lostUs != 0;
+  }
+
+  public synchronized boolean isEmpty() {
+    return slips.isEmpty();
+  }
+
+  /** Returns whether a value that may stand for so long has not been made much older by a slip. */
+  public boolean sparesValue(long maxAgeUs, long nowUs) {
+    return maxAgeUs == Long.MAX_VALUE || slippedSinceUs(nowUs - maxAgeUs) <= maxAgeUs / 2;
+  }
+
+  /** Returns whether the clock has measured a window that ends now to within 1%. */
+  public boolean sparesWindow(long windowUs, long nowUs) {
+    long longestUs = windowUs * 3 / 2;
+    return slippedSinceUs(nowUs - longestUs) <= Math.max(LEAST_US, windowUs / PARTS_OF_A_WINDOW);
+  }
+
+  /**
+   * Returns whether no slip has spoilt an expression's result at a reading of the clock.
+   *
+   * @param maxAgeOf gives how long a sample of each metric may stand
+   */
+  synchronized boolean spares(ServerExpression expression, ToLongFunction<String> maxAgeOf, long atUs) {
+    if (expression instanceof SeriesSelector selector) {
+      return spares(selector, 0, Long.MAX_VALUE, maxAgeOf, atUs);
+    } else if (expression instanceof WindowCall call) {
+      long windowUs = MICROSECONDS.convert(call.window());
+      long toleranceUs =
+          switch (call.function()) {
+            case IRATE -> 0;
+            case RATE, INCREASE, DELTA, DERIV, PREDICT_LINEAR -> windowUs / PARTS_OF_A_RATE;
+            default -> windowUs / PARTS_OF_A_WINDOW;
+          };
+      return spares(call.selector(), windowUs, Math.max(LEAST_US, toleranceUs), maxAgeOf, atUs);
+    }
+    return expression.operands().stream().allMatch(operand -> spares(operand, maxAgeOf, atUs));
+  }
+
+  private boolean spares(
+      SeriesSelector selector, long windowUs, long toleranceUs, ToLongFunction<String> maxAgeOf, long atUs) {
+    long maxAgeUs = maxAgeOf.applyAsLong(selector.metric());
+    long offsetUs = MICROSECONDS.convert(selector.offset());
+    if (maxAgeUs == 0 && offsetUs + windowUs == 0) {
+      return true;
+    }
+    Lag atEnd = lagOfSample(atUs, offsetUs, maxAgeUs);
+    Lag atStart = lagOfSample(atUs, offsetUs + windowUs, maxAgeUs);
+    long allowedShiftUs = Math.max(LEAST_US, Math.max(maxAgeUs / 2, offsetUs / PARTS_OF_A_WINDOW));
+    return atEnd.furthestFromUs(lagNow()) <= allowedShiftUs
+        && atEnd.furthestFromUs(atStart) <= toleranceUs;
+  }
+
+  synchronized void write(WireWriter out) {
+    out.list(slips, (it, to) -> to.signed(it.fromUs()).signed(it.untilUs()).signed(it.lostUs()));
+    out.optional(
+        known,
+        (it, to) -> to.signed(it.monotonicUs()).signed(it.time().earliestUs()).signed(it.time().latestUs()));
+  }
+
+  synchronized void read(WireReader in) {
+    slips.addAll(in.list(one -> new Slip(one.signed(), one.signed(), one.signed())));
+    known = in.optional(one -> new TimeFix(one.signed(), new TimeInterval(one.signed(), one.signed())));
+  }
+
+  private synchronized long slippedSinceUs(long fromUs) {
+    return slips.isEmpty() ? 0 : lagBetween(fromUs, Long.MAX_VALUE).furthestFromUs(lagNow());
+  }
+
+  /** The sample that stands for a time so long ago may lie beside a gap of a fifth of that. */
+  private Lag lagOfSample(long atUs, long agoUs, long maxAgeUs) {
+    long errorUs = agoUs == 0 ? 0 : agoUs / 10 + maxAgeUs / 2;
+    return lagBetween(atUs - maxAgeUs - agoUs - errorUs, atUs - agoUs + errorUs);
+  }
+
+  private Lag lagNow() {
+    return lagBetween(Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  private Lag lagBetween(long fromUs, long untilUs) {
+    long totalUs = 0;
+    long leastUs = 0;
+    long mostUs = 0;
+    for (Slip slip : slips) {
+      totalUs += slip.lostUs();
+      if (slip.untilUs() < fromUs) {
+        leastUs = totalUs;
+        mostUs = totalUs;
+      } else if (slip.fromUs() <= untilUs) {
+        leastUs = Math.min(leastUs, totalUs);
+        mostUs = Math.max(mostUs, totalUs);
+      }
+    }
+    return new Lag(leastUs, mostUs);
+  }
+
+  /** Beyond the limit, the two neighbours that are smallest together become one. */
+  private void add(Slip slip) {
+    slips.add(slip);
+    if (slips.size() > MOST_SLIPS) {
+      int at =
+          IntStream.range(0, slips.size() - 1)
+              .boxed()
+              .min(Comparator.comparingLong(i -> Math.abs(slips.get(i).lostUs()) + Math.abs(slips.get(i + 1).lostUs())))
+              .orElseThrow();
+      Slip first = slips.get(at);
+      Slip second = slips.remove(at + 1);
+      slips.set(at, new Slip(first.fromUs(), second.untilUs(), first.lostUs() + second.lostUs()));
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.leeway.agent.series;
+
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * When each {@link Loss} ended, which a window that is made later must know. Beyond its limits, the
+ * oldest losses count as one loss of everything.
+ */
+final class Losses {
+  private static final int MOST_LOSSES = 256;
+  private static final int MOST_NAMES = 20_000;
+
+  private final Map<Loss, Long> endedAtUs = new LinkedHashMap<>(0);
+
+  void add(Loss loss, long untilUs) {
+    endedAtUs.merge(loss, untilUs, Math::max);
+    long forgottenUntilUs = Long.MIN_VALUE;
+    while (endedAtUs.size() > MOST_LOSSES
+        || endedAtUs.keySet().stream().mapToInt(Loss::nameCount).sum() > MOST_NAMES) {
+      Loss oldest = Collections.min(endedAtUs.entrySet(), Map.Entry.comparingByValue()).getKey();
+      forgottenUntilUs = endedAtUs.remove(oldest);
+    }
+    if (forgottenUntilUs != Long.MIN_VALUE) {
+      endedAtUs.merge(Loss.OF_EVERYTHING, forgottenUntilUs, Math::max);
+    }
+  }
+
+  void tell(SelectorNode leaf) {
+    endedAtUs.forEach(leaf::onLoss);
+  }
+
+  void write(WireWriter out) {
+    out.list(endedAtUs.entrySet(), (it, to) -> it.getKey().write(to.signed(it.getValue())));
+  }
+
+  /** Adds what {@link #write} wrote. */
+  void read(WireReader in) {
+    in.list(one -> Map.entry(one.signed(), Loss.read(one)))
+        .forEach(it -> add(it.getValue(), it.getKey()));
+  }
+}

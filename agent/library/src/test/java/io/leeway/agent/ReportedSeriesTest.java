@@ -1,0 +1,251 @@
+package io.leeway.agent;
+
+import static io.leeway.agent.SourceFixture.MS;
+import static io.leeway.agent.SourceFixture.RELAY;
+import static io.leeway.agent.SourceFixture.SECOND;
+import static io.leeway.protocol.datagram.ExpressionOrder.TOKEN_OF_QUESTIONS;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.SeriesProbe;
+import io.leeway.agent.series.SeriesStore;
+import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.keyed.Decoded;
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.keyed.EncodedReadings;
+import io.leeway.protocol.keyed.ReadingsDecoder;
+import io.leeway.protocol.time.ManualClock;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.expression.LabelMatcher;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a whole source reports of its series, while its host and its cluster make trouble. */
+class ReportedSeriesTest {
+  private static final ServerExpression RATE = over(WindowCall.Function.RATE, "x", 30);
+
+  private final SourceFixture fixture = new SourceFixture();
+  private final ManualClock clock = fixture.clock;
+  private final long beganAtUs = clock.trueUs;
+  private final Feed page = fixture.source.series().addFeed(FeedConfig.of(Duration.ofSeconds(4)));
+  private final ReadingsDecoder decoder = new ReadingsDecoder();
+  private final Map<Long, String> reported = new HashMap<>();
+  private final long incarnation;
+
+  /** By default the page has a counter that rises by 100 in each true second. */
+  private Consumer<Scrape.Builder> exporter =
+      scrape -> scrape.add("x", Labels.NONE, (double) (clock.trueUs - beganAtUs) / 10_000);
+
+  ReportedSeriesTest() {
+    fixture.order(1);
+    incarnation = fixture.take(Hello.class).get(0).incarnation();
+    fixture.passBeat();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60000, true", "60000, false", "300, false"})
+  void aRateIsUnknownWhileItsWindowSpansASleepOrAPause(long haltMs, boolean doesWallClockRunOn) {
+    order(RATE, 0);
+    passBeats(30);
+    assertThat(reportOf(RATE)).isEqualTo("100.0");
+
+    clock.trueUs += haltMs * MS;
+    clock.wallErrorUs -= doesWallClockRunOn ? 0 : haltMs * MS;
+    fixture.pass(2 * SECOND);
+    fixture.order(1);
+    fixture.passBeat();
+    for (int beat = 0; beat < 25; beat++) {
+      passBeats(1);
+      assertThat(reportOf(RATE)).isIn("100.0", "WINDOW_FILLING");
+    }
+    assertThat(reportOf(RATE)).isEqualTo("100.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {150, -50, 5})
+  void aSlewMakesARateUnknownAndLeavesPresentValues(long slipMsPerBeat) {
+    ServerExpression count = Aggregation.of(Aggregation.Function.COUNT, SeriesSelector.of("x"));
+    order(RATE, 0);
+    order(count, 0);
+    passBeats(30);
+
+    for (int beat = 0; beat < 100; beat++) {
+      clock.trueUs += slipMsPerBeat * MS;
+      clock.wallErrorUs -= slipMsPerBeat * MS;
+      passBeats(1);
+    }
+    assertThat(reportOf(RATE)).isEqualTo("WINDOW_FILLING");
+    assertThat(reportOf(count)).isEqualTo("1.0");
+    passBeats(25);
+    assertThat(reportOf(RATE)).isEqualTo("100.0");
+  }
+
+  @Test
+  void aStepOfTheWallClockAloneLeavesARate() {
+    order(RATE, 0);
+    passBeats(30);
+
+    clock.wallErrorUs += 60 * SECOND;
+    fixture.passBeat();
+    passBeats(3);
+
+    assertThat(reportOf(RATE)).isEqualTo("100.0");
+  }
+
+  @Test
+  void aNewWindowDoesNotBridgeATimeInWhichNobodySampledItsGauge() {
+    ServerExpression first = over(WindowCall.Function.MAX_OVER_TIME, "load", 10);
+    ServerExpression second = over(WindowCall.Function.MAX_OVER_TIME, "load", 300);
+    fixture.load.set(1);
+    order(first, 0);
+    passBeats(200);
+    fixture.deliver(RELAY, new ExpressionOrder("s1", incarnation, List.of(EncodedExpression.of(first).id()), List.of()));
+    passBeats(20);
+    fixture.load.set(1_000);
+    passBeats(3);
+    fixture.load.set(1);
+
+    order(second, 0);
+    passBeats(3);
+    assertThat(reportOf(second)).isEqualTo("WINDOW_FILLING");
+    passBeats(170);
+    assertThat(reportOf(second)).isEqualTo("1.0");
+  }
+
+  @Test
+  void aWindowBridgesAMomentInWhichItsGaugeWasUnknown() {
+    ServerExpression mean = over(WindowCall.Function.AVG_OVER_TIME, "load", 60);
+    fixture.load.set(7);
+    order(mean, 0);
+    passBeats(40);
+
+    fixture.load.clear();
+    passBeats(1);
+    assertThat(reportOf(mean)).isEqualTo("INPUT_FAILED");
+    fixture.load.set(7);
+    passBeats(1);
+    assertThat(reportOf(mean)).isEqualTo("7.0");
+  }
+
+  @Test
+  void questionsGetOnlyTheSeriesThatStandingQueriesLeave() {
+    List<String> asked = List.of("a", "b", "c", "d");
+    exporter =
+        scrape -> {
+          asked.forEach(metric -> addSeries(scrape, metric, 4_200));
+          addSeries(scrape, "x", 4_500);
+          addSeries(scrape, "e", 4_200);
+        };
+    ServerExpression standing = sumOf(SeriesSelector.of("x"));
+    order(standing, 0);
+    asked.forEach(metric -> order(sumOf(SeriesSelector.of(metric)), TOKEN_OF_QUESTIONS));
+    order(sumOf(SeriesSelector.of("e")), TOKEN_OF_QUESTIONS);
+
+    passBeats(2);
+
+    assertThat(reportOf(standing)).isEqualTo("4500.0");
+    assertThat(reported.values()).contains("4200.0", "TOO_MANY_SERIES");
+  }
+
+  @Test
+  void questionsGetOnlyTheMemoryThatStandingQueriesLeave() {
+    exporter = scrape -> addSeries(scrape, "x", 4_000);
+    for (int seconds = 100; seconds < 110; seconds++) {
+      order(over(WindowCall.Function.RATE, "x", seconds), TOKEN_OF_QUESTIONS);
+    }
+    ServerExpression standing = over(WindowCall.Function.RATE, "x", 110);
+    order(standing, 0);
+
+    passBeats(70);
+
+    assertThat(reportOf(standing)).isEqualTo("0.0");
+  }
+
+  @Test
+  void questionsGetOnlyTheWorkThatStandingQueriesLeave() {
+    exporter = scrape -> addSeries(scrape, "x", 4_000);
+    for (int i = 0; i < 300; i++) {
+      order(matching(".*.*.*.*.*.*q" + i), TOKEN_OF_QUESTIONS);
+    }
+    ServerExpression standing = matching(".*.*.*.*.*.*7");
+    order(standing, 0);
+
+    publish();
+
+    assertThat(SeriesProbe.text(fixture.source.series().read(standing, clock.monotonicUs + 1, clock.monotonicUs + 1)))
+        .isEqualTo("400.0");
+  }
+
+  private static ServerExpression matching(String pattern) {
+    return sumOf(SeriesSelector.of("x", new LabelMatcher("k", LabelMatcher.Kind.MATCHES, pattern)));
+  }
+
+  private static void addSeries(Scrape.Builder scrape, String metric, int count) {
+    for (int i = 0; i < count; i++) {
+      scrape.add(metric, Labels.of("k", "" + i), 1);
+    }
+  }
+
+  private static ServerExpression over(WindowCall.Function function, String metric, int seconds) {
+    return sumOf(WindowCall.of(function, SeriesSelector.of(metric), Duration.ofSeconds(seconds)));
+  }
+
+  private static ServerExpression sumOf(ServerExpression operand) {
+    return Aggregation.of(Aggregation.Function.SUM, operand);
+  }
+
+  private void order(ServerExpression expression, int token) {
+    ExpressionOrder.Addition added = new ExpressionOrder.Addition(EncodedExpression.of(expression), token);
+    fixture.deliver(RELAY, new ExpressionOrder("s1", incarnation, List.of(), List.of(added)));
+  }
+
+  private void publish() {
+    Scrape.Builder scrape = page.newScrape();
+    exporter.accept(scrape);
+    page.publish(scrape.build(), clock.monotonicUs);
+  }
+
+  /** In each beat the page is read, the relay tells the time, and the source reports. */
+  private void passBeats(int count) {
+    for (int beat = 0; beat < count; beat++) {
+      publish();
+      fixture.order(1);
+      fixture.passBeat();
+      for (Report report : fixture.take(Report.class)) {
+        EncodedReadings readings = report.expressions();
+        if (readings != null) {
+          Decoded.of(requireNonNull(decoder.accept(readings)))
+              .forEach((id, reading) -> reported.put(id, rounded(SeriesProbe.text(reading))));
+        }
+      }
+    }
+  }
+
+  private String reportOf(ServerExpression expression) {
+    return requireNonNull(reported.get(EncodedExpression.of(expression).id()));
+  }
+
+  /** A report rounds an interval outwards, in about its ninth digit. */
+  private static String rounded(String reading) {
+    return reading.replaceAll("^(99\\.99999\\d*|100\\.0)\\.\\.100\\.0(0000\\d*)?$", "100.0");
+  }
+}

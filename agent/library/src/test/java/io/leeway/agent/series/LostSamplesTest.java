@@ -1,0 +1,154 @@
+package io.leeway.agent.series;
+
+import static io.leeway.agent.series.StoreFixture.sum;
+import static io.leeway.agent.series.StoreFixture.over;
+import static io.leeway.agent.series.StoreFixture.Y;
+import static io.leeway.protocol.expression.WindowCall.Function.INCREASE;
+import static io.leeway.protocol.expression.WindowCall.Function.MAX_OVER_TIME;
+import static io.leeway.protocol.expression.WindowCall.Function.RATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Windows that reach back to a time which the agent did not see. */
+class LostSamplesTest {
+  /** One run of an agent, with a page and a pushed input. */
+  private static final class Run extends StoreFixture {
+    final Feed pushed = store.addFeed(EXPORTER.withLabels(Labels.of("job", "pushed")));
+
+    Run() {
+      feed.close();
+      feed = store.addFeed(EXPORTER.withLabels(Labels.of("job", "page")));
+      feed.outlastRestartsAs("page");
+    }
+
+    void pass(int seconds, String... page) {
+      for (int i = 0; i < seconds; i++) {
+        scrape(page);
+        pushed.publish(Scrape.EMPTY, nowUs);
+      }
+    }
+
+    Run restart() {
+      Run next = new Run();
+      next.nowUs = nowUs + 2_000_000;
+      next.store.restore(store.save());
+      return next;
+    }
+  }
+
+  private final Run run = new Run();
+
+  @Test
+  void aPeakDoesNotBridgeARestartThoughTheFirstScrapeWithholdsItsMetric() {
+    ServerExpression peak = ofJob("page", MAX_OVER_TIME, 100);
+    run.pass(200, "x 0");
+    Run next = run.restart();
+    next.want(peak);
+    next.feed.publish(new Scrape.Builder(any -> true).withhold("x").build(), next.nowUs);
+
+    next.pass(90, "x 1");
+    assertThat(next.read(peak)).isEqualTo("WINDOW_FILLING");
+    next.pass(15, "x 1");
+    assertThat(next.read(peak)).isEqualTo("1.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMetricThatWasNeverHeardMayHaveBeenInDroppedDatagrams(boolean isStanding) {
+    ServerExpression ofPage = sum(WindowCall.of(RATE, Y, Duration.ofSeconds(100)));
+    Consumer<Run> ask = it -> it.want(over(INCREASE, 100), ofPage);
+    if (isStanding) {
+      ask.accept(run);
+    }
+    run.pass(200, "y 1");
+    run.pushed.forgetHistory();
+    run.pass(5, "y 1");
+    ask.accept(run);
+
+    run.pass(90, "y 1");
+    assertThat(run.read(over(INCREASE, 100))).isEqualTo("WINDOW_FILLING");
+    assertThat(run.read(ofPage)).isEqualTo("0.0");
+    run.pass(10, "y 1");
+    assertThat(run.read(over(INCREASE, 100))).isEmpty();
+  }
+
+  @Test
+  void aMetricThatWasNeverHeardMayHaveBeenPushedDuringARestart() {
+    run.pass(200, "y 1");
+    Run next = run.restart();
+    next.want(over(INCREASE, 100), ofJob("page", INCREASE, 100));
+
+    next.pass(90, "y 1");
+    assertThat(next.read(over(INCREASE, 100))).isEqualTo("WINDOW_FILLING");
+    assertThat(next.read(ofJob("page", INCREASE, 100))).isEmpty();
+    next.pass(15, "y 1");
+    assertThat(next.read(over(INCREASE, 100))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEarlierRunWithNoCheckpointMayHaveHadOtherInputs(boolean restartsCleanlyToo) {
+    ServerExpression ofOldJob = ofJob("old", MAX_OVER_TIME, 100);
+    ServerExpression elsewhere = labelled("site", "fra", MAX_OVER_TIME, 100);
+    run.pass(20, "x 1");
+    Run last = restartsCleanlyToo ? run.restart() : run;
+    last.want(ofOldJob, elsewhere);
+
+    last.pass(70, "x 1");
+    assertThat(last.read(ofOldJob)).isEqualTo("WINDOW_FILLING");
+    assertThat(last.read(elsewhere)).isEmpty();
+    last.pass(15, "x 1");
+    assertThat(last.read(ofOldJob)).isEmpty();
+  }
+
+  @Test
+  void aNewWindowKnowsOfAnInputThatWasRemovedLongAgo() {
+    run.pass(4_000, "y 1");
+    try (Feed removed = run.store.addFeed(StoreFixture.EXPORTER)) {
+      removed.publish(StoreFixture.scrapeOf("x 1000"), run.nowUs);
+    }
+    run.pass(3_000, "y 1");
+    run.want(over(MAX_OVER_TIME, 3_600));
+
+    run.pass(5, "y 1");
+    assertThat(run.read(over(MAX_OVER_TIME, 3_600))).isEqualTo("WINDOW_FILLING");
+    run.pass(600, "y 1");
+    assertThat(run.read(over(MAX_OVER_TIME, 3_600))).isEmpty();
+  }
+
+  @Test
+  void anOffsetDoesNotLengthenTheGapThatItsWindowBridges() {
+    SeriesSelector earlier = new SeriesSelector("x", List.of(), Duration.ofSeconds(70));
+    ServerExpression rate = sum(WindowCall.of(RATE, earlier, Duration.ofSeconds(20)));
+    run.want(rate);
+    for (int second = 0; second < 200; second++) {
+      run.pass(1, "x " + 1_000 * second);
+    }
+    run.nowUs += 14_000_000;
+
+    for (int second = 0; second < 100; second++) {
+      run.pass(1, "x " + 1_000 * second);
+      assertThat(run.read(rate)).isIn("1000.0", "WINDOW_FILLING", "INPUT_FAILED");
+    }
+    assertThat(run.read(rate)).isEqualTo("1000.0");
+  }
+
+  private static ServerExpression ofJob(String job, WindowCall.Function function, int seconds) {
+    return labelled("job", job, function, seconds);
+  }
+
+  private static ServerExpression labelled(String label, String value, WindowCall.Function function, int seconds) {
+    SeriesSelector selector = SeriesSelector.of("x", new LabelMatcher(label, LabelMatcher.Kind.EQUAL, value));
+    return sum(WindowCall.of(function, selector, Duration.ofSeconds(seconds)));
+  }
+}
