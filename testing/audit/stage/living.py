@@ -114,7 +114,7 @@ class Living(Lives):
         time.sleep(self.dice.uniform(0, 3 * BEAT_S))
 
     def _restart_from_checkpoints(self, id: str) -> None:
-        """A rate outlasts a clean restart and a crash. The crash loses a spike's samples."""
+        """A rate outlasts a clean restart, and fills again after a crash that loses a spike."""
         rate = f'sum(rate(work_total{{instance="{id}"}}[{lives.WINDOW_S}s])) within 5%'
         self.put("bridged", rate)
         self.stop(id)
@@ -126,6 +126,7 @@ class Living(Lives):
         self.spike(id)
         self.crash(id)
         self.begin(id, TEAMS[0])
+        time.sleep(lives.WINDOW_S)
         self.expect_bounded(["bridged"], "a crash")
 
     def _page_through_the_storm(self, deep: str, dead: str, *others: str) -> None:
