@@ -22,8 +22,8 @@ import java.util.zip.CheckedOutputStream;
  * The file in which a daemon keeps its store for its next run. Samples are dated by the monotonic
  * clock, so the file is believed only by the same server, and only while that clock runs on.
  *
- * <p>It has a mark, a version, the server's id, the boot's id, both clocks, its kind,
- * the store's parts with their lengths, and a CRC-32C of all that.
+ * <p>It has a mark, a version, the server's id, the boot's id, both clocks, its kind, the store's
+ * parts with their lengths, and a CRC-32C of all that.
  */
 record CheckpointFile(Path path, String id, String boot, Clock clock) {
   private static final int MARK = 0x4c57_4350;

@@ -54,7 +54,7 @@ final class Collector {
   private volatile long sampledAtUs;
 
   private Collector(Input input, Supplier<Agent> agent, Sampling sampling, StallDetector stalls) {
- this.stalls = stalls;
+    this.stalls = stalls;
     this.input = input;
     this.agent = agent;
     this.interval = input.interval().orElse(sampling.interval());
@@ -65,7 +65,8 @@ final class Collector {
   }
 
   /** The supplier gives the daemon's present agent, which a reload may replace. */
-  static Collector start(Input input, Supplier<Agent> agent, Sampling sampling, StallDetector stalls) {
+  static Collector start(
+      Input input, Supplier<Agent> agent, Sampling sampling, StallDetector stalls) {
     Collector collector = new Collector(input, agent, sampling, stalls);
     collector.thread.setDaemon(true);
     collector.thread.start();

@@ -1,11 +1,11 @@
 package io.leeway.daemon;
 
-import io.leeway.protocol.time.Clock;
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.daemon.config.DaemonConfig;
 import io.leeway.daemon.input.Input;
+import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +40,7 @@ public final class Daemon implements AutoCloseable {
     this.config = config;
     this.agent = agent;
     this.checkpointer = new Checkpointer(agent.series(), () -> this.config);
- stalls.start();
+    stalls.start();
   }
 
   /** Fails only for errors that retrying cannot fix, such as a port in use. Inputs may be down. */
@@ -83,7 +83,7 @@ public final class Daemon implements AutoCloseable {
     collectors.forEach(Collector::stop);
     agent.close();
     checkpointer.close();
- stalls.close();
+    stalls.close();
   }
 
   /**

@@ -28,8 +28,8 @@ record BeatPhase(Timetable timetable, long fromUs, long untilUs) {
   }
 
   /**
-   * Returns the first time at which a new value cannot be mistaken for one at a beat, or the present
-   * if that is too far off.
+   * Returns the first time at which a new value cannot be mistaken for one at a beat, or the
+   * present if that is too far off.
    */
   long clearOfBeatAt(long nowUs) {
     long windowFromUs = fromUs - ClockTimes.UNSEEN_LAG_US - MARGIN_US;

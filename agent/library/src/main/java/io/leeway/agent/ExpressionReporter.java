@@ -1,16 +1,16 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.expression.Unknown;
-import io.leeway.protocol.time.TimeFix;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.agent.series.Sheet;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.keyed.ReadingsEncoder;
+import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -64,7 +64,10 @@ final class ExpressionReporter {
     for (long id : order.dropped()) {
       Ordered dropped = byId.remove(id);
       if (dropped != null) {
-        dropped.decoded().expression().ifPresent(dropped.isQuestion() ? droppedOfQuestions::add : droppedWindows::add);
+        dropped
+            .decoded()
+            .expression()
+            .ifPresent(dropped.isQuestion() ? droppedOfQuestions::add : droppedWindows::add);
         onlyAdds = false;
       }
     }
@@ -134,13 +137,17 @@ final class ExpressionReporter {
     sheet.add(decoded.encoded().id(), ordered.token(), reader);
   }
 
-  /** The sheet reads a store's own reader fastest, so a clock that has never slipped costs nothing. */
+  /**
+   * The sheet reads a store's own reader fastest, so a clock that has never slipped costs nothing.
+   */
   private Reader readerOf(ServerExpression expression) {
     Reader reader = gauges.readerOf(expression);
     return store.slips().isEmpty()
         ? reader
         : (fromUs, untilUs, into) ->
-            store.isWellTimed(expression, fromUs) ? reader.read(fromUs, untilUs, into) : Unknown.WINDOW_FILLING;
+            store.isWellTimed(expression, fromUs)
+                ? reader.read(fromUs, untilUs, into)
+                : Unknown.WINDOW_FILLING;
   }
 
   private static List<ServerExpression> questionsOf(Collection<Ordered> some) {

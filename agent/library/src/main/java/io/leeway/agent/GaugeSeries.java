@@ -10,7 +10,6 @@ import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
-
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -50,13 +49,13 @@ final class GaugeSeries {
     if (predecessor != null
         && Set.copyOf(predecessor.config.gauges()).equals(Set.copyOf(config.gauges()))) {
       this.feed = predecessor.feed;
- this.hasPaused = predecessor.hasPaused;
+      this.hasPaused = predecessor.hasPaused;
     } else {
       this.feed =
           store.addFeedOfGauges(
               FeedConfig.of(InstrumentSampler.MAX_AGE).withOnly(config.gauges()::contains));
       feed.outlastRestartsAs("gauges " + new TreeSet<>(config.gauges()));
-      
+
       if (predecessor != null) {
         predecessor.feed.close();
       }
@@ -126,7 +125,6 @@ final class GaugeSeries {
         scrape.withhold(config.gauges().get(i));
       } else {
         scrape.add(config.gauges().get(i), Labels.NONE, Gauge.valueOf(value));
-        
       }
     }
     return scrape.build();

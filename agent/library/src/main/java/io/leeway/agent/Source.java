@@ -474,7 +474,8 @@ public final class Source implements StateMachine {
     boolean isNearAStep = false;
     boolean areGaugesCurrent = series.slips().sparesValue(config.maxAgeUs(), fromUs);
     for (Filter filter : filters) {
-      readings.add(areGaugesCurrent ? filter.read(fromUs, untilUs, spikesSinceUs) : Reading.UNKNOWN);
+      readings.add(
+          areGaugesCurrent ? filter.read(fromUs, untilUs, spikesSinceUs) : Reading.UNKNOWN);
       steadyUs = Math.min(steadyUs, filter.gauge().history().steadyUs(fromUs));
       isNearAStep |=
           filter

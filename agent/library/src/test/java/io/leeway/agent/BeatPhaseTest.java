@@ -47,7 +47,8 @@ class BeatPhaseTest {
   }
 
   @Property
-  void anAgentThatIsUnsureOfTheTimeHoldsNoValueBack(@ForAll int nowUs, @ForAll @LongRange(max = 4_000_000) long doubtUs) {
+  void anAgentThatIsUnsureOfTheTimeHoldsNoValueBack(
+      @ForAll int nowUs, @ForAll @LongRange(max = 4_000_000) long doubtUs) {
     BeatPhase unsure = new BeatPhase(Timetable.DEFAULT, 5_000_000, 5_000_000 + doubtUs);
 
     assertThat(unsure.clearOfBeatAt(nowUs) - nowUs).isBetween(0L, 100_000L);

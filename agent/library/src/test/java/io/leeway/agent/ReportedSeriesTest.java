@@ -12,11 +12,11 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesProbe;
-import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.expression.Aggregation;
-import io.leeway.protocol.expression.Binary;
-import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
@@ -26,15 +26,11 @@ import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.time.ManualClock;
 import java.time.Duration;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-
-import io.leeway.protocol.datagram.Hello;
-import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.expression.LabelMatcher;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,7 +114,10 @@ class ReportedSeriesTest {
     fixture.load.set(1);
     order(first, 0);
     passBeats(200);
-    fixture.deliver(RELAY, new ExpressionOrder("s1", incarnation, List.of(EncodedExpression.of(first).id()), List.of()));
+    fixture.deliver(
+        RELAY,
+        new ExpressionOrder(
+            "s1", incarnation, List.of(EncodedExpression.of(first).id()), List.of()));
     passBeats(20);
     fixture.load.set(1_000);
     passBeats(3);
@@ -191,7 +190,12 @@ class ReportedSeriesTest {
 
     publish();
 
-    assertThat(SeriesProbe.text(fixture.source.series().read(standing, clock.monotonicUs + 1, clock.monotonicUs + 1)))
+    assertThat(
+            SeriesProbe.text(
+                fixture
+                    .source
+                    .series()
+                    .read(standing, clock.monotonicUs + 1, clock.monotonicUs + 1)))
         .isEqualTo("400.0");
   }
 
@@ -214,7 +218,8 @@ class ReportedSeriesTest {
   }
 
   private void order(ServerExpression expression, int token) {
-    ExpressionOrder.Addition added = new ExpressionOrder.Addition(EncodedExpression.of(expression), token);
+    ExpressionOrder.Addition added =
+        new ExpressionOrder.Addition(EncodedExpression.of(expression), token);
     fixture.deliver(RELAY, new ExpressionOrder("s1", incarnation, List.of(), List.of(added)));
   }
 

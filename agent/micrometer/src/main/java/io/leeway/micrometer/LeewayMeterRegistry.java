@@ -103,7 +103,8 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
       double value = selection.sample(this, Clock.SYSTEM::monotonicUs);
       boolean stale = Clock.SYSTEM.monotonicUs() - startUs > MICROSECONDS.convert(INTERVAL);
       Rate rate = selection.rate();
-      boolean isMistimed = rate != null && !agent.series().slips().sparesWindow(rate.windowUs(), startUs);
+      boolean isMistimed =
+          rate != null && !agent.series().slips().sparesWindow(rate.windowUs(), startUs);
       return stale || isMistimed ? Double.NaN : value;
     } catch (RuntimeException e) {
       LOG.log(Level.DEBUG, selection.metric() + " is unknown, since one of its meters failed", e);

@@ -1,11 +1,11 @@
 package io.leeway.daemon.config;
 
-import io.leeway.agent.series.MetricNames;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Function.identity;
 
 import io.leeway.agent.SourceConfig;
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.daemon.input.Endpoint;
 import io.leeway.daemon.input.HostInput;
 import io.leeway.daemon.input.Input;

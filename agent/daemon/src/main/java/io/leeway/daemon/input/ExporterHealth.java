@@ -1,15 +1,14 @@
 package io.leeway.daemon.input;
 
-import java.util.TreeMap;
-import io.leeway.agent.series.InputNotes;
-import io.leeway.protocol.wire.WireWriter;
-import io.leeway.protocol.wire.WireReader;
-import io.leeway.agent.series.MetricNames;
 import static java.util.stream.Collectors.joining;
 
+import io.leeway.agent.series.InputNotes;
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.Scrape.Family;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -35,7 +35,8 @@ final class ExporterHealth implements InputNotes.Keeper {
   /** Prometheus makes these for each target, whether or not it could be read. */
   private static final Set<String> MADE_BY_SCRAPERS =
       Set.of(
-          PageParser.UP, "scrape_duration_seconds",
+          PageParser.UP,
+          "scrape_duration_seconds",
           "scrape_samples_scraped",
           "scrape_samples_post_metric_relabeling",
           "scrape_series_added");
@@ -128,7 +129,9 @@ final class ExporterHealth implements InputNotes.Keeper {
     return unseen;
   }
 
-  /** Returns those of the unseen metrics that no scrape can withhold, as their names are not known. */
+  /**
+   * Returns those of the unseen metrics that no scrape can withhold, as their names are not known.
+   */
   @Nullable MetricNames neverSeen() {
     return neverSeen;
   }
@@ -145,8 +148,7 @@ final class ExporterHealth implements InputNotes.Keeper {
       remember(lines.getKey());
       had.replace(lines.getKey(), new Had(lines.getValue(), List.of()));
     }
-    haveWorked =
-        Set.copyOf(in.list(one -> new FailureFlag(one.text(), Labels.of(one.labels()))));
+    haveWorked = Set.copyOf(in.list(one -> new FailureFlag(one.text(), Labels.of(one.labels()))));
   }
 
   FailedParts failedParts() {
@@ -272,7 +274,8 @@ final class ExporterHealth implements InputNotes.Keeper {
     List<String> own =
         hasForgottenSome
             ? MetricNames.ANY.patterns()
-            : patternsOwnedBy(Stream.concat(
+            : patternsOwnedBy(
+                Stream.concat(
                     neverWorked.stream(), failures.stream().filter(FailureFlag::isAboutTheTarget)));
     return own.isEmpty() ? null : new Unseen(new MetricNames(own), page.metrics().keySet());
   }

@@ -1,12 +1,12 @@
 package io.leeway.daemon.input;
 
-import java.util.stream.Stream;
-import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A series by which an exporter says that it has failed, and the metrics that it speaks for. */
 record FailureFlag(String name, Labels labels) {
@@ -93,7 +93,8 @@ record FailureFlag(String name, Labels labels) {
     if (name.endsWith(DEVICE_ERROR)) {
       return List.of(name.replace(DEVICE_ERROR, "_*"));
     }
-    Stream<String> listed = expected.equals(MetricNames.ANY) ? Stream.empty() : expected.patterns().stream();
+    Stream<String> listed =
+        expected.equals(MetricNames.ANY) ? Stream.empty() : expected.patterns().stream();
     return Stream.concat(Stream.of(prefix() + "*"), listed).toList();
   }
 

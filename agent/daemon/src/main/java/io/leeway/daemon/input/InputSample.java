@@ -1,14 +1,14 @@
 package io.leeway.daemon.input;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.Scrape;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What one reading of an input found. It starts empty, so nothing carries over from the last. */

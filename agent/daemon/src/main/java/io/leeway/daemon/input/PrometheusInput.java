@@ -1,6 +1,5 @@
 package io.leeway.daemon.input;
 
-import io.leeway.agent.series.MetricNames;
 import static io.leeway.daemon.input.PageParser.UP;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import io.leeway.agent.instrument.ExactSum;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.agent.series.SeriesLimits;
@@ -234,7 +234,9 @@ public final class PrometheusInput implements Input {
       FailedParts parts = health.failedParts();
       MetricNames ofParts = parts.equals(FailedParts.NONE) ? null : parts.metrics();
       Runnable publishWithUnseen =
-          () -> unseen.changeTo(health.unseen(), health.neverSeen(), Labels.NONE, () -> publishPage(sample));
+          () ->
+              unseen.changeTo(
+                  health.unseen(), health.neverSeen(), Labels.NONE, () -> publishPage(sample));
       feeds.failedParts().changeTo(ofParts, ofParts, parts.labels(), publishWithUnseen);
     } else {
       Optional.ofNullable(pageFeed).ifPresent(Feed::fail);

@@ -1,13 +1,13 @@
 package io.leeway.daemon.input;
 
-import java.util.Optional;
-import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.SeriesStore;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +45,13 @@ public final class UnknownMetrics implements AutoCloseable {
    *     Their windows stay unknown for as long as they reach back to this time.
    */
   void changeTo(
-      @Nullable Predicate<String> next, @Nullable MetricNames nextUnrecorded, Labels nextLabels, Runnable publish) {
-    if (Objects.equals(next, metrics) && Objects.equals(nextUnrecorded, unrecorded) && nextLabels.equals(seriesLabels)) {
+      @Nullable Predicate<String> next,
+      @Nullable MetricNames nextUnrecorded,
+      Labels nextLabels,
+      Runnable publish) {
+    if (Objects.equals(next, metrics)
+        && Objects.equals(nextUnrecorded, unrecorded)
+        && nextLabels.equals(seriesLabels)) {
       publish.run();
       return;
     }

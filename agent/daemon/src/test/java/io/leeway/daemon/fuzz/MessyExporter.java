@@ -1,10 +1,10 @@
 package io.leeway.daemon.fuzz;
 
-import io.leeway.agent.series.MetricNames;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.daemon.FakeEndpoint;

@@ -1,9 +1,9 @@
 package io.leeway.daemon.input;
 
-import io.leeway.agent.series.MetricNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Scrape;
 import java.io.IOException;
 import java.net.URI;

@@ -1,24 +1,24 @@
 package io.leeway.daemon.input;
 
-import java.time.Duration;
-import java.util.stream.IntStream;
-import io.leeway.protocol.expression.WindowCall;
-import io.leeway.agent.series.SeriesProbe;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.IOException;
-import io.leeway.agent.series.MetricNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
+import io.leeway.agent.series.SeriesProbe;
 import io.leeway.daemon.FakeEndpoint;
 import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.WindowCall;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exporters that have never answered, or that say they have failed. */
 class ExporterHealthTest {
@@ -259,7 +259,10 @@ class ExporterHealthTest {
   @Test
   void oneFailureOfAnExporterThatHasWorkedLeavesTheRecordOfItsMetrics() {
     WindowCall peak =
-        WindowCall.of(WindowCall.Function.MAX_OVER_TIME, SeriesSelector.of("nginx_connections"), Duration.ofSeconds(15));
+        WindowCall.of(
+            WindowCall.Function.MAX_OVER_TIME,
+            SeriesSelector.of("nginx_connections"),
+            Duration.ofSeconds(15));
     IntStream.range(0, 16).forEach(second -> read("nginx_up 1", "nginx_connections 100"));
     read("nginx_up 0");
     IntStream.range(0, 3).forEach(second -> read("nginx_up 1", "nginx_connections 1"));
@@ -287,7 +290,8 @@ class ExporterHealthTest {
     next.want("orders", "part", "other");
 
     read("app_up 0", "part{k='a'} 1");
-    assertThat(valuesOf("orders", "part", "other")).containsExactly("INPUT_FAILED", "INPUT_FAILED", "");
+    assertThat(valuesOf("orders", "part", "other"))
+        .containsExactly("INPUT_FAILED", "INPUT_FAILED", "");
     read("app_up 1", "part{k='a'} 1");
     assertThat(valuesOf("orders", "part")).containsExactly("", "[k, a]=1.0");
   }
@@ -295,8 +299,13 @@ class ExporterHealthTest {
   @ParameterizedTest
   @CsvSource(
       quoteCharacter = '`',
-      value = {"jmx_scrape_error 1, *, kafka_lag", "app_up 0, kafka_*, kafka_lag", "php_fpm_up{pool='www'} 0, *, php_fpm_idle"})
-  void anExporterThatHasNeverWorkedMayOwnMetricsOfOtherNames(String page, String listed, String metric) {
+      value = {
+        "jmx_scrape_error 1, *, kafka_lag",
+        "app_up 0, kafka_*, kafka_lag",
+        "php_fpm_up{pool='www'} 0, *, php_fpm_idle"
+      })
+  void anExporterThatHasNeverWorkedMayOwnMetricsOfOtherNames(
+      String page, String listed, String metric) {
     reader = readerExpecting(listed);
     reader.series.want(metric);
     read(page);
@@ -307,7 +316,9 @@ class ExporterHealthTest {
   @ParameterizedTest
   @ValueSource(strings = {"up", "probe_success"})
   void aTargetThatHangsForHalfOfTheTimeIsAvailableForHalf(String metric) {
-    WindowCall mean = WindowCall.of(WindowCall.Function.AVG_OVER_TIME, SeriesSelector.of(metric), Duration.ofSeconds(40));
+    WindowCall mean =
+        WindowCall.of(
+            WindowCall.Function.AVG_OVER_TIME, SeriesSelector.of(metric), Duration.ofSeconds(40));
     reader.series.want(mean);
     IntStream.range(0, 21).forEach(second -> read("probe_success 1"));
 
@@ -345,13 +356,13 @@ class ExporterHealthTest {
 
   private Input inputExpecting(String... patterns) {
     return new PrometheusInput(
-            Endpoint.of(endpoint.url()),
-            false,
-            Labels.NONE,
-            new MetricNames(List.of(patterns)),
-            Map.of("parts", SeriesName.parse("part")),
-            Map.of(),
-            Sampling.DEFAULT);
+        Endpoint.of(endpoint.url()),
+        false,
+        Labels.NONE,
+        new MetricNames(List.of(patterns)),
+        Map.of("parts", SeriesName.parse("part")),
+        Map.of(),
+        Sampling.DEFAULT);
   }
 
   private InputSample read(String... lines) {

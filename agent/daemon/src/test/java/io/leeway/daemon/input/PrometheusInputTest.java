@@ -1,10 +1,10 @@
 package io.leeway.daemon.input;
 
-import io.leeway.agent.series.MetricNames;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesProbe;

@@ -1,10 +1,10 @@
 package io.leeway.daemon.otlp;
 
-import io.leeway.agent.series.MetricNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.protocol.expression.Aggregation;

@@ -1,9 +1,9 @@
 package io.leeway.daemon.otlp;
 
-import io.leeway.agent.series.MetricNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;

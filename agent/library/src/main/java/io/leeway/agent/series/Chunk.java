@@ -53,6 +53,7 @@ record Chunk(long first, List<Labels> labels, byte[] bytes, long weight) {
     private final SampleCodec codec = new SampleCodec();
     private final List<Labels> labels = new ArrayList<>(0);
     private List<Labels> series = List.of();
+
     /** The same series, as the very objects that this chunk or the one before holds. */
     private List<Labels> held = List.of();
 
@@ -76,7 +77,7 @@ record Chunk(long first, List<Labels> labels, byte[] bytes, long weight) {
       boolean fits = largest <= out.size() * 3 / 2;
       Writer next = new Writer(number, fits ? out.clear() : new WireWriter());
       next.mostBytes = fits ? largest : 0;
- next.held = held;
+      next.held = held;
       return next;
     }
 

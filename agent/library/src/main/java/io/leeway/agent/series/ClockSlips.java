@@ -89,7 +89,8 @@ public final class ClockSlips {
    *
    * @param maxAgeOf gives how long a sample of each metric may stand
    */
-  synchronized boolean spares(ServerExpression expression, ToLongFunction<String> maxAgeOf, long atUs) {
+  synchronized boolean spares(
+      ServerExpression expression, ToLongFunction<String> maxAgeOf, long atUs) {
     if (expression instanceof SeriesSelector selector) {
       return spares(selector, 0, Long.MAX_VALUE, maxAgeOf, atUs);
     } else if (expression instanceof WindowCall call) {
@@ -106,7 +107,11 @@ public final class ClockSlips {
   }
 
   private boolean spares(
-      SeriesSelector selector, long windowUs, long toleranceUs, ToLongFunction<String> maxAgeOf, long atUs) {
+      SeriesSelector selector,
+      long windowUs,
+      long toleranceUs,
+      ToLongFunction<String> maxAgeOf,
+      long atUs) {
     long maxAgeUs = maxAgeOf.applyAsLong(selector.metric());
     long offsetUs = MICROSECONDS.convert(selector.offset());
     if (maxAgeUs == 0 && offsetUs + windowUs == 0) {
@@ -123,12 +128,16 @@ public final class ClockSlips {
     out.list(slips, (it, to) -> to.signed(it.fromUs()).signed(it.untilUs()).signed(it.lostUs()));
     out.optional(
         known,
-        (it, to) -> to.signed(it.monotonicUs()).signed(it.time().earliestUs()).signed(it.time().latestUs()));
+        (it, to) ->
+            to.signed(it.monotonicUs())
+                .signed(it.time().earliestUs())
+                .signed(it.time().latestUs()));
   }
 
   synchronized void read(WireReader in) {
     slips.addAll(in.list(one -> new Slip(one.signed(), one.signed(), one.signed())));
-    known = in.optional(one -> new TimeFix(one.signed(), new TimeInterval(one.signed(), one.signed())));
+    known =
+        in.optional(one -> new TimeFix(one.signed(), new TimeInterval(one.signed(), one.signed())));
   }
 
   private synchronized long slippedSinceUs(long fromUs) {
@@ -169,7 +178,9 @@ public final class ClockSlips {
       int at =
           IntStream.range(0, slips.size() - 1)
               .boxed()
-              .min(Comparator.comparingLong(i -> Math.abs(slips.get(i).lostUs()) + Math.abs(slips.get(i + 1).lostUs())))
+              .min(
+                  Comparator.comparingLong(
+                      i -> Math.abs(slips.get(i).lostUs()) + Math.abs(slips.get(i + 1).lostUs())))
               .orElseThrow();
       Slip first = slips.get(at);
       Slip second = slips.remove(at + 1);

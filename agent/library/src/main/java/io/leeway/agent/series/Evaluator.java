@@ -1,18 +1,17 @@
 package io.leeway.agent.series;
 
-import java.util.Collections;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.leeway.protocol.wire.WireWriter;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.Iterator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -191,7 +190,8 @@ final class Evaluator {
             if (scrape.mayHaveLostMetrics() != (feed.loss() != null)) {
               wakeAll();
               graph.endLossOf(feed);
-              feed.setLoss(scrape.mayHaveLostMetrics() ? Loss.ofUnheardMetrics(feed.config()) : null);
+              feed.setLoss(
+                  scrape.mayHaveLostMetrics() ? Loss.ofUnheardMetrics(feed.config()) : null);
             }
             feed.onRead(scrape, context, Math.min(readAtUs, clock.monotonicUs()));
             keepRecordingsWithinMemory();
@@ -359,11 +359,13 @@ final class Evaluator {
       Set<Node> needed = new HashSet<>();
       standing.forEach(root -> Collections.addAll(needed, root.nodes()));
       ToLongFunction<Root> ownCells =
-          root -> Node.cellsOf(Arrays.stream(root.nodes()).filter(it -> !needed.contains(it)).toList());
+          root ->
+              Node.cellsOf(Arrays.stream(root.nodes()).filter(it -> !needed.contains(it)).toList());
       Root next =
           Node.cellsOf(needed) > SeriesLimits.CELLS
               ? newestOverItsShare(standing)
-              : Collections.max(roots, Comparator.comparingLong(ownCells).thenComparingLong(Root::rank));
+              : Collections.max(
+                  roots, Comparator.comparingLong(ownCells).thenComparingLong(Root::rank));
       suspend(next, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
       cells = Node.cellsOf(graph.nodes());
     }

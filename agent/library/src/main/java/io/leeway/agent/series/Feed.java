@@ -87,7 +87,8 @@ public final class Feed implements AutoCloseable {
   }
 
   private void publish(Scrape scrape, long earliestUs, long doubtUs, long readAtUs) {
-    ScrapeContext context = new ScrapeContext(this, earliestUs, doubtUs, evaluator.wallUs(), maxAgeUs, false);
+    ScrapeContext context =
+        new ScrapeContext(this, earliestUs, doubtUs, evaluator.wallUs(), maxAgeUs, false);
     evaluator.publish(this, scrape, context, readAtUs);
   }
 

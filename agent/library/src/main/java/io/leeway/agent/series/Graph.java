@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.wire.WireReader;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -16,6 +15,7 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -105,7 +105,9 @@ final class Graph {
     return losses;
   }
 
-  /** Keeps only the metrics and labels of the closed feeds that were to be kept until before a time. */
+  /**
+   * Keeps only the metrics and labels of the closed feeds that were to be kept until before a time.
+   */
   private void forgetClosedFeeds(long beforeUs) {
     closed.forEach(
         (feed, untilUs) -> {
@@ -132,7 +134,9 @@ final class Graph {
     }
   }
 
-  /** Writes the feeds and the losses to a checkpoint's index, and adds their samples to its parts. */
+  /**
+   * Writes the feeds and the losses to a checkpoint's index, and adds their samples to its parts.
+   */
   void save(WireWriter index, List<byte[]> parts) {
     Map<Feed, List<SavedWindow>> windows = new LinkedHashMap<>();
     feeds.forEach(feed -> windows.put(feed, new ArrayList<>()));

@@ -23,7 +23,8 @@ record Loss(MetricNames metrics, Labels labels, boolean isOfUnheardMetrics) {
   }
 
   static Loss read(WireReader in) {
-    return new Loss(new MetricNames(in.texts(), Set.copyOf(in.texts())), Labels.read(in), in.flag());
+    return new Loss(
+        new MetricNames(in.texts(), Set.copyOf(in.texts())), Labels.read(in), in.flag());
   }
 
   void write(WireWriter out) {
@@ -33,7 +34,8 @@ record Loss(MetricNames metrics, Labels labels, boolean isOfUnheardMetrics) {
 
   boolean mayAffect(Selection selection) {
     return selection.reachUs() > 0
-        && selection.mayFindAnyIn(FeedConfig.of(Duration.ZERO).withOnly(metrics).withLabels(labels));
+        && selection.mayFindAnyIn(
+            FeedConfig.of(Duration.ZERO).withOnly(metrics).withLabels(labels));
   }
 
   int nameCount() {

@@ -1,12 +1,16 @@
 package io.leeway.agent.series;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** The metrics that match a pattern and are no exception. A pattern is a name, or a prefix and a star. */
-public record MetricNames(List<String> patterns, Set<String> exceptions) implements Predicate<String> {
+/**
+ * The metrics that match a pattern and are no exception. A pattern is a name, or a prefix and a
+ * star.
+ */
+public record MetricNames(List<String> patterns, Set<String> exceptions)
+    implements Predicate<String> {
   public static final MetricNames ANY = new MetricNames(List.of("*"));
 
   public MetricNames(List<String> patterns) {
@@ -24,17 +28,20 @@ public record MetricNames(List<String> patterns, Set<String> exceptions) impleme
 
   @Override
   public boolean test(String metric) {
-    return !exceptions.contains(metric) && patterns.stream().anyMatch(
-            pattern ->
-                pattern.endsWith("*")
-                    ? metric.regionMatches(0, pattern, 0, pattern.length() - 1)
-                    : metric.equals(pattern));
+    return !exceptions.contains(metric)
+        && patterns.stream()
+            .anyMatch(
+                pattern ->
+                    pattern.endsWith("*")
+                        ? metric.regionMatches(0, pattern, 0, pattern.length() - 1)
+                        : metric.equals(pattern));
   }
 
   /** Returns the same patterns, with these exceptions. */
   public MetricNames except(Set<String> metrics) {
     return new MetricNames(
-        patterns, metrics.stream().filter(new MetricNames(patterns)).collect(Collectors.toUnmodifiableSet()));
+        patterns,
+        metrics.stream().filter(new MetricNames(patterns)).collect(Collectors.toUnmodifiableSet()));
   }
 
   public List<String> wholeNames() {

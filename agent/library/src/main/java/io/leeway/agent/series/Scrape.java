@@ -327,8 +327,9 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     private String metricToGiveUp(ToLongFunction<Gathered> size) {
       return gathered.entrySet().stream()
           .filter(it -> !it.getValue().isSpare && !it.getValue().series.isEmpty())
-          .max(Comparator.comparing((Map.Entry<String, Gathered> it) -> expendable.test(it.getKey()))
-          .thenComparingLong(it -> size.applyAsLong(it.getValue())))
+          .max(
+              Comparator.comparing((Map.Entry<String, Gathered> it) -> expendable.test(it.getKey()))
+                  .thenComparingLong(it -> size.applyAsLong(it.getValue())))
           .orElseThrow()
           .getKey();
     }

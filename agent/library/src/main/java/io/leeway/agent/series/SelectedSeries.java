@@ -1,13 +1,13 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.time.TimeInterval;
-import java.util.ArrayList;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.agent.series.Selection.Matches;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -154,7 +154,7 @@ final class SelectedSeries {
       stages[0].asRatesOf(indexes).settle(values, last);
     }
     sampledAtUs = last.atUs();
- sampleDoubtUs = last.doubtUs();
+    sampleDoubtUs = last.doubtUs();
     lastAbsenceUs = series.length > indexes.length ? sampledAtUs : lastAbsenceUs;
   }
 
@@ -207,8 +207,9 @@ final class SelectedSeries {
     series = Arrays.stream(places).mapToObj(place -> other.series[place]).toArray(Labels[]::new);
     values = other.values.rearranged(places, 1);
     lastSeenUs = Origins.rearranged(lastSeenUs, places);
-    sampled = other.sampled; outages.addAll(other.outages);
- sampleDoubtUs = other.sampleDoubtUs;
+    sampled = other.sampled;
+    outages.addAll(other.outages);
+    sampleDoubtUs = other.sampleDoubtUs;
     beganAtUs = other.beganAtUs;
     lastAbsenceUs = sampledAtUs;
     problem = other.problem;
@@ -226,8 +227,9 @@ final class SelectedSeries {
     abandoned.indexes = indexes;
     abandoned.lastSeenUs = lastSeenUs;
     abandoned.values = values;
-    abandoned.sampled = sampled; abandoned.outages.addAll(outages);
- abandoned.sampleDoubtUs = sampleDoubtUs;
+    abandoned.sampled = sampled;
+    abandoned.outages.addAll(outages);
+    abandoned.sampleDoubtUs = sampleDoubtUs;
     abandoned.sampledAtUs = sampledAtUs;
   }
 
@@ -305,7 +307,7 @@ final class SelectedSeries {
     WireWriter out = new WireWriter().list(Arrays.asList(series), Labels::write);
     transfer(Transfer.to(out));
     out.list(outages, (it, to) -> to.signed(it.earliestUs()).signed(it.latestUs()));
- long next = Math.min(needed, Objects.requireNonNull(feed.recording()).next());
+    long next = Math.min(needed, Objects.requireNonNull(feed.recording()).next());
     return new SavedWindow(
         selection.expression().text(), metric, next, selection.server(), out.toBytes());
   }
@@ -396,7 +398,8 @@ final class SelectedSeries {
       rearrange(selected, atUs);
     }
     if (sampled && isGapTooLongForWindow(scrape)) {
-      outages.add(new TimeInterval(sampledAtUs, atUs + scrape.doubtUs())); }
+      outages.add(new TimeInterval(sampledAtUs, atUs + scrape.doubtUs()));
+    }
     if (keepsSpans && stages.length > 0) {
       values.keepSpans();
     }
@@ -456,7 +459,9 @@ final class SelectedSeries {
       return false;
     }
     // An input that starts again may have been sent any metric meanwhile, but not another input's.
-    boolean isBridged = isMetricHeard && !feed.outlastsRestarts()
+    boolean isBridged =
+        isMetricHeard
+            && !feed.outlastsRestarts()
             && selection.expression() instanceof WindowCall
             && !stages[0].needsEverySample()
             && lost.isAtMost(reachUs / LONGEST_GAP_DIVISOR);
@@ -519,7 +524,7 @@ final class SelectedSeries {
         || (gapUs > 0
             && gapUs <= longestUs
             && !isBrokenByLossBefore(scrape)
-   && !(reachUs == selection.windowUs() && isGapTooLongForWindow(scrape)));
+            && !(reachUs == selection.windowUs() && isGapTooLongForWindow(scrape)));
   }
 
   /**
@@ -585,7 +590,9 @@ final class SelectedSeries {
     indexes = new int[0];
     lastSeenUs = NO_TIMES;
     values = Values.NONE;
-    offered = null; sampled = false; outages.clear();
+    offered = null;
+    sampled = false;
+    outages.clear();
   }
 
   private void sample(Family family, ScrapeContext scrape, SampleNotes notes) {
@@ -604,7 +611,8 @@ final class SelectedSeries {
     lastAbsenceUs = series.length > indexes.length ? scrape.atUs() : lastAbsenceUs;
     sampled = true;
     sampledAtUs = scrape.atUs();
- sampleDoubtUs = scrape.doubtUs(); }
+    sampleDoubtUs = scrape.doubtUs();
+  }
 
   private boolean hasExpired(long atUs) {
     return series.length > indexes.length

@@ -1,9 +1,5 @@
 package io.leeway.agent.series;
 
-import java.util.stream.Collectors;
-import io.leeway.protocol.wire.WireWriter;
-import io.leeway.protocol.wire.WireReader;
-import java.util.Iterator;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -11,14 +7,18 @@ import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,8 +146,8 @@ public final class SeriesStore {
   }
 
   /**
-   * Takes what an earlier run saved as it stopped, before any feed has published. The caller vouches
-   * that the parts are whole, and are of this server and of this monotonic clock.
+   * Takes what an earlier run saved as it stopped, before any feed has published. The caller
+   * vouches that the parts are whole, and are of this server and of this monotonic clock.
    */
   public void restore(List<byte[]> saved) {
     Iterator<byte[]> parts = saved.iterator();
@@ -232,7 +232,8 @@ public final class SeriesStore {
    * @param questions those of the very same objects that only one-off questions need. They get the
    *     series, memory and work that the others leave.
    */
-  public void setExpressions(Collection<ServerExpression> expressions, Collection<ServerExpression> questions) {
+  public void setExpressions(
+      Collection<ServerExpression> expressions, Collection<ServerExpression> questions) {
     IdentityHashMap<ServerExpression, Demand> next = new IdentityHashMap<>(expressions.size());
     List<Demand> inOrder = new ArrayList<>(expressions.size());
     Map<Demand, Demand> known = new HashMap<>();
@@ -255,7 +256,8 @@ public final class SeriesStore {
   }
 
   /** Adds some expressions, of which some are only those of questions. */
-  public void addExpressions(Collection<ServerExpression> expressions, Collection<ServerExpression> questions) {
+  public void addExpressions(
+      Collection<ServerExpression> expressions, Collection<ServerExpression> questions) {
     List<Demand> added = new ArrayList<>(expressions.size());
     for (ServerExpression expression : expressions) {
       added.add(demands.computeIfAbsent(expression, first -> new Demand(first, clock)));
@@ -299,7 +301,11 @@ public final class SeriesStore {
   }
 
   private long maxAgeUsOf(String metric) {
-    return evaluator.feeds().stream().filter(feed -> feed.mayHave(metric)).mapToLong(Feed::maxAgeUs).max().orElse(0);
+    return evaluator.feeds().stream()
+        .filter(feed -> feed.mayHave(metric))
+        .mapToLong(Feed::maxAgeUs)
+        .max()
+        .orElse(0);
   }
 
   private Feed add(Feed feed) {

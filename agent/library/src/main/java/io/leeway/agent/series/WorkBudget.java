@@ -73,10 +73,13 @@ final class WorkBudget {
   }
 
   void beginTurn(boolean mayUseReserve, boolean isQuestion, long nowUs) {
-    long accrued = Math.max(0, steps - (isTurnOfQuestion ? 0 : spent)) + (nowUs - accruedAtUs) * STEPS_PER_US;
+    long accrued =
+        Math.max(0, steps - (isTurnOfQuestion ? 0 : spent)) + (nowUs - accruedAtUs) * STEPS_PER_US;
     steps = Math.min(MOST_STEPS, accrued);
     stepsOfQuestions =
-        Math.min(MOST_STEPS, Math.max(0, stepsOfQuestions - (isTurnOfQuestion ? spent : 0)) + accrued - steps);
+        Math.min(
+            MOST_STEPS,
+            Math.max(0, stepsOfQuestions - (isTurnOfQuestion ? spent : 0)) + accrued - steps);
     isTurnOfQuestion = isQuestion;
     long left = isQuestion ? stepsOfQuestions : steps;
     filling = Math.min(MOST_FILLING, filling + (nowUs - accruedAtUs) * FILLING_PER_US);

@@ -1,8 +1,8 @@
 package io.leeway.agent.series;
 
-import static io.leeway.agent.series.StoreFixture.sum;
-import static io.leeway.agent.series.StoreFixture.over;
 import static io.leeway.agent.series.StoreFixture.Y;
+import static io.leeway.agent.series.StoreFixture.over;
+import static io.leeway.agent.series.StoreFixture.sum;
 import static io.leeway.protocol.expression.WindowCall.Function.INCREASE;
 import static io.leeway.protocol.expression.WindowCall.Function.MAX_OVER_TIME;
 import static io.leeway.protocol.expression.WindowCall.Function.RATE;
@@ -147,8 +147,10 @@ class LostSamplesTest {
     return labelled("job", job, function, seconds);
   }
 
-  private static ServerExpression labelled(String label, String value, WindowCall.Function function, int seconds) {
-    SeriesSelector selector = SeriesSelector.of("x", new LabelMatcher(label, LabelMatcher.Kind.EQUAL, value));
+  private static ServerExpression labelled(
+      String label, String value, WindowCall.Function function, int seconds) {
+    SeriesSelector selector =
+        SeriesSelector.of("x", new LabelMatcher(label, LabelMatcher.Kind.EQUAL, value));
     return sum(WindowCall.of(function, selector, Duration.ofSeconds(seconds)));
   }
 }

@@ -1,8 +1,5 @@
 package io.leeway.agent.series;
 
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Objects;
 import static io.leeway.protocol.expression.WindowCall.Function.IDELTA;
 import static io.leeway.protocol.expression.WindowCall.Function.INCREASE;
 import static io.leeway.protocol.expression.WindowCall.Function.IRATE;
@@ -20,9 +17,12 @@ import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -381,7 +381,11 @@ class RememberedWindowsTest extends StoreFixture {
 
     Set<Labels> copies = Collections.newSetFromMap(new IdentityHashMap<>());
     Objects.requireNonNull(feed.recording())
-        .play("x", 0, feed, (scrape, context) -> {
+        .play(
+            "x",
+            0,
+            feed,
+            (scrape, context) -> {
               copies.addAll(scrape.family("x").series());
               return true;
             });

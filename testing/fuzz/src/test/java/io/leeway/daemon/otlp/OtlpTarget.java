@@ -1,9 +1,9 @@
 package io.leeway.daemon.otlp;
 
-import io.leeway.agent.series.MetricNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.fuzz.Target;
