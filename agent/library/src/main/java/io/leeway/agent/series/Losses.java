@@ -5,6 +5,7 @@ import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * When each {@link Loss} ended, which a window that is made later must know. Beyond its limits, the
@@ -22,7 +23,7 @@ final class Losses {
     while (endedAtUs.size() > MOST_LOSSES
         || endedAtUs.keySet().stream().mapToInt(Loss::nameCount).sum() > MOST_NAMES) {
       Loss oldest = Collections.min(endedAtUs.entrySet(), Map.Entry.comparingByValue()).getKey();
-      forgottenUntilUs = endedAtUs.remove(oldest);
+      forgottenUntilUs = Objects.requireNonNull(endedAtUs.remove(oldest));
     }
     if (forgottenUntilUs != Long.MIN_VALUE) {
       endedAtUs.merge(Loss.OF_EVERYTHING, forgottenUntilUs, Math::max);
