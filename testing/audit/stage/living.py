@@ -10,7 +10,7 @@ from . import guests, lives, workload
 from .clients import Actor
 from .cluster import wait_until
 from .daemons import await_pages
-from .drills import BEAT_S
+from .drills import BEAT_S, RECOVERY_S
 from .journal import now_us
 from .lives import AUTOSCALED, KEPT, TEAMS, WEIGHINGS, Lives, LivingCluster
 from .storm import Storm
@@ -125,9 +125,14 @@ class Living(Lives):
         wait_until(lambda: checkpoint.stat().st_mtime_ns > written_ns, "a checkpoint")
         self.spike(id)
         self.crash(id)
+        crashed_us = now_us()
         self.begin(id, TEAMS[0])
-        time.sleep(lives.WINDOW_S)
-        self.expect_bounded(["bridged"], "a crash")
+        self.journal.note("back from a crash", crashed_us=crashed_us)
+        # The ten beats in which the rate is due end three beats after its window has filled.
+        due_from_s = time.monotonic() + lives.WINDOW_S + 3 * BEAT_S - RECOVERY_S
+        self.expect_bounded(list(WEIGHINGS), "a crash")
+        time.sleep(max(0, due_from_s - time.monotonic()))
+        self.expect_bounded(["bridged"], "a crash and a window")
 
     def _page_through_the_storm(self, deep: str, dead: str, *others: str) -> None:
         await_pages(self, "Page", 0, 0)

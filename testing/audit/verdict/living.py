@@ -123,6 +123,16 @@ def rates_bridge_restarts(record: LivingRecord) -> Verdicts:
                 yield _meets(interval, RATE, RATE), answer
 
 
+def no_rate_bridges_a_crash(record: LivingRecord) -> Verdicts:
+    """Nothing tells what the crashed run last read, so no window that reaches it is bounded."""
+    for back in record.notes["back from a crash"]:
+        for answer in record.text_claims:
+            data = answer["data"]
+            if data["query"] == "bridged":
+                if back["at_us"] < data["timestamp_us"] < back["crashed_us"] + WINDOW_US - BEAT_US:
+                    yield not _is_bounded(data), answer
+
+
 def no_restart_hides_a_spike(record: LivingRecord) -> Verdicts:
     for life, at_us, interval, evidence in _of_each_server(record, "depths"):
         ages = [(at_us - served_us, depth) for served_us, depth in life.pages]
@@ -249,6 +259,7 @@ _OF_LIVES = {
 }
 CHECKS = _OF_LIVES | {
     partial_windows_are_true: _every_server_at("rates", RATE),
+    no_rate_bridges_a_crash: _changed("bridged", bool, lambda _: {"status": "bounded"}),
     source_up_is_true: _every_server_at("heard", 1),
     readiness_outlasts_faults: readiness_lost,
     questions_are_true: question_beside,
