@@ -2,12 +2,14 @@ package io.leeway.model.formula;
 
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.LabelReplace;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.expression.Regex;
 import io.leeway.protocol.number.Range;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** An expression over the results of terms. */
@@ -55,6 +57,20 @@ public sealed interface Formula
   List<String> labels();
 
   List<Formula> operands();
+
+  /** Returns false if it can have no group while only the terms that pass a test have series. */
+  default boolean mayHaveResult(IntPredicate hasSeries) {
+    if (this instanceof Leaf leaf) {
+      return hasSeries.test(leaf.term());
+    } else if (this instanceof Tie tie) {
+      return tie.comparison().mayHaveResult(hasSeries);
+    } else if (this instanceof SetOperation set && set.operator() != Operator.AND) {
+      return set.left().mayHaveResult(hasSeries)
+          || (set.operator() == Operator.OR && set.right().mayHaveResult(hasSeries));
+    }
+    return this instanceof Absent
+        || operands().stream().allMatch(operand -> operand.mayHaveResult(hasSeries));
+  }
 
   /** This formula and all those inside it. */
   default Stream<Formula> parts() {

@@ -30,7 +30,7 @@ public record Tie(Arithmetic comparison, List<Formula> witnesses) implements For
           .forEach(
               (group, sample) -> {
                 Sample gap = gaps.listed().get(group);
-                if (gap != null && isFinite(gap) && Sample.certain(ZERO).equals(sample)) {
+                if (gap != null && mayBeZero(gap) && Sample.certain(ZERO).equals(sample)) {
                   decided.computeIfPresent(group, (same, doubtful) -> decide(doubtful, gap));
                 }
               });
@@ -48,8 +48,9 @@ public record Tie(Arithmetic comparison, List<Formula> witnesses) implements For
     return Stream.concat(Stream.of(comparison), witnesses.stream()).toList();
   }
 
-  private static boolean isFinite(Sample sample) {
-    return sample.range() != null && !sample.range().isOpen();
+  /** A witness decides only what the intervals leave open. */
+  private static boolean mayBeZero(Sample gap) {
+    return gap.range() != null && !gap.range().isOpen() && gap.range().smallestMagnitude() == 0;
   }
 
   private Sample decide(Sample doubtful, Sample gap) {

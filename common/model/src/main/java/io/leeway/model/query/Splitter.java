@@ -74,7 +74,11 @@ final class Splitter {
       return terms.expression(syntax, listing);
     }
     Expression whole = splitForGroup(syntax, schema, List.of(), List.of());
-    if (whole.uses().stream().filter(use -> use.need().compareTo(Need.WITNESS) < 0).count()
+    if (whole.parts().stream()
+            .filter(Formula.Leaf.class::isInstance)
+            .map(leaf -> whole.uses().get(((Formula.Leaf) leaf).term()))
+            .filter(use -> use.need().compareTo(Need.WITNESS) < 0)
+            .count()
         > MAX_TERMS) {
       throw syntax.refusal("a query can have at most " + MAX_TERMS + " aggregates over servers");
     }

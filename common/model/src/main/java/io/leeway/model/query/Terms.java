@@ -117,6 +117,21 @@ final class Terms {
 
   /** For an aggregate of what agents can evaluate. */
   Formula add(Reduce reduce, Need need) {
+    Syntax condition =
+        reduce.operand().parts().filter(Shapes::isCondition).findFirst().orElse(null);
+    if (condition == null
+        || need != Need.REQUIRED
+        || reduce.aggregate() == Aggregate.COUNT
+        || !schema.manner().isAlert()
+        || schema.manner().allowsNoSeries()) {
+      return addAggregate(reduce, need);
+    }
+    Formula ofPassing = addAggregate(reduce, Need.OPTIONAL);
+    addCountsOfJudged(condition, null);
+    return ofPassing;
+  }
+
+  private Formula addAggregate(Reduce reduce, Need need) {
     Expression.Use use = new Expression.Use(reduce.aggregate(), need);
     if (ofGauges) {
       Series gauge = (Series) gaugeIn(reduce);
@@ -183,16 +198,22 @@ final class Terms {
    */
   Formula addOffenders(Syntax condition, @Nullable List<String> labelsForGauge) {
     Formula formula = addListing(condition, Need.OPTIONAL, labelsForGauge);
-    if (schema.manner().allowsNoSeries()) {
-      return formula;
+    if (!schema.manner().allowsNoSeries()) {
+      addCountsOfJudged(condition, labelsForGauge);
     }
+    return formula;
+  }
+
+  /**
+   * Adds the terms that tell a condition which holds of no series from one that has none to judge.
+   */
+  private void addCountsOfJudged(Syntax condition, @Nullable List<String> labelsForGauge) {
     for (Syntax judged : alternativesOf(judgedBy(condition))) {
       Term count =
           new ServerPart(judged, schema, labelsForGauge)
               .term(Reduction.SUM, Aggregation.Function.COUNT, List.of());
       leaf(count, new Expression.Use(Aggregate.COUNT, Need.REQUIRED), List.of());
     }
-    return formula;
   }
 
   /** Adds the {@linkplain Need#GUARD guard} of the labels that a group's members lack. */

@@ -26,6 +26,38 @@ final class Ties {
   /** This label keeps the series of two rates apart, so that {@code or} drops none of them. */
   private static final String SIDE = "__side__";
 
+  /** An equality compares these labels as numbers, which a regular expression does not. */
+  private static final List<String> NUMERIC_LABELS = List.of("le", "quantile");
+
+  /** An exact number, since rounding would make nearly equal sides equal. */
+  private record Fraction(BigDecimal above, BigDecimal below) {
+    static final Fraction UNDEFINED = new Fraction(BigDecimal.ZERO, BigDecimal.ZERO);
+
+    static Fraction of(double value) {
+      return Double.isFinite(value)
+          ? new Fraction(BigDecimal.valueOf(value), BigDecimal.ONE)
+          : UNDEFINED;
+    }
+
+    Fraction apply(Operator operator, Fraction other) {
+      BigDecimal left = above.multiply(other.below);
+      BigDecimal right = other.above.multiply(below);
+      BigDecimal common = below.multiply(other.below);
+      return switch (operator) {
+        case ADD -> new Fraction(left.add(right), common);
+        case SUBTRACT -> new Fraction(left.subtract(right), common);
+        case MULTIPLY -> new Fraction(above.multiply(other.above), common);
+        case DIVIDE -> common.signum() == 0 ? UNDEFINED : new Fraction(left, right);
+        default -> UNDEFINED;
+      };
+    }
+
+    boolean isSameAs(Fraction other) {
+      Fraction gap = apply(Operator.SUBTRACT, other);
+      return gap.above.signum() == 0 && gap.below.signum() != 0;
+    }
+  }
+
   private final Infix comparison;
   private final List<Reduce> sums;
 
@@ -43,7 +75,8 @@ final class Ties {
 
   private List<Reduce> witnesses() {
     if (sums.stream().map(Reduce::toString).distinct().count() != 2
-        || sums.stream().map(Reduce::by).distinct().count() != 1) {
+        || sums.stream().map(Reduce::by).distinct().count() != 1
+        || !comparison.parts().allMatch(this::pairsNamesakes)) {
       return List.of();
     }
     Reduce first = sums.get(0);
@@ -72,27 +105,32 @@ final class Ties {
         .<ToDoubleFunction<Syntax>>mapToObj(
             power -> sum -> Math.scalb(isFirst(sum) ? first : second, power))
         .allMatch(
-            ofSum -> valueOf(comparison.left(), ofSum) - valueOf(comparison.right(), ofSum) == 0);
+            ofSum ->
+                valueOf(comparison.left(), ofSum).isSameAs(valueOf(comparison.right(), ofSum)));
+  }
+
+  /** A witness is of one group, so it says nothing where an operator pairs different groups. */
+  private boolean pairsNamesakes(Syntax part) {
+    return !(part instanceof Infix infix)
+        || sums.get(0).by().labels().stream().allMatch(infix.matching().on()::keeps);
   }
 
   private boolean isFirst(Syntax sum) {
     return sum.toString().equals(sums.get(0).toString());
   }
 
-  /** Returns NaN for anything but arithmetic on numbers and sums of rates. */
-  private static double valueOf(Syntax part, ToDoubleFunction<Syntax> ofSum) {
+  /** The value is undefined for anything but arithmetic on numbers and sums of rates. */
+  private static Fraction valueOf(Syntax part, ToDoubleFunction<Syntax> ofSum) {
     if (part instanceof Syntax.Literal number) {
-      return number.value().doubleValue();
+      return Fraction.of(number.value().doubleValue());
     } else if (!(part instanceof Infix infix)) {
-      return isSumOfRates(part) ? ofSum.applyAsDouble(part) : Double.NaN;
+      return isSumOfRates(part) ? Fraction.of(ofSum.applyAsDouble(part)) : Fraction.UNDEFINED;
     } else if (infix.operator().kind() == Operator.Kind.ARITHMETIC) {
-      return infix
-          .operator()
-          .calculate(valueOf(infix.left(), ofSum), valueOf(infix.right(), ofSum));
+      return valueOf(infix.left(), ofSum).apply(infix.operator(), valueOf(infix.right(), ofSum));
     } else {
       boolean keepsLeft =
           infix.operator().kind() == Operator.Kind.FILTER && Constants.isConstant(infix.right());
-      return keepsLeft ? valueOf(infix.left(), ofSum) : Double.NaN;
+      return keepsLeft ? valueOf(infix.left(), ofSum) : Fraction.UNDEFINED;
     }
   }
 
@@ -150,6 +188,7 @@ final class Ties {
     for (Matcher test : unshared) {
       String value = test.onlyValue();
       if (value == null
+          || NUMERIC_LABELS.contains(test.label())
           || !value.matches("[\\w:/-]*")
           || !test.label().equals(unshared.get(0).label())) {
         return null;

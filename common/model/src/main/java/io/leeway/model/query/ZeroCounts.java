@@ -62,6 +62,11 @@ final class ZeroCounts {
     Threshold threshold = Constants.thresholdOf(syntax);
     if (threshold != null && !threshold.passes(0)) {
       return partsBesideFactors(syntax.operands().get(0));
+    } else if (syntax instanceof Infix infix
+        && infix.operator().kind() == Operator.Kind.ARITHMETIC
+        && Shapes.isCondition(infix)) {
+      // The right side decides which of the condition's groups are left.
+      return Stream.concat(comparedParts(infix.left()), aggregatesIn(infix.right()));
     }
     return syntax instanceof Infix infix && infix.operator().isComparison()
         ? aggregatesIn(syntax)

@@ -87,6 +87,7 @@ class SplitterTest {
       absent(m) or m == 0
         max(group(m))
         sum(sum by (__labels__) (label_join(max without () (m == 0), "__labels__", "")))
+        sum(count(m == bool 0))
 
       free < 1 allow no series
         bottomk(100, min without () (free < 1))

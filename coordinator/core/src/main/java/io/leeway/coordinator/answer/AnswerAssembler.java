@@ -17,6 +17,7 @@ import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -55,13 +56,14 @@ public final class AnswerAssembler {
       return answer(none.withAlert(clear), List.of(), UnlistedAlerts.NONE);
     }
     boolean hasData = hasData(parts);
-    if (!hasData && expression.isOfGauges() && parts.stream().allMatch(this::hasAllLabels)) {
+    boolean lacksGauge = !hasData && expression.isOfGauges() && !mayHoldWithout(parts);
+    if (lacksGauge && parts.stream().allMatch(this::hasAllLabels)) {
       // A sum of no members is 0, but that is more likely a mistake in the selector than good news.
       return assemble(parts, part -> undecided(part.evaluation()));
     }
     followOwners(parts);
     SortedMap<Labels, Page> rows = pages.of(standing.id());
-    Map<Labels, Map<Labels, Page>> byMembers =
+    Map<Map<String, String>, Map<Labels, Page>> byMembers =
         rows.isEmpty() ? Map.of() : shareOut(rows.values(), parts);
     boolean hasOverflowed = !rows.isEmpty() && rows.containsKey(Labels.of(Page.OVERFLOW));
     return assemble(
@@ -71,10 +73,8 @@ public final class AnswerAssembler {
                 .get()
                 .decide(
                     query,
-                    hasData ? part.evaluation() : lackingData(part.evaluation()),
-                    rows.isEmpty()
-                        ? Map.of()
-                        : byMembers.getOrDefault(Labels.of(part.labels()), Map.of()),
+                    hasData ? part.evaluation() : lackingData(part.evaluation(), lacksGauge),
+                    rows.isEmpty() ? Map.of() : byMembers.getOrDefault(part.labels(), Map.of()),
                     hasOverflowed,
                     instantUs,
                     timetable));
@@ -108,9 +108,13 @@ public final class AnswerAssembler {
     return new GroupOwners(parts.stream().map(Part::labels).toList());
   }
 
-  /** Returns the rows by the labels of their members, and then by those of their series. */
-  private Map<Labels, Map<Labels, Page>> shareOut(Collection<Page> rows, List<Part> parts) {
-    Map<Labels, Map<Labels, Page>> byMembers = new TreeMap<>();
+  /**
+   * Returns the rows by the labels of their members, and then by those of their series. Members
+   * with an empty label are another group than those that lack it.
+   */
+  private Map<Map<String, String>, Map<Labels, Page>> shareOut(
+      Collection<Page> rows, List<Part> parts) {
+    Map<Map<String, String>, Map<Labels, Page>> byMembers = new HashMap<>();
     GroupOwners owners = ownersOf(parts);
     for (Page row : rows) {
       SortedMap<String, String> ofServers = owners.ownerOf(row.group());
@@ -118,7 +122,7 @@ public final class AnswerAssembler {
         SortedMap<String, String> ofSeries = new TreeMap<>(row.group());
         ofSeries.keySet().removeAll(ofServers.keySet());
         byMembers
-            .computeIfAbsent(Labels.of(ofServers), unused -> new TreeMap<>())
+            .computeIfAbsent(ofServers, unused -> new TreeMap<>())
             .put(Labels.of(ofSeries), row);
       }
     }
@@ -126,10 +130,8 @@ public final class AnswerAssembler {
   }
 
   /** A gauge's sum of no members is 0, which must not fire an alert either. */
-  private Evaluation lackingData(Evaluation evaluation) {
-    return expression.isOfGauges()
-        ? evaluation.neverFailing().withValuesUndecided()
-        : evaluation.neverFailing();
+  private static Evaluation lackingData(Evaluation evaluation, boolean lacksGauge) {
+    return lacksGauge ? evaluation.neverFailing().withValuesUndecided() : evaluation.neverFailing();
   }
 
   private Evaluation undecided(Evaluation evaluation) {
@@ -152,6 +154,15 @@ public final class AnswerAssembler {
       any |= has;
     }
     return any;
+  }
+
+  /**
+   * Returns whether the condition can hold by the terms that have data, as one side of "or" can.
+   */
+  private boolean mayHoldWithout(List<Part> parts) {
+    return expression
+        .formula()
+        .mayHaveResult(term -> parts.stream().anyMatch(part -> part.evaluation().hasData(term)));
   }
 
   private Answer assemble(List<Part> parts, Function<Part, Evaluation> finish) {

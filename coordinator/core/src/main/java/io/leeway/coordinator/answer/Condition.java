@@ -20,6 +20,11 @@ public record Condition(Truth overAll, Truth overReported, Truth overTolerated) 
     return new Condition(overAll, overReported, fallsBack ? overReported : overAll);
   }
 
+  /** Returns the same condition, which a tolerance may find to hold but not to fail. */
+  Condition failingOnlyOverAll() {
+    return overTolerated == Truth.FALSE ? new Condition(overAll, overReported, overAll) : this;
+  }
+
   /** Turns false into unknown, for a query that has no data and so may have a misspelt name. */
   Condition neverFailing() {
     return new Condition(

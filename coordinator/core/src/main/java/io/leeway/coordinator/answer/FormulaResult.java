@@ -8,6 +8,7 @@ import io.leeway.model.formula.Join;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Ranking;
 import io.leeway.model.formula.Sample;
+import io.leeway.model.formula.SetOperation;
 import io.leeway.model.formula.Standings;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.formula.Vector;
@@ -15,6 +16,7 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Need;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.reduction.TopK;
@@ -96,7 +98,10 @@ final class FormulaResult {
       Operand operand = operands.get(term);
       withData.set(
           term,
-          operand.members() > 0 && (expression.isOfGauges() || operand.overAll().hasSeries()));
+          operand.members() > 0
+              && (expression.isOfGauges()
+                  || operand.overAll().hasSeries()
+                  || isSilentSide(operand)));
     }
     if (expression.isOfGauges() || !expression.hasLabels()) {
       return new Evaluation(List.of(valueOf(Labels.NONE)), null, withData);
@@ -105,6 +110,13 @@ final class FormulaResult {
     List<Value> values = new ArrayList<>(listed.size());
     listed.forEach(labels -> values.add(valueOf(labels)));
     return new Evaluation(values, restBesides(Set.copyOf(listed)), withData);
+  }
+
+  /** A side of "and" whose members are all missing is unknown, and the other side may decide. */
+  private boolean isSilentSide(Operand operand) {
+    return operand.isBlank()
+        && expression.formula() instanceof SetOperation
+        && operands.stream().anyMatch(other -> other.overAll().hasSeries());
   }
 
   private Vector evaluate(Function<Operand, Vector> part, boolean wholeBuckets) {
@@ -189,18 +201,43 @@ final class FormulaResult {
     Sample reported = overReported.get(labels);
     Truth ofReported =
         !termsAgree || (isAnyBlank() && reported == null) ? Truth.UNKNOWN : alert.holdsOf(reported);
-    Condition condition = Condition.of(alert.holdsOf(overAll.get(labels)), ofReported, coverage);
+    Condition condition = conditionOf(labels, alert.holdsOf(overAll.get(labels)), ofReported);
     if (result.range() != null) {
       return new Value(labels, result, condition);
     }
     // A condition can be decided without a value, as "a / b > 1 and b > 0" is where b is zero.
     boolean needsValue = expression.isOfGauges() && alert.threshold() != null;
-    boolean isDecidable = reported == null ? query.manner().allowsNoSeries() : !needsValue;
+    boolean isDecidable = reported == null ? mayBeEmpty() : !needsValue;
     if (!isDecidable || condition.overTolerated() == Truth.UNKNOWN) {
       return new Value(labels, result, null);
     }
     Result open = measure(Range.ALL, null, List.of());
     return new Value(labels, open.withReason(requireNonNull(result.reason())), condition);
+  }
+
+  /**
+   * A tolerance never clears an alert over a member that lastingly cannot answer. The groups of
+   * series that others report may still clear, so that their pages end.
+   */
+  private Condition conditionOf(Labels labels, Truth ofAll, Truth ofReported) {
+    Condition condition = Condition.of(ofAll, ofReported, coverage);
+    return labels.equals(Labels.NONE) && coverage.missing().isAnyLasting()
+        ? condition.failingOnlyOverAll()
+        : condition;
+  }
+
+  /** Returns whether an empty result is a verdict, since each term that needs series has some. */
+  private boolean mayBeEmpty() {
+    if (query.manner().allowsNoSeries()) {
+      return true;
+    }
+    return operands.stream().allMatch(operand -> !operand.isBlank() || isSilentSide(operand))
+        && parts.stream()
+            .noneMatch(
+                part ->
+                    part instanceof Formula.Leaf leaf
+                        && expression.uses().get(leaf.term()).need() == Need.REQUIRED
+                        && !operands.get(leaf.term()).overAll().hasSeries());
   }
 
   private Result resultOf(Labels labels) {
@@ -370,7 +407,7 @@ final class FormulaResult {
     }
     Truth ofReported = isUnknown ? Truth.UNKNOWN : anyOf(reported, alert::holdsOf);
     return new Value(
-        Labels.NONE, result, Condition.of(anyOf(others, alert::holdsOf), ofReported, coverage));
+        Labels.NONE, result, conditionOf(Labels.NONE, anyOf(others, alert::holdsOf), ofReported));
   }
 
   /** False if the test fails for all, and otherwise unknown, since the result stands for each. */

@@ -217,6 +217,11 @@ public final class MissingMembers {
     return !areAllListed() || sources().contains(source);
   }
 
+  /** Returns whether any of them is alive, and {@linkplain Reason#isLasting lastingly} missing. */
+  boolean isAnyLasting() {
+    return count > 0 && parts.list(0).stream().anyMatch(part -> part.reason().isLasting());
+  }
+
   /** A partial may count a member without naming it. */
   public boolean areAllListed() {
     return lacking().size() >= count;

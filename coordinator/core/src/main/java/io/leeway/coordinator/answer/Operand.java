@@ -13,6 +13,7 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.ReportedNaN;
 import io.leeway.protocol.number.Range;
@@ -61,7 +62,9 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
     List<Operand> filled = new ArrayList<>(all);
     for (int index = 0; index < all.size(); index++) {
       Operand term = all.get(index);
-      if (expression.terms().get(index).hasKeys() && isZeroWhenEmpty(expression, index)) {
+      if (expression.terms().get(index).hasKeys()
+          && isZeroWhenEmpty(expression, index)
+          && !isDivisorOfMean(expression, index)) {
         filled.set(
             index,
             new Operand(
@@ -71,6 +74,13 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
       }
     }
     return filled;
+  }
+
+  /** A mean of series is a sum over a count, and has no value in a group without series. */
+  private static boolean isDivisorOfMean(Expression expression, int index) {
+    return expression.uses().get(index).aggregate() == Aggregate.SUM
+        && expression.terms().get(index).expression() instanceof Aggregation onServer
+        && onServer.function() == Aggregation.Function.COUNT;
   }
 
   private static Vector withZeros(Vector vector, Map<Labels, Truth> groups) {
@@ -93,7 +103,8 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
     Expression.Use use = expression.uses().get(index);
     return expression.terms().get(index).metricOfMembers() != null
         && use.aggregate().isZeroWhenEmpty()
-        && use.need() == Need.REQUIRED;
+        && use.need() == Need.REQUIRED
+        && !expression.formula().mayHaveResult(term -> term != index);
   }
 
   /** Returns the most that a term can have counted, if each server adds one to it or nothing. */

@@ -81,6 +81,13 @@ public enum Reason {
     return this == TOO_WIDE || this == CLOCK_UNCERTAIN;
   }
 
+  /**
+   * Returns whether a member has the series, and cannot answer until somebody changes something.
+   */
+  boolean isLasting() {
+    return this == WINDOW_TOO_SHORT || this == AMBIGUOUS_SERIES || this == OVER_LIMIT;
+  }
+
   /** For a member whose agent gave this reason. */
   public static Reason of(Unknown unknown) {
     return switch (unknown) {

@@ -469,21 +469,27 @@ public final class Certifier {
     private boolean hasNothing(
         Expression expression, Group group, @Nullable List<TermResult> merged) {
       boolean hasAny = false;
+      BitSet empty = new BitSet();
       for (int index = 0; index < group.terms().size(); index++) {
         ResolvedTerm term = group.terms().get(index);
         if (term.term().gaugeLabels() == null) {
-          return index > 0 && !hasAny;
+          return index > 0 && (!hasAny || !empty.isEmpty());
         }
         TermResult own = resultOf(term);
         if (own.members() > 0 || (merged != null && merged.get(index).summary().reporting() > 0)) {
           hasAny = true;
         } else if (own.summary().withNone() > 0
             && term.isOfUnknownGauge(answeredBy)
-            && expression.uses().get(index).need() == Need.REQUIRED) {
-          return true;
+            && expression.ofGroup(group.labels()).uses().get(index).need() == Need.REQUIRED) {
+          empty.set(index);
         }
       }
-      return !hasAny;
+      return !hasAny
+          || (!empty.isEmpty()
+              && !expression
+                  .ofGroup(group.labels())
+                  .formula()
+                  .mayHaveResult(term -> !empty.get(term)));
     }
 
     /** The guests are {@linkplain Guards missing members of other groups}. */
@@ -562,6 +568,7 @@ public final class Certifier {
       Expression expression = asked.expression();
 
       boolean isDiluted = false;
+      BitSet empty = new BitSet();
       for (int index = 0; index < terms.size(); index++) {
         ResolvedTerm term = group.terms().get(index);
 
@@ -570,7 +577,10 @@ public final class Certifier {
           boolean isNoZero =
               term.isOfUnknownGauge(answeredBy)
                   || (wasSought && term.testsLabelOfSeries(answeredBy));
-          if (isNoZero && (!wasSought || expression.uses().get(index).need() == Need.REQUIRED)) {
+          empty.set(index, isNoZero);
+          if (isNoZero
+              && (!wasSought || expression.uses().get(index).need() == Need.REQUIRED)
+              && !expression.formula().mayHaveResult(other -> !empty.get(other))) {
             boolean isOfExporters = wasSought && !answeredBy.anyoneHas(term.term().metric());
             return Evaluation.lackingATerm(
                 asked, terms, members, isOfExporters ? Reason.NO_SERIES : Reason.NO_MEMBERS);

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -205,9 +206,11 @@ final class Overlaps {
       List<Labelled> values, @Nullable KeyedValue unlisted, List<String> keys) {
     List<KeyedValue> listed = new ArrayList<>(values.size());
     for (Labelled one : values) {
-      listed.add(
-          one.value.withKey(
-              new Key(keys.stream().map(name -> one.labels.getOrDefault(name, "")).toList())));
+      List<String> labels = keys.stream().map(name -> one.labels.getOrDefault(name, "")).toList();
+      // The key of a histogram's cell also has the edges of its bucket.
+      Key old = one.value.key();
+      double[] edges = IntStream.range(0, old.edges()).mapToDouble(old::edge).toArray();
+      listed.add(one.value.withKey(new Key(labels).withEdges(edges)));
     }
     if (keys.isEmpty() && listed.isEmpty() && unlisted != null) {
       listed.add(unlisted.withKey(Key.NONE));
