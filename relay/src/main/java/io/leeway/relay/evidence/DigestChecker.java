@@ -18,6 +18,10 @@ import io.leeway.protocol.keyed.Key;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,14 +119,45 @@ public final class DigestChecker {
     ZoneReadings.Inputs inputs =
         new ZoneReadings.Inputs(reports, columns, outliers, layout.keys(), left);
     TrueTallies truth = new TrueTallies(inputs, layout, kept, listings);
+    lastValues.onTallied(reports, assignment.timetable().isBeat(reports.instantUs()));
     if (columns.orderShards(null)) {
       outliers.watch(columns.all());
     }
     return truth;
   }
 
-  /** Returns the values with which some sources were last counted in a tally of this session. */
+  /** Has the questions of a recall read the reports that only other questions had wanted. */
+  private void catchUp(Recall asked) {
+    Map<Long, InstantReports> byInstant = new TreeMap<>();
+    lastValues
+        .unreadFor(asked)
+        .forEach(
+            (source, said) ->
+                byInstant
+                    .computeIfAbsent(
+                        said.report().instantUs(),
+                        instantUs ->
+                            new InstantReports(
+                                instantUs, assignment.sources(), assignment.metrics()))
+                    .add(source, said));
+    Set<Long> questions =
+        asked.items().stream().map(Recall.Item::question).collect(Collectors.toSet());
+    for (InstantReports reports : byInstant.values()) {
+      @Nullable Listing[] listings = new Listing[layout.size()];
+      BitSet present = reports.present();
+      for (int number : layout.numbers()) {
+        if (questions.contains(layout.question(number).key())
+            && layout.members(number).anyIn(present)) {
+          listings[number] = layout.listing(number);
+        }
+      }
+      tally(reports, listings);
+    }
+  }
+
+  /** Returns the values with which some sources were last heard in this session. */
   public Recalled recall(Recall asked) {
+    catchUp(asked);
     return new Recalled(
         assignment.session(),
         asked.asker(),

@@ -150,9 +150,12 @@ final class Folder {
         Unknown reason = add(source, Columns.choose(choices, source), last);
         if (reason != null) {
           unknown.computeIfAbsent(reason, first -> new BitSet()).set(source);
+          last.keepNothing(source, reports.instantUs(), reason == Unknown.NO_SERIES);
         } else if (keys.footprint() > mostKeyBytes) {
           return false;
         }
+      } else {
+        last.keepNothing(source, reports.instantUs(), /* hasNoSeries= */ false);
       }
     }
     return true;

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,11 @@ final class LastValues {
   private static final long IN_REPORT = -1;
   private static final long DECODED = -2;
 
+  /**
+   * The instant of an entry which records that its source was asked, and has never given a value.
+   */
+  private static final long NOTHING_YET = NEVER + 1;
+
   /** A report that some entries point into. */
   private static final class Held {
     long instantUs = NEVER;
@@ -64,12 +70,18 @@ final class LastValues {
 
     int decodedValues;
 
-    /** Whether the source joined during the session, and none of its values has been forgotten. */
-    boolean isComplete;
+    /** Whether the source joined during the session. */
+    boolean isNew;
 
-    OfSource(String id, boolean isComplete) {
+    /** The first instant for which it gave any question a value. */
+    long firstValueUs = Long.MAX_VALUE;
+
+    /** Its latest report, if that was between beats, when only some questions took their values. */
+    @Nullable SourceReport betweenBeats;
+
+    OfSource(String id, boolean isNew) {
       this.id = id;
-      this.isComplete = isComplete;
+      this.isNew = isNew;
     }
 
     /** Returns the report of an instant, or else the one that should make way for it. */
@@ -106,6 +118,8 @@ final class LastValues {
       long instantUs = reports.instantUs();
       if (get(position, INSTANT) < instantUs) {
         forget(position);
+        // Making way for this report must not decode the entry that it replaces.
+        set(position, NEVER, NEVER, NEVER);
         Readings readings = reports.readingsOf(position);
         boolean isHeld = hold(position, instantUs, readings);
         set(position, instantUs, IN_REPORT, (long) offset << Integer.SIZE | inPlaceOfGauge);
@@ -120,6 +134,20 @@ final class LastValues {
       if (get(position, INSTANT) < instantUs) {
         forget(position);
         set(position, instantUs, DECODED, 0);
+      }
+    }
+
+    /**
+     * Notes that a source was asked, and gave no value. It has given nothing only if it has been
+     * asked ever since it joined, or has no such series. Otherwise the question may have replaced
+     * one for which it was at fault.
+     */
+    void keepNothing(int position, long instantUs, boolean hasNoSeries) {
+      OfSource source = sources[position];
+      if (source.isNew
+          && (hasNoSeries || instantUs <= source.firstValueUs)
+          && get(position, INSTANT) == NEVER) {
+        set(position, NOTHING_YET, NEVER, NEVER);
       }
     }
 
@@ -144,6 +172,9 @@ final class LastValues {
       page[entry + INSTANT] = instantUs;
       page[entry + KIND] = kind;
       page[entry + OFFSET_AND_COUNT] = offsetAndCount;
+      if (instantUs > NOTHING_YET) {
+        sources[position].firstValueUs = Math.min(sources[position].firstValueUs, instantUs);
+      }
     }
 
     /** Frees what an entry keeps. The entry must then be replaced. */
@@ -164,7 +195,6 @@ final class LastValues {
       if (get(position, INSTANT) != NEVER) {
         forget(position);
         set(position, NEVER, NEVER, NEVER);
-        sources[position].isComplete = false;
       }
     }
 
@@ -199,10 +229,12 @@ final class LastValues {
     private Optional<Recalled.LastValue> recall(Recall.Item item, int position) {
       long kind = get(position, KIND);
       long last = get(position, OFFSET_AND_COUNT);
-      if (kind != IN_REPORT && kind != DECODED) {
+      if (get(position, INSTANT) == NOTHING_YET) {
+        return Optional.of(Recalled.LastValue.nothingOf(item));
+      } else if (kind != IN_REPORT && kind != DECODED) {
         KeyedValue gauge =
             KeyedValue.of(Key.NONE, Double.longBitsToDouble(kind), Double.longBitsToDouble(last));
-        return Optional.of(new Recalled.LastValue(item, 1, List.of(gauge)));
+        return Optional.of(new Recalled.LastValue(item, get(position, INSTANT), 1, List.of(gauge)));
       }
       OfSource source = sources[position];
       KeyedSummary series =
@@ -213,7 +245,10 @@ final class LastValues {
           .map(
               values ->
                   new Recalled.LastValue(
-                      item, Math.max(1, (int) last), counted(values, (int) last != 0)));
+                      item,
+                      get(position, INSTANT),
+                      Math.max(1, (int) last),
+                      counted(values, (int) last != 0)));
     }
   }
 
@@ -226,11 +261,12 @@ final class LastValues {
 
   private int mostPerSource;
   private long heldBytes;
+  private long bytesBetweenBeats;
 
   LastValues(Assignment assignment, ZoneBudget budget) {
     this.budget = budget;
     reassign(assignment);
-    Arrays.stream(sources).forEach(source -> source.isComplete = false);
+    Arrays.stream(sources).forEach(source -> source.isNew = false);
   }
 
   /** Follows a change of the roster, through which a source keeps its values with its position. */
@@ -243,6 +279,9 @@ final class LastValues {
       if (position >= sources.length || !sources[position].id.equals(id)) {
         for (OfQuestion question : byQuestion.values()) {
           question.clear(position);
+        }
+        if (position < sources.length) {
+          keepBetweenBeats(sources[position], null);
         }
         if (id != null) {
           next[position] = new OfSource(id, !positions.containsKey(id));
@@ -289,9 +328,56 @@ final class LastValues {
           ? question.recall(item, position)
           : Optional.empty();
     }
-    return position != null && sources[position].isComplete
+    return position != null
+            && sources[position].isNew
+            && sources[position].firstValueUs == Long.MAX_VALUE
         ? Optional.of(Recalled.LastValue.nothingOf(item))
         : Optional.empty();
+  }
+
+  /**
+   * Holds each report from between beats until its source's next, for the questions that did not
+   * read it.
+   */
+  void onTallied(InstantReports reports, boolean isBeat) {
+    for (int position = 0; position < Math.min(sources.length, reports.slots()); position++) {
+      SourceReport held = sources[position].betweenBeats;
+      if (reports.isPresent(position)
+          && (held == null || held.report().instantUs() < reports.instantUs())) {
+        keepBetweenBeats(sources[position], isBeat ? null : reports.report(position));
+      }
+    }
+  }
+
+  /**
+   * Returns, by position, the reports from between beats that are newer than the entries asked for.
+   */
+  Map<Integer, SourceReport> unreadFor(Recall asked) {
+    Map<Integer, SourceReport> unread = new TreeMap<>();
+    for (Recall.Item item : asked.items()) {
+      int position = positions.getOrDefault(item.server(), -1);
+      OfQuestion question = byQuestion.get(item.question());
+      SourceReport held = position < 0 ? null : sources[position].betweenBeats;
+      if (held != null
+          && question != null
+          && question.get(position, INSTANT) < held.report().instantUs()
+          && held.report().instantUs() <= asked.instantUs()) {
+        unread.put(position, held);
+      }
+    }
+    return unread;
+  }
+
+  private void keepBetweenBeats(OfSource source, @Nullable SourceReport report) {
+    bytesBetweenBeats -=
+        source.betweenBeats == null ? 0 : source.betweenBeats.expressions().footprint();
+    source.betweenBeats = report;
+    if (report != null) {
+      boolean fits =
+          heldBytes + bytesBetweenBeats + report.expressions().footprint() <= budget.heldBytes();
+      source.betweenBeats = fits ? report : report.withOnlyGauges();
+      bytesBetweenBeats += source.betweenBeats.expressions().footprint();
+    }
   }
 
   /** Has one more entry point into a report, and returns false if the report cannot be held. */

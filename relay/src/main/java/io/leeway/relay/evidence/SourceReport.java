@@ -20,6 +20,10 @@ public record SourceReport(
     long fingerprint,
     List<String> gauges,
     ReadingsDecoder.Readings expressions) {
+  SourceReport withOnlyGauges() {
+    return new SourceReport(report, member, fingerprint, gauges, ReadingsDecoder.Readings.NO_ROOM);
+  }
+
   /** Returns its reading of a gauge, which is unknown if the agent has no such gauge. */
   Reading gauge(String name) {
     int index = gauges.indexOf(name);

@@ -39,8 +39,10 @@ import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -208,6 +210,44 @@ class TrueTalliesTest {
         .flatExtracting(Recalled.LastValue::values)
         .isEqualTo(
             IntStream.range(0, 4).mapToObj(n -> KeyedValue.of(Key.of("k" + n), n, n)).toList());
+  }
+
+  /** Each report that made way once left a copy behind, which a later recall could return. */
+  @Test
+  void aValueThatFindsNoRoomIsNotReplacedByAnOlderOne() {
+    List<Question> asked =
+        IntStream.range(0, 5)
+            .mapToObj(n -> questionOf("topk(1, sum by (k) (m" + n + "))"))
+            .toList();
+    asked.forEach(question -> addSubject(question, 0, 1));
+    tally();
+    Random random = new Random(1);
+    Map<Long, Double> latest = new HashMap<>();
+    for (int instant = 1; instant < 300; instant++) {
+      double value = instant;
+      ExpressionReading reading =
+          ExpressionReading.of(
+              IntStream.range(0, 1 + random.nextInt(KEYS))
+                  .mapToObj(key -> KeyedValue.of(Key.of("" + key), value, value))
+                  .toList());
+      Map<Long, ExpressionReading> readings = new HashMap<>();
+      for (Question question : asked) {
+        if (random.nextBoolean()) {
+          readings.put(question.expression().id(), reading);
+          latest.put(question.key(), value);
+        }
+      }
+      reports = new InstantReports(instant, roster, List.of(LOAD));
+      report(0, member(0), Reading.UNKNOWN, readings);
+      checker.tally(
+          reports, Collections.nCopies(asked.size(), Listing.ALL).toArray(Listing[]::new));
+
+      List<Recall.Item> items =
+          latest.keySet().stream().map(key -> new Recall.Item("s0", key)).toList();
+      for (Recalled.LastValue last : checker.recall(new Recall("c", 0, instant, items)).values()) {
+        assertThat(last.values().get(0).range().lo()).isEqualTo(latest.get(last.item().question()));
+      }
+    }
   }
 
   /** The server may still have been at fault at the earlier instant, and recovered since. */

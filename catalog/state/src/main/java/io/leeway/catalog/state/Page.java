@@ -23,7 +23,8 @@ import java.util.TreeMap;
  * @param sinceUs when the wait began, or when the alert fired
  * @param atUs the instant of the evidence on which the row was last written
  * @param members the fewest members that the query has had while the alert fired
- * @param waited how far the wait of {@code for} had come by {@code atUs}
+ * @param waited how far the wait of {@code for} had come by {@code atUs}. An open row has one only
+ *     if it is kept open while its alert waits again
  * @param servers those that the page names as at fault, the worst first
  * @param number zero, unless a late end of an earlier page could otherwise close this one
  * @param serverLabels the labels of the group's server that the page has besides the group's own
@@ -151,6 +152,34 @@ public record Page(
         isActive() ? servers : List.of(),
         number,
         serverLabels);
+  }
+
+  /** Returns the same active row, with a shorter list. */
+  public Page excusing(Excused fewer) {
+    return stored(version, fewer, number);
+  }
+
+  /**
+   * Returns an active row as it is while its condition holds again, but its alert has yet to fire.
+   */
+  public Page keptOpen(long instantUs, Waited soFar) {
+    return new Page(
+        group,
+        version,
+        Phase.OPEN,
+        sinceUs,
+        instantUs,
+        excused,
+        members,
+        soFar,
+        servers,
+        number,
+        serverLabels);
+  }
+
+  /** Returns whether the row shows that the wait of {@code for} has run in full. */
+  public boolean hasFinishedItsWait() {
+    return phase == Phase.OPEN && waited.equals(Waited.NOTHING);
   }
 
   public Page moved(Phase next, long instantUs) {

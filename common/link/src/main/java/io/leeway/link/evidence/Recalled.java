@@ -14,21 +14,23 @@ public record Recalled(long session, String asker, int zone, long instantUs, Lis
   /**
    * What one server last gave.
    *
+   * @param instantUs the instant that it gave the values for
    * @param count for how many values of a gauge it counts. It is zero for a server that has joined
    *     the zone in this session, and has given nothing yet
    */
-  public record LastValue(Recall.Item item, int count, List<KeyedValue> values) {
+  public record LastValue(Recall.Item item, long instantUs, int count, List<KeyedValue> values) {
     public static LastValue nothingOf(Recall.Item item) {
-      return new LastValue(item, 0, List.of());
+      return new LastValue(item, 0, 0, List.of());
     }
 
     private void write(WireWriter out) {
       item.write(out);
-      out.unsigned(count).list(values, LastValue::writeValue);
+      out.signed(instantUs).unsigned(count).list(values, LastValue::writeValue);
     }
 
     private static LastValue read(WireReader in) {
-      return new LastValue(Recall.Item.read(in), in.index(), in.list(LastValue::readValue));
+      return new LastValue(
+          Recall.Item.read(in), in.signed(), in.index(), in.list(LastValue::readValue));
     }
 
     private static void writeValue(KeyedValue value, WireWriter out) {

@@ -61,6 +61,7 @@ final class AlertDecider {
         condition.overTolerated() == Truth.FALSE && condition.overAll() != Truth.FALSE;
     return new Finding(
         condition.overTolerated(),
+        condition.overAll(),
         overTolerated.waited(),
         overTolerated.restartedUs(),
         value.labels(),

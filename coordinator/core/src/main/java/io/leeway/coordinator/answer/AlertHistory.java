@@ -54,17 +54,17 @@ final class AlertHistory {
     static final Run NONE = new Run(0, 0, 0, NEVER, 0);
 
     /** Takes a null verdict for a beat that was missed. */
-    Run after(@Nullable Verdict verdict, long beat, long beatsBack, boolean mayPause) {
+    Run after(@Nullable Verdict verdict, long beat, long mostPauses) {
       if (verdict == Verdict.HELD) {
         return new Run(held + 1, unbroken + 1, paused, failedAtBeat, restartedAtBeat);
       } else if (verdict == null || verdict == Verdict.PAUSED) {
-        return afterPause(1, beatsBack, mayPause);
+        return afterPause(1, mostPauses);
       }
       return new Run(0, 0, 0, verdict == Verdict.FAILED ? beat : failedAtBeat, beat);
     }
 
-    Run afterPause(long beats, long beatsBack, boolean mayPause) {
-      return mayPause && held > 0 && (held > beatsBack || paused + beats <= beatsBack)
+    Run afterPause(long beats, long mostPauses) {
+      return held > 0 && paused + beats <= mostPauses
           ? new Run(held, 0, paused + beats, failedAtBeat, restartedAtBeat)
           : new Run(0, 0, 0, failedAtBeat, restartedAtBeat);
     }
@@ -137,7 +137,7 @@ final class AlertHistory {
     }
     Run run = settled;
     for (long past = firstRecent; past <= beat; past++) {
-      run = run.after(recent[slotOf(past)], past, beatsBack, mayPause(past));
+      run = run.after(recent[slotOf(past)], past, mostPauses(run, past, beatsBack));
     }
     latest = run;
     if (atInstant == AlertState.CLEAR || first <= run.failedAtBeat()) {
@@ -174,24 +174,24 @@ final class AlertHistory {
     }
     long keptUntil = firstRecent + REVISABLE_BEATS;
     for (long past = firstRecent; past < Math.min(first, keptUntil); past++) {
-      settled = settled.after(recent[slotOf(past)], past, beatsBack, mayPause(past));
+      settled = settled.after(recent[slotOf(past)], past, mostPauses(settled, past, beatsBack));
       recent[slotOf(past)] = null;
     }
     if (keptUntil < first) {
-      settled = settled.afterPause(first - keptUntil, beatsBack, mayPause(keptUntil));
+      settled = settled.afterPause(first - keptUntil, mostPauses(settled, keptUntil, beatsBack));
     }
     firstRecent = Math.max(firstRecent, first);
   }
 
   /** Takes up the wait that a row records, as far as it is of beats before this one. */
   private void resume(Page recorded, long beat, long beatsBack) {
-    if (recorded.phase() == Page.Phase.OPEN) {
+    if (recorded.hasFinishedItsWait()) {
       firstRecent = beat;
       settled = new Run(beatsBack + 1, 0, 0, NEVER, 0);
       return;
     }
     long beatUs = timetable.beatUs();
-    if (recorded.waited().beatUs() != beatUs) {
+    if (recorded.phase() != Page.Phase.WAITING || recorded.waited().beatUs() != beatUs) {
       return;
     }
     long next = Math.floorDiv(recorded.atUs(), beatUs) + 1;
@@ -200,9 +200,16 @@ final class AlertHistory {
     settled = new Run(Math.max(0, held), 0, recorded.waited().pausedUs() / beatUs, NEVER, 0);
   }
 
-  private boolean mayPause(long beat) {
-    return row != null
-        && (row.phase() == Page.Phase.OPEN || row.sinceUs() < beat * timetable.beatUs());
+  /**
+   * Returns how many beats a run may have left out by this one. Only one that has fired has no
+   * limit.
+   */
+  private long mostPauses(Run run, long beat, long beatsBack) {
+    if (row == null
+        || (row.phase() != Page.Phase.OPEN && row.sinceUs() >= beat * timetable.beatUs())) {
+      return 0;
+    }
+    return row.hasFinishedItsWait() && run.held() > beatsBack ? Long.MAX_VALUE : beatsBack;
   }
 
   private static int slotOf(long beat) {

@@ -9,14 +9,20 @@ import org.jspecify.annotations.Nullable;
  * What a page needs to know of one group at one instant, besides its alert's state.
  *
  * @param holds whether the condition holds at this instant, over the members that the query needs
+ * @param holdsOverAll the same, over all the members
  * @param waited how far the wait of {@code for} has come
  * @param restartedUs the latest beat at which that wait was seen to start again
  * @param series the labels that the group has besides those of its members
  * @param silence null unless the condition fails only because members are overlooked
  */
 public record Finding(
-    Truth holds, Page.Waited waited, long restartedUs, Labels series, @Nullable Silence silence) {
+    Truth holds,
+    Truth holdsOverAll,
+    Page.Waited waited,
+    long restartedUs,
+    Labels series,
+    @Nullable Silence silence) {
   /** For a group of which nothing is known, or that has no row and needs none. */
   public static final Finding NONE =
-      new Finding(Truth.UNKNOWN, Page.Waited.NOTHING, 0, Labels.NONE, null);
+      new Finding(Truth.UNKNOWN, Truth.UNKNOWN, Page.Waited.NOTHING, 0, Labels.NONE, null);
 }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.catalog.state.Excused;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.Labels;
@@ -9,6 +10,7 @@ import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Question;
+import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
@@ -29,7 +31,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,29 +48,75 @@ public final class Silence {
     Recalled.@Nullable LastValue valueOf(String server, Function<Zone, Question> question);
   }
 
+  /** What some servers' values are to a term of the group. */
+  public enum Role {
+    /** They are the group's own members. */
+    OWN,
+    /** They lend series to the group. */
+    LENT,
+    /** They count the series that are lent to a mean. */
+    LENT_COUNT
+  }
+
+  /**
+   * Some missing servers, and the term for which their relays are asked about them.
+   *
+   * @param share takes that term's values to those that the group answers for
+   */
+  public record Origin(
+      Role role,
+      MissingMembers missing,
+      Term term,
+      Function<Zone, Question> question,
+      UnaryOperator<KeyedSummary> share) {}
+
   /** The first evaluation was within its query's limit, and this one has few more keys. */
   private static final long MOST_STEPS = 10_000_000;
 
   private final Query query;
   private final List<TermResult> terms;
-  private final List<Function<Zone, Question>> questions;
+  private final Supplier<List<List<Origin>>> origins;
 
   private final Map<Term, Pick> picks;
 
   /**
-   * Takes each term's result, and what a zone's relay is asked for that term.
+   * Takes each term's result, and where each term's missing members come from.
    *
    * @param picks those of the terms for which the relay is asked a shared question
    */
   public Silence(
       Query query,
       List<TermResult> terms,
-      List<Function<Zone, Question>> questions,
+      Supplier<List<List<Origin>>> origins,
       Map<Term, Pick> picks) {
     this.picks = picks;
-    this.questions = questions;
+    this.origins = origins;
     this.query = query;
     this.terms = terms;
+  }
+
+  /**
+   * Returns the silence of a group that borrows nothing. It takes what a relay is asked for each
+   * term.
+   */
+  public static Silence ofOwnMembers(
+      Query query,
+      List<TermResult> terms,
+      List<Function<Zone, Question>> questions,
+      Map<Term, Pick> picks) {
+    IntFunction<Origin> own =
+        index ->
+            new Origin(
+                Role.OWN,
+                terms.get(index).missingMembers(),
+                query.expression().terms().get(index),
+                questions.get(index),
+                UnaryOperator.identity());
+    return new Silence(
+        query,
+        terms,
+        () -> IntStream.range(0, terms.size()).mapToObj(own).map(List::of).toList(),
+        picks);
   }
 
   /** Returns those of some missing members that have let their leases run out, by id. */
@@ -84,11 +136,16 @@ public final class Silence {
    * series. The memory is asked for every value that is needed, even after one is found to be
    * unknown.
    */
-  public Predicate<Labels> failuresWith(Memory memory) {
+  public Predicate<Labels> failuresWith(Excused excused, Memory memory) {
     List<TermResult> completed = new ArrayList<>();
+    List<List<Origin>> byTerm = origins.get();
     for (int index = 0; index < terms.size(); index++) {
       complete(
-              query.expression().terms().get(index), terms.get(index), questions.get(index), memory)
+              query.expression().terms().get(index),
+              terms.get(index),
+              byTerm.get(index),
+              excused,
+              memory)
           .ifPresent(completed::add);
     }
     if (completed.size() < terms.size()) {
@@ -106,36 +163,43 @@ public final class Silence {
   }
 
   private Optional<TermResult> complete(
-      Term term, TermResult heard, Function<Zone, Question> question, Memory memory) {
+      Term term, TermResult heard, List<Origin> ofMissing, Excused excused, Memory memory) {
     if (heard.missing() == 0) {
       return Optional.of(heard);
+    } else if (Liveness.isOfLeases(term) && mayBeDead(heard.missingMembers(), excused)) {
+      return Optional.empty();
     }
     Combination combination = term.reduction().combination();
-    ServerExpression asked = term.reduction().contributionOf(term.expression());
-
-    Combiner silent = new Combiner(combination);
+    Combiner all = new Combiner(combination);
+    all.add(heard.summary().values());
     boolean areKnown = heard.missingMembers().areAllListed() && !heard.isBlank();
-    int servers = 0;
     double count = heard.counts().overReported().lo();
-    for (String server : new TreeSet<>(heard.missingMembers().sources())) {
-      Recalled.LastValue last = memory.valueOf(server, question);
-      areKnown &= last != null;
-      List<KeyedValue> values = last == null ? List.of() : valuesOf(term, last.values());
-      if (last != null && !values.isEmpty()) {
-        silent.addServer(server, values);
-        servers++;
-        count += last.count();
+    for (Origin origin : ofMissing) {
+      Combiner silent = new Combiner(combination);
+      int servers = 0;
+      for (String server : new TreeSet<>(origin.missing().sources())) {
+        if (excused.contains(server)) {
+          continue;
+        }
+        Recalled.LastValue last = memory.valueOf(server, origin.question());
+        areKnown &= last != null;
+        List<KeyedValue> values = last == null ? List.of() : valuesOf(term, last.values());
+        if (last != null && !values.isEmpty()) {
+          silent.addServer(server, values);
+          servers++;
+          count += origin.role() == Role.OWN ? last.count() : 0;
+        }
+      }
+      KeyedSummary share = origin.share().apply(cellsOf(origin.term(), silent.uncut(), servers));
+      if (origin.role() == Role.LENT_COUNT) {
+        count += share.listed().stream().mapToDouble(series -> series.range().lo()).sum();
+      } else {
+        all.add(share);
       }
     }
     if (!areKnown) {
       return Optional.empty();
     }
-    Combiner all = new Combiner(combination);
-    all.add(heard.summary().values());
-    all.add(
-        term.reduction() instanceof HistogramSum histogram && asked instanceof Aggregation sum
-            ? HistogramCells.of(silent.uncut(), sum, histogram.q(), Range.ALL, servers)
-            : silent.uncut());
     KeyedSummary values = finish(term, all.uncut());
     Range counted = Range.exactly(count);
     return Optional.of(
@@ -148,6 +212,23 @@ public final class Silence {
             values,
             values,
             new TermResult.Counts(counted, counted)));
+  }
+
+  /** No relay keeps a last value of {@code leeway_source_up}, since no agent gives one. */
+  private static boolean mayBeDead(MissingMembers missing, Excused excused) {
+    return missing.parts().stream()
+        .filter(
+            part ->
+                part.reason() != Reason.NOT_ENROLLED && part.reason() != Reason.DUPLICATE_SOURCE)
+        .flatMap(part -> IntStream.range(0, part.sources().size()).mapToObj(part::id))
+        .anyMatch(server -> !excused.contains(server));
+  }
+
+  private static KeyedSummary cellsOf(Term term, KeyedSummary given, int servers) {
+    ServerExpression asked = term.reduction().contributionOf(term.expression());
+    return term.reduction() instanceof HistogramSum histogram && asked instanceof Aggregation sum
+        ? HistogramCells.of(given, sum, histogram.q(), Range.ALL, servers)
+        : given;
   }
 
   private List<KeyedValue> valuesOf(Term term, List<KeyedValue> heard) {

@@ -554,7 +554,12 @@ public final class Certifier {
               .map(this::resultOf)
               .allMatch(own -> query.tolerance().allows(own.missing(), own.members()));
       Query asked = (isTolerated ? query : query.withoutTolerance()).ofGroup(group.labels());
-      return evaluate(asked, group, terms, members, agree, meter);
+      Evaluation evaluation = evaluate(asked, group, terms, members, agree, meter);
+      if (asked.alert() == null) {
+        return evaluation;
+      }
+      List<List<Silence.Origin>> origins = overlaps.originsOf(group, lendersTo(group));
+      return evaluation.with(new Silence(asked, terms, () -> origins, picksOf(group, asked)));
     }
 
     private Evaluation evaluate(
@@ -601,11 +606,15 @@ public final class Certifier {
       return asked.alert() == null
           ? evaluation
           : evaluation.with(
-              new Silence(
+              Silence.ofOwnMembers(
                   asked,
                   terms,
                   group.terms().stream().map(ResolvedTerm::questions).toList(),
-                  group.isSharing() ? expression.picks() : Map.of()));
+                  picksOf(group, asked)));
+    }
+
+    private static Map<Term, Pick> picksOf(Group group, Query asked) {
+      return group.isSharing() ? asked.expression().picks() : Map.of();
     }
 
     /** Such servers widen a term, but are not yet its members. */

@@ -3,6 +3,8 @@ package io.leeway.coordinator.evidence;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Silence.Origin;
+import io.leeway.coordinator.answer.Silence.Role;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Certifier.Group;
@@ -11,6 +13,7 @@ import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.GroupOwners;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.keyed.Key;
@@ -53,7 +56,7 @@ final class Overlaps {
   /** By group, the lenders' results whose reporting members count among its own. */
   private final Map<Group, Set<TermResult>> counted = new IdentityHashMap<>();
 
-  private record Labelled(Map<String, String> labels, KeyedValue value) {}
+  private record Labelled(SortedMap<String, String> labels, KeyedValue value) {}
 
   /** What one group's term has of the values that another answers for, under that one's keys. */
   private record Share(TermResult of, KeyedSummary overAll, KeyedSummary overReported) {}
@@ -92,8 +95,8 @@ final class Overlaps {
       List<Share> loans = sharesOf(lenders, lent++, group, keys);
       Share own = sharesOf(List.of(group), index, group, keys).get(0);
       TermResult.Counts counts = own.of.counts();
-      // A mean of a gauge is one term, while a mean of series is a sum and then a count.
-      if (term.term().isOfGauge() && expression.uses().get(index).aggregate() == Aggregate.AVG) {
+
+      if (isMeanOfGauge(group, index)) {
         List<Share> ofCounts = sharesOf(lenders, lent++, group, keys);
         for (int lender = 0; lender < loans.size(); lender++) {
           Share sum = loans.get(lender);
@@ -116,6 +119,71 @@ final class Overlaps {
       }
     }
     return merged;
+  }
+
+  /** Returns, for each of a group's terms, where the missing members of its result come from. */
+  List<List<Origin>> originsOf(Group group, List<Group> lenders) {
+    List<List<Origin>> byTerm = new ArrayList<>();
+    int lent = 0;
+    for (int index = 0; index < group.terms().size(); index++) {
+      List<String> keys = group.terms().get(index).term().keys();
+      List<Origin> origins =
+          new ArrayList<>(originsIn(List.of(group), index, group, keys, Role.OWN));
+      origins.addAll(originsIn(lenders, lent++, group, keys, Role.LENT));
+      if (isMeanOfGauge(group, index)) {
+        origins.addAll(originsIn(lenders, lent++, group, keys, Role.LENT_COUNT));
+      }
+      byTerm.add(origins);
+    }
+    return byTerm;
+  }
+
+  private List<Origin> originsIn(
+      List<Group> holders, int index, Group owner, List<String> keys, Role role) {
+    List<Origin> origins = new ArrayList<>();
+    for (Group holder : holders) {
+      ResolvedTerm term = holder.terms().get(index);
+      MissingMembers missing = results.apply(term).missingMembers();
+      if (missing.count() > 0) {
+        origins.add(
+            new Origin(
+                role,
+                missing,
+                term.term(),
+                term.questions(),
+                shareOf(owners, term.term(), holder.labels(), owner.labels(), keys)));
+      }
+    }
+    return origins;
+  }
+
+  /** The function outlasts the instant's results, so it must not hold them. */
+  private static UnaryOperator<KeyedSummary> shareOf(
+      GroupOwners owners,
+      Term term,
+      SortedMap<String, String> holder,
+      SortedMap<String, String> owner,
+      List<String> keys) {
+    return summary ->
+        rekeyed(
+            summary.listed().stream()
+                .map(value -> labelled(value, term, holder))
+                .filter(one -> owner.equals(owners.ownerOf(one.labels)))
+                .toList(),
+            summary.unlisted(),
+            keys);
+  }
+
+  private static Labelled labelled(KeyedValue value, Term term, SortedMap<String, String> holder) {
+    SortedMap<String, String> labels = term.labelsOf(value.key().values()).toMap();
+    labels.putAll(holder);
+    return new Labelled(labels, value);
+  }
+
+  /** A mean of a gauge is one term, while a mean of series is a sum and then a count. */
+  private boolean isMeanOfGauge(Group group, int index) {
+    return group.terms().get(index).term().isOfGauge()
+        && expression.uses().get(index).aggregate() == Aggregate.AVG;
   }
 
   /**
@@ -191,10 +259,9 @@ final class Overlaps {
       meter.charge(summary.size());
       byOwner = new IdentityHashMap<>();
       for (KeyedValue value : summary.listed()) {
-        SortedMap<String, String> labels = term.term().labelsOf(value.key().values()).toMap();
-        labels.putAll(holder.labels());
-        Group owner = requireNonNull(groups.get(owners.ownerOf(labels)));
-        byOwner.computeIfAbsent(owner, first -> new ArrayList<>()).add(new Labelled(labels, value));
+        Labelled one = labelled(value, term.term(), holder.labels());
+        Group owner = requireNonNull(groups.get(owners.ownerOf(one.labels)));
+        byOwner.computeIfAbsent(owner, first -> new ArrayList<>()).add(one);
       }
       shares.put(summary, byOwner);
     }

@@ -92,7 +92,7 @@ final class Absentees {
   /**
    * Returns a server's zone in an instant's roster, which lacks the latest joins and retirements.
    */
-  private static @Nullable Zone zoneOf(String server, Roster roster, Catalog catalog) {
+  static @Nullable Zone zoneOf(String server, Roster roster, Catalog catalog) {
     Stream<Zone> likely =
         Stream.ofNullable(catalog.rosters().zoneOf(server)).map(roster::versionOf);
     return Stream.concat(likely, roster.zones().stream())
@@ -101,7 +101,7 @@ final class Absentees {
         .orElse(null);
   }
 
-  static Recalled.LastValue nothingOf(String server) {
+  private static Recalled.LastValue nothingOf(String server) {
     return Recalled.LastValue.nothingOf(new Recall.Item(server, 0));
   }
 }

@@ -14,6 +14,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Finding;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Truth;
 import io.leeway.model.query.ResultForm;
 import io.leeway.model.query.Schema;
 import io.leeway.model.roster.Zone;
@@ -35,6 +36,10 @@ final class AlertPages {
 
   private final Absentees absentees;
   private final SilentTargets silentTargets;
+  private final Recalls recalls;
+
+  /** Since when each silent target has found no room for a row. */
+  private Map<Labels, Long> roomlessSinceUs = Map.of();
 
   /** The firings that no row has yet stood for. Each is written again until one does. */
   private final Map<Labels, Unwritten> unwritten = new TreeMap<>();
@@ -46,6 +51,7 @@ final class AlertPages {
   private final Map<Long, Long> closingSinceUs = new HashMap<>();
 
   AlertPages(Recalls recalls) {
+    this.recalls = recalls;
     this.absentees = new Absentees(recalls);
     this.silentTargets = new SilentTargets(recalls);
   }
@@ -89,6 +95,7 @@ final class AlertPages {
                         .finding()
                         .equals(Finding.NONE))) {
       absentees.stopFollowing();
+      roomlessSinceUs = Map.of();
       return new Review(answer, List.of());
     } else if (!query.query().tolerance().isNone()) {
       absentees.follow(answer, catalog);
@@ -103,6 +110,7 @@ final class AlertPages {
     private final Catalog catalog;
     private final Pages pages;
     private final Sightings sightings;
+    private final OwnServers ownServers;
     private final Page overflow;
     private final Map<Labels, Page> writes = new TreeMap<>();
     private boolean isOverflowClear;
@@ -113,6 +121,7 @@ final class AlertPages {
       this.catalog = catalog;
       this.pages = catalog.pages();
       this.sightings = sightings;
+      this.ownServers = new OwnServers(query.query().expression(), answer, catalog, recalls);
       this.overflow = pages.rowOf(query.id(), Page.OVERFLOW);
     }
 
@@ -131,27 +140,48 @@ final class AlertPages {
       long instantUs = answer.timestampUs();
       for (Page row : pages.of(query.id()).values()) {
         if (row.equals(overflow) && !sightings.hidesGroups()) {
-          advance(row, isOverflowClear ? Sighting.clear(instantUs) : Sighting.unknown(instantUs));
+          advance(row, isOverflowClear ? Sighting.clear(instantUs) : sightings.undecided());
         } else if (!decisions.containsKey(row.labels())) {
           advance(row, sightings.ofAbsent(row));
         }
       }
-      for (Labels target : silent.withoutRows()) {
-        Page row = pages.rowOf(query.id(), target.toMap());
-        if (!lacksRoom(row)) {
-          writes.put(target, row.waiting(instantUs, instantUs, Page.Waited.NOTHING));
-        }
-      }
+      awaitSilent(silent);
       writeFirings();
       return new Review(
           told,
           answer.reason() == Reason.CATALOG_UNCONFIRMED ? List.of() : List.copyOf(writes.values()));
     }
 
+    /**
+     * Gives each silent target a waiting row. One that finds no room waits here, and then
+     * overflows.
+     */
+    private void awaitSilent(SilentTargets.Found silent) {
+      long instantUs = answer.timestampUs();
+      Map<Labels, Long> roomless = new TreeMap<>(roomlessSinceUs);
+      roomless
+          .keySet()
+          .removeIf(
+              target ->
+                  !answer.result().coverage().missing().mayInclude(target.get(Schema.INSTANCE)));
+      for (Labels target : silent.withoutRows()) {
+        Page row = pages.rowOf(query.id(), target.toMap());
+        if (!lacksRoom(row)) {
+          writes.put(target, row.waiting(instantUs, instantUs, Page.Waited.NOTHING));
+        } else if (instantUs - roomless.merge(target, instantUs, Math::min)
+            >= requireNonNull(query.query().alert()).forUs()) {
+          remember(Page.OVERFLOW, Sighting.firing(instantUs, Set.of(), answer.members()));
+        }
+      }
+      roomlessSinceUs = roomless;
+    }
+
     private AlertDecision decide(Answer.Group group) {
       Page row = pages.rowOf(query.id(), group.labels());
       Sighting seen = sightings.of(group.result());
-      advance(row, seen);
+      boolean isUndecided = seen.decision().finding().holds() == Truth.UNKNOWN && !seen.fires();
+      advance(
+          row, isUndecided && ownServers.showsEndOf(row) ? Sighting.clear(seen.instantUs()) : seen);
       if (row.isActive()) {
         return tell(seen, under(row, seen));
       }
@@ -164,7 +194,11 @@ final class AlertPages {
 
     private AlertState underOverflow(Sighting seen) {
       AlertState state = under(overflow, seen);
-      isOverflowClear &= state == AlertState.CLEAR;
+      isOverflowClear &=
+          state == AlertState.CLEAR
+              && (!overflow.isActive()
+                  || PageRules.isAccountedFor(
+                      overflow, seen, requireNonNull(query.query().alert()).forUs()));
       return state;
     }
 

@@ -19,7 +19,8 @@ import io.leeway.protocol.time.CatalogTimes;
  * waiting          starts its wait again                           gone
  * gone, waiting    fires                                           open, excusing the silent
  * open, closing    fires                                           open, excusing none that reported
- * open             is clear                                        closing
+ * open, closing    is heard from an excused server                 the same, without that excuse
+ * open             is clear, and fails at this very instant        closing
  * closing          is clear at an instant after that was written   gone
  * </pre>
  *
@@ -50,15 +51,22 @@ final class PageRules {
       return isNews ? afterWaiting(row, seen.decision().finding(), instantUs, forUs) : row;
     } else if (seen.fires()) {
       Excused fewer = row.excused().among(seen.silent().get());
-      boolean reopens = (row.phase() == Page.Phase.CLOSING || row.isPresumed()) && isNews;
+      boolean reopens = (!row.hasFinishedItsWait() || row.isPresumed()) && isNews;
       boolean hasShrunk = isNews && seen.members() < row.members();
       return reopens || hasShrunk || !fewer.equals(row.excused())
           ? row.opened(isNews ? instantUs : row.atUs(), fewer, seen.members())
           : row;
-    } else if (!isNews || row.atUs() == instantUs || stateUnder(row, seen) != AlertState.CLEAR) {
-      return row;
+    } else if (!isNews || row.atUs() == instantUs) {
+      return withoutTheHeard(row, seen);
+    } else if (!mayEnd(row, seen, forUs)) {
+      // A page goes on through an edit if the new condition holds, and through a dip that it
+      // missed.
+      boolean waitsAgain =
+          row.excused().equals(Excused.EVERYBODY)
+              || (row.hasFinishedItsWait() && seen.decision().state() == AlertState.CLEAR);
+      return waitsAgain && holds(seen) ? keptOpen(row, seen) : withoutTheHeard(row, seen);
     } else if (row.phase() == Page.Phase.OPEN) {
-      return row.moved(Page.Phase.CLOSING, instantUs);
+      return withoutTheHeard(row, seen).moved(Page.Phase.CLOSING, instantUs);
     }
     return knownUs < instantUs ? row.moved(Page.Phase.GONE, instantUs) : row;
   }
@@ -69,12 +77,48 @@ final class PageRules {
     long sinceWrittenUs = seen.instantUs() - row.atUs();
     if (alert.keepUs() == 0 || !row.isActive() || seen.fires() || sinceWrittenUs <= 0) {
       return next;
-    } else if (seen.decision().finding().holds() == Truth.TRUE) {
-      return row.phase() == Page.Phase.OPEN
-          ? row
-          : row.opened(seen.instantUs(), row.excused().among(seen.silent().get()), row.members());
+    } else if (holds(seen)) {
+      return row.phase() == Page.Phase.OPEN ? next : keptOpen(row, seen);
     }
-    return !next.isActive() && sinceWrittenUs < alert.keepUs() ? row : next;
+    return !next.isActive() && sinceWrittenUs < alert.keepUs() ? withoutTheHeard(row, seen) : next;
+  }
+
+  /**
+   * An alert with a "for" is clear for a window after a failure, which says nothing of the present.
+   */
+  private static boolean mayEnd(Page row, Sighting seen, long forUs) {
+    boolean isCertain =
+        seen.decision().finding().holdsOverAll() == Truth.FALSE
+            || (seen.decision().basis() == Basis.ALL
+                && (forUs == 0 || holdsSinceClosing(row, seen)));
+    return seen.decision().state() == AlertState.CLEAR && (isCertain || hasRecovered(row, seen));
+  }
+
+  /** Returns whether a clear group that has no row of its own lets the overflow end. */
+  static boolean isAccountedFor(Page overflow, Sighting seen, long forUs) {
+    return holds(seen) || mayEnd(overflow, seen, forUs);
+  }
+
+  private static boolean holds(Sighting seen) {
+    return seen.decision().finding().holds() == Truth.TRUE;
+  }
+
+  private static boolean holdsSinceClosing(Page row, Sighting seen) {
+    return holds(seen)
+        && row.phase() == Page.Phase.CLOSING
+        && !isAfter(row.atUs(), seen.instantUs());
+  }
+
+  private static Page keptOpen(Page row, Sighting seen) {
+    return row.excusing(row.excused().among(seen.silent().get()))
+        .keptOpen(seen.instantUs(), seen.decision().finding().waited());
+  }
+
+  /** After an edit, a page waits for nobody until the new condition has held. */
+  private static Page withoutTheHeard(Page row, Sighting seen) {
+    return row.excused().equals(Excused.EVERYBODY) || isAfter(row.sinceUs(), seen.instantUs())
+        ? row
+        : row.excusing(seen.unheardAmong(row.excused()));
   }
 
   /** Returns what clients may be told of a tolerant alert while the catalog has this row. */
@@ -96,7 +140,7 @@ final class PageRules {
    */
   private static boolean hasRecovered(Page row, Sighting seen) {
     Truth holds = seen.decision().finding().holds();
-    return (holds == Truth.FALSE || (holds == Truth.TRUE && row.phase() == Page.Phase.CLOSING))
+    return (holds == Truth.FALSE || holdsSinceClosing(row, seen))
         && seen.isAnswered().test(row.excused());
   }
 

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  *
  * @param decision its alert by the evidence alone, whatever its page says
  * @param silent the members that gave no value
- * @param members how many members the whole query has
+ * @param members how many members the whole query has, or zero if it is not known who is silent
  * @param isAnswered whether every missing member is accounted for, if some are excused: either no
  *     other is missing, or the condition fails with the others as they were last heard
  */
@@ -31,7 +31,8 @@ record Sighting(
 
   /** Returns the sighting of a group that is certainly clear, as one without members is. */
   static Sighting clear(long instantUs) {
-    Finding finding = new Finding(Truth.FALSE, Page.Waited.NOTHING, instantUs, Labels.NONE, null);
+    Finding finding =
+        new Finding(Truth.FALSE, Truth.FALSE, Page.Waited.NOTHING, instantUs, Labels.NONE, null);
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.CLEAR, Basis.ALL, finding),
@@ -51,6 +52,11 @@ record Sighting(
         () -> silent,
         members,
         excused -> false);
+  }
+
+  /** Returns those of the excused that are not shown to have given a value. */
+  Excused unheardAmong(Excused excused) {
+    return members == 0 || excused.equals(Excused.NOBODY) ? excused : excused.among(silent.get());
   }
 
   boolean fires() {

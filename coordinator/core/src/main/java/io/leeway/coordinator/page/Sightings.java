@@ -6,6 +6,7 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Finding;
 import io.leeway.coordinator.answer.MissingMembers;
@@ -69,8 +70,13 @@ final class Sightings {
             excusesTheSilent
                 ? silent.computeIfAbsent(missing, first -> missing.excusable(expression))
                 : Set.of(),
-        answer.members(),
+        decision.state() == AlertState.FIRING || result.members() > 0 ? answer.members() : 0,
         excused -> missing.areAllAmong(excused) || failsAsLastHeard(decision.finding(), excused));
+  }
+
+  /** Returns a sighting that says only who is silent. */
+  Sighting undecided() {
+    return of(answer.result().withAlert(AlertDecision.UNKNOWN));
   }
 
   /** Returns the sighting of a row's group that is not among the {@link #groups}. */
@@ -92,13 +98,11 @@ final class Sightings {
   private boolean failsAsLastHeard(Finding found, Excused excused) {
     Silence silence = found.silence();
     Silence.Memory memory =
-        (server, question) ->
-            excused.contains(server)
-                ? Absentees.nothingOf(server)
-                : absentees.valueOf(server, question, answer, catalog);
+        (server, question) -> absentees.valueOf(server, question, answer, catalog);
     return silence != null
         && failures
-            .computeIfAbsent(new Assumed(silence, excused), first -> silence.failuresWith(memory))
+            .computeIfAbsent(
+                new Assumed(silence, excused), first -> silence.failuresWith(excused, memory))
             .test(found.series());
   }
 

@@ -120,6 +120,21 @@ class AlertHistoryTest {
     assertThat(observeLong(withRow(), 0, "HPPPPHPPPPPHHHHHHH")).isEqualTo(AlertState.UNKNOWN);
   }
 
+  @Test
+  void aWaitThatHasNotFiredIsNotPausedWithoutLimit() {
+    assertThat(observeLong(withRow(), 0, "HHHHHHHHPHH" + "P".repeat(50) + "HHHHHHH"))
+        .isEqualTo(EITHER);
+  }
+
+  @Test
+  void aPageThatIsOnlyKeptOpenIsNoFinishedWait() {
+    AlertHistory history = new AlertHistory();
+    history.follow(Page.none(new TreeMap<>()).keptOpen(0, new Page.Waited(BEAT_US, 0, BEAT_US)));
+
+    assertThat(observeLong(history, 1, "HHHHHHH")).isEqualTo(EITHER);
+    assertThat(observeLong(history, 8, "HH")).isEqualTo(HOLDS);
+  }
+
   /** A condition that fails in just those gaps gives the same evidence (1503). */
   @Test
   void aWaitWithAGapEveryTenSecondsNeverEnds() {
@@ -176,7 +191,7 @@ class AlertHistoryTest {
           history = beat == restartAt ? new AlertHistory() : history;
           unbroken = beat == restartAt ? 0 : unbroken;
           history.follow(row);
-          boolean pauses = verdict == Verdict.PAUSED && held > 0 && (held > 8 || paused < 8);
+          boolean pauses = verdict == Verdict.PAUSED && held > 0 && paused < 8;
           unbroken = verdict == Verdict.HELD ? unbroken + 1 : 0;
           held = verdict == Verdict.HELD ? held + 1 : pauses ? held : 0;
           paused = held == 0 ? 0 : paused + (pauses ? 1 : 0);

@@ -101,7 +101,7 @@ class PageModelTest {
 
   private static Sighting waiting(long instantUs, Truth holds, long heldUs, long restartedUs) {
     Finding finding =
-        new Finding(holds, new Page.Waited(heldUs, 0, 1), restartedUs, Labels.NONE, null);
+        new Finding(holds, holds, new Page.Waited(heldUs, 0, 1), restartedUs, Labels.NONE, null);
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.UNKNOWN, null, finding),
@@ -207,7 +207,8 @@ class PageModelTest {
     } else if ((heard & atFault) != 0) {
       return Sighting.firing(beat, idsOf(~heard), 2);
     }
-    Finding fails = new Finding(Truth.FALSE, Page.Waited.NOTHING, 0, Labels.NONE, null);
+    Truth overAll = heard == EVERYONE ? Truth.FALSE : Truth.UNKNOWN;
+    Finding fails = new Finding(Truth.FALSE, overAll, Page.Waited.NOTHING, 0, Labels.NONE, null);
     AlertDecision clear =
         new AlertDecision(AlertState.CLEAR, heard == EVERYONE ? Basis.ALL : Basis.REPORTED, fails);
     return new Sighting(

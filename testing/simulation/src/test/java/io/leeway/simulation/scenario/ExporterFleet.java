@@ -8,6 +8,7 @@ import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.Answer;
@@ -159,6 +160,21 @@ final class ExporterFleet {
       answers.add(latest(query));
     }
     return answers;
+  }
+
+  /** Returns an alert's active pages, as the first coordinator has them. */
+  List<Page> activePages(String query) {
+    return world
+        .coordinators()
+        .get(0)
+        .coordinatorApi()
+        .catalog()
+        .pages()
+        .of(query)
+        .values()
+        .stream()
+        .filter(Page::isActive)
+        .toList();
   }
 
   Answer latest(String query) {

@@ -1,0 +1,198 @@
+package io.leeway.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A page outlasts any silence, and ends when its own trouble does. */
+class PagesEndOnEvidenceTest {
+  private final ExporterFleet fleet = new ExporterFleet(1);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leeway_source_up == 0", "avg(leeway_source_up) < 0.95 for 4s"})
+  void aRelaysStallDoesNotClearTheAlertOfADeadHost(String condition) {
+    serverAt("near", "ams", 50);
+    SourceHost dead = serverAt("dead", "ams", 50);
+    serverAt("far", "fra", 50);
+    fleet.put("q", condition + " tolerate 2 missing");
+    fleet.runBeats(4);
+    dead.kill();
+    fleet.runBeats(8);
+    assertThat(pages()).hasSize(1);
+
+    Host relay = fleet.world.relaysOf("ams").get(0);
+    for (long stallUs : List.of(1_700_000L, 3_400_000L, 4_600_000L)) {
+      run(500_000);
+      Runnable resume = relay.pause();
+      for (long pastUs = 0; pastUs < 6_000_000; pastUs += 10_000) {
+        if (pastUs == stallUs) {
+          resume.run();
+        }
+        run(10_000);
+        assertThat(fleet.latest("q").result().alert()).isNotEqualTo(AlertState.CLEAR);
+        assertThat(pages()).extracting(Page::phase).containsExactly(Page.Phase.OPEN);
+      }
+      fleet.runBeats(6);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aServerCountsAsAnotherQueryLastHeardItBetweenBeats(boolean isGauge) {
+    if (isGauge) {
+      fleet.declare(new Metric("temp", "", 0, 100, 0.5));
+    }
+    List<SourceHost> servers =
+        List.of("first", "second", "third").stream()
+            .map(
+                id ->
+                    isGauge
+                        ? fleet.addServerWithOnly("temp", id, "ams")
+                        : fleet.addServer(id, "ams"))
+            .toList();
+    servers.forEach(server -> setNow(server, isGauge, server == servers.get(0) ? 90 : 50));
+    fleet.put("q", "max(temp) > 80 tolerate 1 missing");
+    fleet.put("top", "topk(3, temp) within 0.1 every 450ms");
+    fleet.runBeats(4);
+    assertThat(pages()).hasSize(1);
+
+    run(900_000);
+    setNow(servers.get(0), isGauge, 50);
+    setNow(servers.get(1), isGauge, 99);
+    run(1_200_000);
+    servers.get(1).kill();
+    fleet.runBeats(6);
+
+    assertThat(pages()).hasSize(1);
+  }
+
+  @Test
+  void pagesEndWhileOtherSeriesFillTheList() {
+    fleet.show(
+        fleet.addServer("broker", "ams"),
+        "temp",
+        "part",
+        IntStream.range(0, 130).boxed().collect(Collectors.toMap(n -> "p" + n, n -> 100.0 + n)));
+    SourceHost recovers = serverAt("recovers", "ams", 900);
+    SourceHost eases = serverAt("eases", "ams", 900);
+    SourceHost retired = serverAt("retired", "ams", 900);
+    SourceHost dies = serverAt("dies", "ams", 900);
+    fleet.put("q", "temp > 80 tolerate 2 missing");
+    fleet.runBeats(5);
+    assertThat(pagedServers()).contains("recovers", "eases", "retired", "dies");
+
+    show(recovers, 50);
+    show(eases, 81);
+    dies.kill();
+    retired.kill();
+    fleet.submit(new Command.Retire(List.of("retired")));
+    fleet.runBeats(8);
+
+    assertThat(pagedServers()).containsOnly("broker", "eases", "dies");
+  }
+
+  @Test
+  void aHostThatReturnsLosesItsPageWhileOverAHundredStayDead() {
+    List<SourceHost> hosts =
+        IntStream.range(0, 130).mapToObj(n -> serverAt("h" + n, "ams", 50)).toList();
+    serverAt("alive", "ams", 50);
+    fleet.put("q", "leeway_source_up == 0 for 4s tolerate 5% missing");
+    fleet.runBeats(4);
+    List<Runnable> mends =
+        hosts.stream()
+            .map(host -> fleet.world.network().impair((from, to) -> from == host, Conditions.CUT))
+            .toList();
+    fleet.runBeats(10);
+    assertThat(pagedServers()).contains("h0", "h1");
+
+    mends.get(0).run();
+    fleet.runBeats(8);
+
+    assertThat(pagedServers()).contains("h1").doesNotContain("h0");
+  }
+
+  @Test
+  void aSilentTargetThatFindsNoRoomIsPagedAsWithheld() {
+    SourceHost dead = fleet.addServer("dead", "ams");
+    fleet.show(dead, "up", "job", Map.of("node", 1.0));
+    fleet.show(fleet.addServer("alive", "ams"), "up", "job", Map.of("node", 1.0));
+    fleet.put("q", "up == 0 for 10s or silent tolerate 1 missing");
+    fillTheRoom();
+    Runnable mend = fleet.world.network().impair((from, to) -> from == dead, Conditions.CUT);
+    fleet.runBeats(4);
+    assertThat(pages()).isEmpty();
+
+    fleet.runBeats(6);
+    assertThat(pages()).extracting(Page::group).containsExactly(Page.OVERFLOW);
+
+    mend.run();
+    fleet.runBeats(6);
+    assertThat(pages()).isEmpty();
+  }
+
+  private void fillTheRoom() {
+    for (String broker : List.of("a", "b")) {
+      fleet.show(
+          fleet.addServer(broker, "ams"),
+          "depth",
+          "q",
+          IntStream.range(0, 490).boxed().collect(Collectors.toMap(n -> broker + n, n -> 99.0)));
+    }
+    for (int level = 1; level <= 15; level++) {
+      fleet.submit(
+          new Command.PutQuery(
+              "deep" + level, Query.parse("sum by (q) (depth) > %d for 1h".formatted(level))));
+    }
+    fleet.runBeats(12);
+  }
+
+  private SourceHost serverAt(String id, String site, double value) {
+    SourceHost server = fleet.addServer(id, site);
+    show(server, value);
+    return server;
+  }
+
+  private void show(SourceHost server, double value) {
+    fleet.show(server, "temp", "part", Map.of("cpu", value));
+  }
+
+  private void setNow(SourceHost server, boolean isGauge, double value) {
+    if (isGauge) {
+      server.set(0, value);
+    } else {
+      Scrape.Builder page = new Scrape.Builder(name -> true);
+      page.add("temp", Labels.NONE, value);
+      Scrape built = page.build();
+      fleet.show(server, built);
+      server.publish(built, 0);
+    }
+  }
+
+  private void run(long forUs) {
+    fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + forUs);
+  }
+
+  private List<String> pagedServers() {
+    return pages().stream().map(page -> page.labels().get("instance")).toList();
+  }
+
+  private List<Page> pages() {
+    return fleet.activePages("q");
+  }
+}
