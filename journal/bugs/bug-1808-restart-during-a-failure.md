@@ -6,7 +6,7 @@ Found by an independent test of the agent's inputs.
 
 **Cause.** The new input knew no healthy page, and guessed the exporter's metrics from its flag's prefix.
 
-**Fix.** An input takes over the notes of the one that it replaces (`InputNotes`), which are in the checkpoint even after a crash. A flag that has never worked also owns what `metrics` lists, and the JMX exporter's owns any metric. With no notes and no `metrics`, other exporters are still judged by their prefix.
+**Fix.** An input takes over the notes of the one that it replaces (`InputNotes`), which are in the checkpoint even after a crash. A flag that has never worked also owns what `metrics` lists, and the JMX exporter's owns any metric. So does that of an unfamiliar exporter whose page has only its own metrics.
 
 **Test.** `ExporterHealthTest.whatAHealthyPageHadIsStillAwaitedAfterA` and `anExporterThatHasNeverWorkedMayOwnMetricsOfOtherNames`.
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,14 +24,19 @@ import java.util.zip.CheckedOutputStream;
  * clock, so the file is believed only by the same server, and only while that clock runs on.
  *
  * <p>It has a mark, a version, the server's id, the boot's id, both clocks, its kind, the store's
- * parts with their lengths, and a CRC-32C of all that.
+ * parts with their lengths, a seal, and a CRC-32C of all that. The seal is the time at which the
+ * file system saw the file change, which no copy has.
  */
 record CheckpointFile(Path path, String id, String boot, Clock clock) {
   private static final int MARK = 0x4c57_4350;
   private static final int VERSION = 1;
   // These are the kinds. A file of kind 0 does not say whether its run went on after writing it.
-  private static final int OF_A_CLEAN_STOP = 1;
+  private static final int OF_AN_UNSEALED_STOP = 1;
   private static final int OF_NOTES = 2;
+  private static final int OF_A_CLEAN_STOP = 3;
+
+  /** A file is put in place within this long of being sealed. */
+  private static final long SEALING_MS = 2_000;
 
   private static final long OLDEST_US = 15 * 60_000_000L;
 
@@ -74,6 +80,8 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
         out.writeInt(part.length);
         out.write(part);
       }
+      out.flush();
+      out.writeLong(changedAtMs(draft));
       out.writeLong(checksum.getValue());
     }
     Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
@@ -87,6 +95,8 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
    */
   boolean restore(SeriesStore store) throws IOException {
     int kind;
+    long changedAtMs = changedAtMs(path);
+    long sealedAtMs;
     CRC32C checksum = new CRC32C();
     List<byte[]> parts = new ArrayList<>();
     try (DataInputStream in =
@@ -98,11 +108,16 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
       for (int left = in.readInt(); left > 0; left--) {
         parts.add(in.readNBytes(Math.max(0, in.readInt())));
       }
+      sealedAtMs = kind > OF_AN_UNSEALED_STOP ? in.readLong() : changedAtMs;
       require(checksum.getValue() == in.readLong(), "it is damaged");
     } catch (EOFException e) {
       throw new IOException("it is cut short", e);
     }
-    require(kind == OF_A_CLEAN_STOP || kind == OF_NOTES, "it does not show a clean stop");
+    require(
+        OF_AN_UNSEALED_STOP <= kind && kind <= OF_A_CLEAN_STOP, "it does not show a clean stop");
+    require(
+        kind == OF_NOTES || Math.abs(changedAtMs - sealedAtMs) <= SEALING_MS,
+        "it has been copied or changed, so another run may have followed it");
     Files.delete(path);
     if (kind == OF_NOTES) {
       store.restoreNotes(parts.get(0));
@@ -123,6 +138,12 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
         ageUs >= 0 && Math.abs(ageUs - wallAgeUs) <= AGREEMENT_US,
         "the host has slept or its clock has been set, so its age is unknown");
     require(ageUs <= OLDEST_US, "it is over 15 minutes old");
+  }
+
+  private static long changedAtMs(Path file) throws IOException {
+    boolean isUnix = file.getFileSystem().supportedFileAttributeViews().contains("unix");
+    return ((FileTime) Files.getAttribute(file, isUnix ? "unix:ctime" : "lastModifiedTime"))
+        .toMillis();
   }
 
   private static void require(boolean condition, String problem) throws IOException {

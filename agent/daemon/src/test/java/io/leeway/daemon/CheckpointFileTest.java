@@ -116,6 +116,17 @@ class CheckpointFileTest {
     assertRefused("s1", "boot", after, "15 minutes old");
   }
 
+  @Test
+  void aCopyThatIsPutBackIsNotBelieved() throws Exception {
+    runForAnHour();
+    byte[] copy = Files.readAllBytes(path());
+    new CheckpointFile(path(), "s1", "boot", after).restore(new SeriesProbe().store);
+    Thread.sleep(2_100);
+    Files.write(path(), copy);
+
+    assertRefused("s1", "boot", after, "copied");
+  }
+
   private void assertRefused(String id, String boot, Clock clock, String reason) {
     assertThatIOException()
         .isThrownBy(() -> new CheckpointFile(path(), id, boot, clock).restore(after.store))

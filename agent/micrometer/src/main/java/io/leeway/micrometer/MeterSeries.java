@@ -26,10 +26,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 
 /** A registry's meters as series, with the names that Micrometer gives them for Prometheus. */
 final class MeterSeries implements Instrument {
   private static final double NANOSECONDS_PER_SECOND = 1e9;
+  private static final Pattern RESERVED_SUFFIXES =
+      Pattern.compile("(?<=.)(_total|_created|_bucket|_info)+$");
 
   private final Map<Meter.Id, Instrument> instruments = new ConcurrentHashMap<>();
 
@@ -68,7 +71,9 @@ final class MeterSeries implements Instrument {
   private static String nameOf(Meter.Id id, Statistic statistic) {
     String name = nameOf(id);
     if (id.getType() == Meter.Type.COUNTER) {
-      return withSuffix(name, "total");
+      return name + "_total";
+    } else if (id.getType() == Meter.Type.GAUGE && id.getName().endsWith(".info")) {
+      return name + "_info";
     }
     return switch (statistic) {
       case COUNT, ACTIVE_TASKS -> name + "_count";
@@ -82,11 +87,12 @@ final class MeterSeries implements Instrument {
   private static String nameOf(Meter.Id id) {
     String name = PrometheusNames.of(id.getName());
     String unit = id.getBaseUnit();
-    return unit == null ? name : withSuffix(name, PrometheusNames.of(unit));
+    String whole = unit == null ? name : withSuffix(name, PrometheusNames.of("_" + unit));
+    return RESERVED_SUFFIXES.matcher(whole).replaceFirst("");
   }
 
   private static String withSuffix(String name, String suffix) {
-    return name.endsWith("_" + suffix) ? name : name + "_" + suffix;
+    return name.endsWith(suffix) ? name : name + suffix;
   }
 
   private static Labels labelsOf(Meter.Id id) {

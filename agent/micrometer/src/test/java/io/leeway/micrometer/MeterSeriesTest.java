@@ -9,13 +9,26 @@ import io.leeway.agent.series.SeriesProbe;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
+import io.micrometer.core.instrument.Clock;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MeterSeriesTest {
   private final SeriesProbe probe = new SeriesProbe();
@@ -74,6 +87,56 @@ class MeterSeriesTest {
     sold.increment(10);
     sample();
     assertThat(probe.read(rate)).isEqualTo("10.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a.shipped",
+        "a.created",
+        "a.total",
+        "a_total",
+        "a.bucket",
+        "a.info",
+        "a.created.total",
+        "a.total.info",
+        "a.bytes",
+        "a.bytes.total",
+        "a.seconds",
+        "total",
+        "aTotal"
+      })
+  void metersHaveTheNamesThatThePrometheusRegistryGivesThem(String name) {
+    for (String unit : Arrays.asList(null, "", "bytes")) {
+      List<Function<MeterRegistry, Meter>> kinds =
+          List.of(
+              Counter.builder(name).baseUnit(unit)::register,
+              Gauge.builder(name, () -> 1).baseUnit(unit)::register,
+              DistributionSummary.builder(name).baseUnit(unit)::register,
+              Timer.builder(name)::register);
+      for (Function<MeterRegistry, Meter> kind : kinds) {
+        PrometheusMeterRegistry scraped = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        MeterSeries bridged = new MeterSeries();
+        Meter meter = kind.apply(scraped);
+        bridged.add(
+            meter instanceof DistributionSummary
+                ? new MeterSeries.HistogramSummary(
+                    meter.getId(), Clock.SYSTEM, DistributionStatisticConfig.DEFAULT, 1)
+                : meter);
+        Scrape.Builder scrape = feed.newScrape();
+        bridged.collect(scrape);
+
+        assertThat(scrape.build().metrics().keySet())
+            .as("a %s in '%s'", meter.getId().getType(), unit)
+            .containsAll(
+                scraped
+                    .scrape()
+                    .lines()
+                    .filter(it -> !it.startsWith("#"))
+                    .map(it -> it.substring(0, it.indexOf(' ')))
+                    .toList());
+      }
+    }
   }
 
   private void sample() {

@@ -15,7 +15,10 @@ final class AccessLog implements AutoCloseable {
   private final Rate recentResponseRate;
   private final Rate unreadableRate;
   private final Rate gapRate;
+  private final Rate stallRate;
   private long gapsWhileEmpty;
+  private long stalls;
+  private double endedAtLastLine = Double.NaN;
   private long unreadable;
   private long failures;
   private long responses;
@@ -28,6 +31,7 @@ final class AccessLog implements AutoCloseable {
     this.ownRequest = "\"GET " + requestTarget(statusUrl) + " ";
     this.unreadableRate = sampling.newRate();
     this.gapRate = sampling.newRate();
+    this.stallRate = sampling.newRate();
     this.failureRate = sampling.newRate();
     this.responseRate = sampling.newRate();
     this.recentResponseRate = sampling.newRecentRate();
@@ -46,6 +50,8 @@ final class AccessLog implements AutoCloseable {
     double all = responseRate.update(nowUs, responses);
     boolean lacksSome = unreadableRate.update(nowUs, unreadable) > 0;
     boolean hasStopped = recentResponseRate.update(nowUs, responses) == 0 && serving;
+    stalls += hasStopped && ended != endedAtLastLine ? 1 : 0;
+    lacksSome |= stallRate.update(nowUs, stalls) > 0;
     if (gapRate.update(nowUs, (double) (tail.gaps() + gapsWhileEmpty)) > 0) {
       throw new IOException(
           path
@@ -78,7 +84,12 @@ final class AccessLog implements AutoCloseable {
 
   /** Only nginx's count can show that a log which is still empty has lost nothing. */
   private void readLines(long nowUs, double ended) throws IOException {
+    long before = responses;
     tail.read(nowUs, this::count);
+    endedAtLastLine =
+        responses > before || tail.isEmpty() || Double.isNaN(endedAtLastLine)
+            ? ended
+            : endedAtLastLine;
     if (tail.isEmpty() && ended != endedAtLastRead) {
       gapsWhileEmpty++;
     }

@@ -87,7 +87,7 @@ final class ExporterHealth implements InputNotes.Keeper {
     Scrape page = builder.build();
     List<FailureFlag> failing = failingFlags(page);
     failures = failing.stream().filter(this::isFailure).toList();
-    if (!failing.isEmpty()) {
+    if (!failing.stream().allMatch(FailureFlag::isAboutAPart)) {
       expected.wholeNames().stream()
           .filter(metric -> linesOf.applyAsInt(metric) == 0)
           .forEach(builder::withhold);
@@ -96,15 +96,19 @@ final class ExporterHealth implements InputNotes.Keeper {
     had.replaceAll(
         (metric, before) -> {
           int lines = linesOf.applyAsInt(metric);
-          if (isCovered(metric) && lacksSome(before, lines, page.family(metric))) {
+          boolean hasGoneWithAPart =
+              lines == 0 && failing.stream().anyMatch(it -> it.isAboutAPart() && it.covers(metric));
+          if (hasGoneWithAPart
+              || (isCovered(metric) && lacksSome(before, lines, page.family(metric)))) {
             builder.withhold(metric);
             return before;
           }
           return lines == 0 ? Had.SOMETHING : new Had(lines, page.family(metric).series());
         });
+    // A part may be down for good while others come and go, so no earlier page says what it lacks.
     List<FailureFlag> neverWorked =
         failing.stream()
-            .filter(it -> it.isAboutCollecting() && !haveWorked.contains(it))
+            .filter(it -> it.isAboutAPart() || (it.isAboutCollecting() && !haveWorked.contains(it)))
             .filter(it -> !hasNothingToRead(it, page))
             .toList();
     page.metrics()
@@ -170,7 +174,7 @@ final class ExporterHealth implements InputNotes.Keeper {
    * several on any host, for hardware that is not there.
    */
   private boolean isFailure(FailureFlag failing) {
-    return haveWorked.contains(failing)
+    return (haveWorked.contains(failing) && !failing.isAboutAPart())
         || failing.isAboutTheTarget()
         || failing.labels().equals(Labels.NONE);
   }
@@ -196,7 +200,10 @@ final class ExporterHealth implements InputNotes.Keeper {
                 if (works || haveWorked.contains(flag)) {
                   worked.add(flag);
                 }
-                if (!works && (flag.isAboutCollecting() || name.endsWith("_success"))) {
+                if (!works
+                    && (flag.isAboutCollecting()
+                        || flag.isAboutAPart()
+                        || name.endsWith("_success"))) {
                   failed.add(flag);
                 }
               }
@@ -290,10 +297,15 @@ final class ExporterHealth implements InputNotes.Keeper {
     return new MetricNames(own).except(known);
   }
 
+  private boolean isUnfamiliar(FailureFlag flag) {
+    return !haveWorked.contains(flag) && flag.leavesNoClueIn(had.keySet());
+  }
+
   private List<String> patternsOwnedBy(Stream<FailureFlag> flags) {
     return flags
         .filter(flag -> !flag.isAboutAFederatedTarget() || flag.part().isEmpty())
-        .flatMap(flag -> flag.mayOwn(expected).stream())
+        .flatMap(
+            flag -> (isUnfamiliar(flag) ? expected.patterns() : flag.mayOwn(expected)).stream())
         .distinct()
         .toList();
   }

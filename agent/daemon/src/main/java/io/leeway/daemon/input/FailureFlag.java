@@ -5,6 +5,7 @@ import io.leeway.agent.series.MetricNames;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -21,6 +22,18 @@ record FailureFlag(String name, Labels labels) {
   /** A flag with such a name is about collecting, whatever labels it has. */
   private static final Pattern ABOUT_COLLECTING =
       Pattern.compile("^([^_]+_|php_fpm_)?up$|scrape|collect|exporter|probe|_device_error$");
+
+  private static final MetricNames OF_OTHER_RUNTIMES =
+      new MetricNames(List.of("jvm_*", "nodejs_*", "python_*"));
+
+  /** A link that is down has no speed and no carrier, and nothing has failed to read those. */
+  private static final String LINK_UP = "node_network_up";
+
+  /** These exporters give no metric of their targets that does not begin as their flags do. */
+  private static final Pattern KEEPS_TO_ITS_PREFIX =
+      Pattern.compile(
+          "(apache|bind|consul|haproxy|memcached|mongodb|mysql|nginx|nginxplus|pg|pgbouncer"
+              + "|php_fpm|phpfpm|postfix|rabbitmq|redis|squid|unbound|varnish)_up");
 
   /** The node exporter's collectors whose metrics all begin with {@code node_COLLECTOR_}. */
   private static final Pattern REGULAR_NODE_COLLECTORS =
@@ -52,6 +65,14 @@ record FailureFlag(String name, Labels labels) {
     return ABOUT_COLLECTING.matcher(name).find()
         || !collector().isEmpty()
         || (name.endsWith("_up") && labels.equals(Labels.NONE));
+  }
+
+  /**
+   * Whether it is the state of a pool, a backend or the like. Only that part's series tell whether
+   * the exporter could read it.
+   */
+  boolean isAboutAPart() {
+    return name.endsWith("_up") && !name.equals(LINK_UP) && !isAboutCollecting();
   }
 
   /** Whether it is about all that the exporter reads. */
@@ -92,6 +113,8 @@ record FailureFlag(String name, Labels labels) {
     }
     if (name.endsWith(DEVICE_ERROR)) {
       return List.of(name.replace(DEVICE_ERROR, "_*"));
+    } else if (isAboutAPart()) {
+      return List.of(name.replaceFirst("up$", "*"));
     }
     Stream<String> listed =
         expected.equals(MetricNames.ANY) ? Stream.empty() : expected.patterns().stream();
@@ -103,10 +126,21 @@ record FailureFlag(String name, Labels labels) {
    */
   boolean mayHaveCutShort(String metric) {
     if (isAboutTextFiles()) {
-      return !new MetricNames(List.of(prefix() + "*", "go_*", "process_*", "promhttp_*"))
-          .test(metric);
+      return !exportersOwn().test(metric);
     }
     return !collector().isEmpty() && new MetricNames(namedAfterCollector()).test(metric);
+  }
+
+  /** Whether a page with these metrics tells no more of its target than one that cannot be read. */
+  boolean leavesNoClueIn(Set<String> page) {
+    return isAboutTheTarget()
+        && labels.equals(Labels.NONE)
+        && !KEEPS_TO_ITS_PREFIX.matcher(name).matches()
+        && page.stream().allMatch(exportersOwn().or(OF_OTHER_RUNTIMES));
+  }
+
+  private MetricNames exportersOwn() {
+    return new MetricNames(List.of(prefix() + "*", "go_*", "process_*", "promhttp_*"));
   }
 
   /** Returns the labels of the one device or server that it is about, if it is about one. */

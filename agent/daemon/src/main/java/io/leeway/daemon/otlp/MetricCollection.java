@@ -52,6 +52,11 @@ record MetricCollection(UUID resource, Labels origin, List<Entry> metrics, Arriv
           metric.hasSum() ? metric.getSum().getIsMonotonic() : !metric.hasGauge(),
           DataPoint.allOf(metric));
     }
+
+    /** Returns a hash of the name and labels of a data point's series. */
+    int hashOf(DataPoint point) {
+      return name.hashCode() + point.labels().hashCode();
+    }
   }
 
   /**
@@ -127,10 +132,7 @@ record MetricCollection(UUID resource, Labels origin, List<Entry> metrics, Arriv
   int[] seriesHashes() {
     return metrics.stream()
         .filter(Entry::isCumulative)
-        .flatMapToInt(
-            metric ->
-                metric.points().stream()
-                    .mapToInt(point -> metric.name().hashCode() + point.labels().hashCode()))
+        .flatMapToInt(metric -> metric.points().stream().mapToInt(metric::hashOf))
         .sorted()
         .limit(SeriesLimits.SERIES_PER_METRIC)
         .toArray();

@@ -14,7 +14,6 @@ import io.opentelemetry.proto.metrics.v1.MetricsData;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +42,7 @@ final class OtlpReceiver {
   private final Map<UUID, Sender> senders = new LinkedHashMap<>();
 
   /** The resources that have surely split a collection, from the earliest to the latest. */
-  private final Set<UUID> splitters = new LinkedHashSet<>();
+  private final Map<UUID, Split> splitters = new LinkedHashMap<>();
 
   private @Nullable Feeds feeds;
   private long maxBytes = SeriesLimits.INPUT_BYTES;
@@ -126,7 +125,7 @@ final class OtlpReceiver {
     requireNonNull(feeds).unheard().publish(unheard.build(), nowUs);
     senders.values().stream().filter(sender -> sender.isForgotten(nowUs)).forEach(Sender::close);
     senders.values().removeIf(sender -> sender.isForgotten(nowUs));
-    splitters.removeIf(it -> splitters.size() > MAX_SPLITTERS && !senders.containsKey(it));
+    splitters.keySet().removeIf(it -> splitters.size() > MAX_SPLITTERS && !senders.containsKey(it));
   }
 
   /** Returns what an operator should be told. */

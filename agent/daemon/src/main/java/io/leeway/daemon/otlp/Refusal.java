@@ -24,7 +24,8 @@ enum Refusal {
       "its resource's metrics come in parts: give the exporter no batch size and a Collector no send_batch_max_size, and give each pipeline its own resource"),
   HAS_SPLIT(
       Unknown.INPUT_FAILED,
-      IN_PARTS.advice + "; then give it a new service.instance.id, or restart the agent"),
+      IN_PARTS.advice
+          + "; then restart it, give it a new service.instance.id, or restart the agent"),
   SHARED_RESOURCE(
       Unknown.AMBIGUOUS,
       "several processes may share its resource: give each its own service.instance.id, and set unique_resources = true in [otlp] unless each keeps one connection"),

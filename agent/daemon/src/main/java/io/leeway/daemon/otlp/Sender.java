@@ -86,7 +86,7 @@ final class Sender implements AutoCloseable {
       OtlpConfig config,
       SeriesStore store,
       Duration maxAge,
-      Set<UUID> splitters) {
+      Map<UUID, Split> splitters) {
     this.config = config;
     this.store = store;
     this.origin = first.origin();
@@ -235,7 +235,11 @@ final class Sender implements AutoCloseable {
 
   /** The feed is added only now, since one that has not been read may have any metric. */
   private void publish(Held collection) {
-    feed = feed == null ? store.addFeed(feedConfig) : feed;
+    if (feed == null) {
+      feed = store.addFeed(feedConfig);
+      // Points are forgotten by when they arrived, and windows go by when they were made.
+      feed.forgetCountersAfter(config.staleness().forgetAfterUs() - EXPORT_US);
+    }
     TimeInterval madeAt = collection.madeAt();
     feed.publish(collection.scrape(), madeAt.earliestUs(), madeAt.widthUs());
   }

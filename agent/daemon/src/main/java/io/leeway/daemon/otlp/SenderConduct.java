@@ -5,15 +5,15 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a resource's requests are those of one process that sends whole collections in order.
  * After any sign of a second process or of a part, all are refused for {@code max_silence}, in
- * which time that would show again. A sender that has surely split a collection is refused for
- * good, unless the operator promises whole ones. A collection that is only late is refused alone.
+ * which time that would show again. A sender that has surely split a collection is refused until it
+ * restarts, unless the operator promises whole ones. A collection that is only late is refused
+ * alone.
  */
 final class SenderConduct {
   private static final int REPEATS_NOTICED = 32;
@@ -23,7 +23,8 @@ final class SenderConduct {
 
   private final OtlpConfig config;
   private final long maxSilenceUs;
-  private final Set<UUID> splitters;
+  private final Map<UUID, Split> splitters;
+  private Split split = new Split();
   private final Deque<Earlier> recent = new ArrayDeque<>();
   private final Deque<Long> fingerprints = new ArrayDeque<>();
   private Arrival last;
@@ -41,7 +42,7 @@ final class SenderConduct {
   private long refusedUntilUs = Long.MIN_VALUE;
 
   /** {@code splitters} has the resources that have surely split, and outlives their senders. */
-  SenderConduct(OtlpConfig config, Arrival first, Set<UUID> splitters) {
+  SenderConduct(OtlpConfig config, Arrival first, Map<UUID, Split> splitters) {
     this.splitters = splitters;
     this.config = config;
     this.maxSilenceUs = config.staleness().maxSilenceUs();
@@ -63,6 +64,10 @@ final class SenderConduct {
 
   /** Returns why a collection is refused, or null if it is not. */
   @Nullable Refusal judge(MetricCollection collection) {
+    split = splitters.getOrDefault(collection.resource(), split);
+    if (split.isEndedBy(collection)) {
+      splitters.remove(collection.resource());
+    }
     boolean isPart = isPart(collection);
     Refusal ofConnection = config.uniqueResources() ? null : judgeConnection(collection.arrival());
     longestGapUs = Math.max(longestGapUs, collection.arrival().atUs() - last.atUs());
@@ -78,7 +83,7 @@ final class SenderConduct {
       newestTimeUs = collection.timeUs();
       newestHeardAtUs = last.atUs();
     }
-    if (!config.wholeCollections() && splitters.contains(collection.resource())) {
+    if (!config.wholeCollections() && splitters.containsKey(collection.resource())) {
       return Refusal.HAS_SPLIT;
     } else if (last.atUs() <= refusedUntilUs) {
       return refusal;
@@ -142,7 +147,8 @@ final class SenderConduct {
     if (collection.isDated() && series.length > 0) {
       long timeUs = collection.timeUs();
       if (continuesAnEarlierOne(timeUs, series) || (areApart && timeUs <= newestTimeUs)) {
-        splitters.add(collection.resource());
+        split.onSplitAt(Math.max(timeUs, newestTimeUs));
+        splitters.put(collection.resource(), split);
       }
     }
     return areApart || (collection.timeUs() == newestTimeUs && collection.isDated());

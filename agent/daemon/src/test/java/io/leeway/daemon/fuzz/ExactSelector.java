@@ -1,7 +1,10 @@
 package io.leeway.daemon.fuzz;
 
+import static io.leeway.protocol.expression.WindowCall.Function.DELTA;
 import static io.leeway.protocol.expression.WindowCall.Function.IDELTA;
+import static io.leeway.protocol.expression.WindowCall.Function.INCREASE;
 import static io.leeway.protocol.expression.WindowCall.Function.IRATE;
+import static io.leeway.protocol.expression.WindowCall.Function.RATE;
 
 import io.leeway.daemon.fuzz.MessyInput.Sample;
 import io.leeway.daemon.fuzz.MessyInput.Series;
@@ -16,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out a selector or a window over one input from all its samples, by docs/series.md. */
@@ -62,7 +66,7 @@ final class ExactSelector {
   List<Series> over(WindowCall call, boolean countsGaps) {
     int last = back(end, selector.offset(), call);
     boolean isOfLastStep = call.function() == IRATE || call.function() == IDELTA;
-    int start = isOfLastStep ? Math.max(0, last - 1) : back(last, call.window(), List.of(call));
+    int start = isOfLastStep ? Math.max(0, last - 1) : startOf(call, last);
     long reachUs = microseconds(call.window().plus(selector.offset()));
     Map<Map<String, String>, TreeMap<Integer, Real>> samples = new LinkedHashMap<>();
     for (int index = start; index <= last; index++) {
@@ -117,17 +121,37 @@ final class ExactSelector {
     }
   }
 
+  /** A window that counts samples may start exactly, and leaves out none that is well inside it. */
+  private int startOf(WindowCall call, int last) {
+    long spanUs = microseconds(call.window());
+    List<Integer> starts = near(last, spanUs);
+    if (!starts.isEmpty() && !List.of(RATE, INCREASE, DELTA).contains(call.function())) {
+      int exact = IntStream.range(0, last).filter(it -> ageUs(it, last) >= spanUs).max().orElse(0);
+      starts =
+          Stream.concat(starts.stream(), Stream.of(exact))
+              .filter(it -> input.maySkipSamples() || ageUs(it, last) >= spanUs - LONGEST_STEP_US)
+              .distinct()
+              .toList();
+    }
+    return pick(starts, last, List.of(call));
+  }
+
   /** Picks a sample that is about so long before another. */
   private int back(int from, Duration span, Object question) {
-    long spanUs = microseconds(span);
-    if (spanUs == 0) {
-      return from;
-    }
+    return span.isZero() ? from : pick(near(from, microseconds(span)), from, question);
+  }
+
+  private List<Integer> near(int from, long spanUs) {
     IntToLongFunction errorUs = index -> Math.abs(ageUs(index, from) - spanUs);
     long leastUs = IntStream.rangeClosed(0, from).mapToLong(errorUs).min().orElseThrow();
     long mostUs = input.maySkipSamples() ? spanUs / 2 : Math.min(leastUs + spanUs / 64, spanUs / 2);
-    List<Integer> near =
-        IntStream.range(0, from).filter(it -> errorUs.applyAsLong(it) <= mostUs).boxed().toList();
+    return IntStream.range(0, from)
+        .filter(it -> errorUs.applyAsLong(it) <= mostUs)
+        .boxed()
+        .toList();
+  }
+
+  private int pick(List<Integer> near, int from, Object question) {
     if (!near.isEmpty()) {
       return choices.pick(near, input, question);
     } else if (history.stream().allMatch(sample -> sample.series().isEmpty())) {

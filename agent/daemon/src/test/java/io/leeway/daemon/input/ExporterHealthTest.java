@@ -350,6 +350,49 @@ class ExporterHealthTest {
     assertThat(server.read("part")).isEqualTo("INPUT_FAILED");
   }
 
+  @ParameterizedTest
+  @CsvSource({"php_fpm, true", "php_fpm, false", "mail_queue, true", "mail_queue, false"})
+  void aPartThatIsDownDoesNotLeaveTheOthersAsTheWhole(String exporter, boolean hasWorked) {
+    String up = exporter + "_up";
+    String busy = exporter + "_busy";
+    reader.series.want(busy, "other");
+    String healthy = up + "{socket_path='b'} 1\n" + busy + "{socket_path='b'} 5";
+    if (hasWorked) {
+      read(healthy, up + "{socket_path='a'} 1", busy + "{socket_path='a'} 7");
+    }
+    for (int second = 0; second < 3; second++) {
+      read(healthy, up + "{socket_path='a'} 0");
+      assertThat(valuesOf(busy, "other")).containsExactly("INPUT_FAILED", "");
+    }
+    read(up + "{socket_path='a'} 0");
+    assertThat(valuesOf(busy)).containsExactly("INPUT_FAILED");
+
+    read(healthy);
+    assertThat(valuesOf(busy)).containsExactly("[socket_path, b]=5.0");
+  }
+
+  @Test
+  void aBackendThatIsDownAndStillHasItsSeriesCostsNothing() {
+    reader.series.want("lb_server_sessions");
+    read(
+        "lb_server_up{server='a'} 1",
+        "lb_server_sessions{server='a'} 1",
+        "lb_server_sessions{server='b'} 1");
+    read("lb_server_up{server='a'} 0", "lb_server_sessions{server='a'} 0");
+
+    assertThat(valuesOf("lb_server_sessions")).containsExactly("[server, a]=0.0");
+  }
+
+  @Test
+  void anUnfamiliarExporterThatHasOnlyEverSaidThatItIsDownMayHaveAnyMetric() {
+    reader.series.want("orders");
+    read("shop_up 0", "shop_scrapes_total 1", "go_goroutines 7");
+    assertThat(valuesOf("orders")).containsExactly("INPUT_FAILED");
+
+    read("shop_up 0", "node_load1 2");
+    assertThat(valuesOf("orders")).containsExactly("");
+  }
+
   private Reader readerExpecting(String... patterns) {
     return new Reader(inputExpecting(patterns));
   }

@@ -248,6 +248,25 @@ class NginxInputTest {
     assertThat(sampleAfter(3).get("error_rate")).isEqualTo(100);
   }
 
+  @Test
+  void aHoleInTheLogLeavesTheErrorRateUnknownUntilTheWindowHasPassedIt() throws IOException {
+    input.close();
+    Sampling sampling = new Sampling(Duration.ofSeconds(1), Duration.ofSeconds(40));
+    input = new NginxInput(Endpoint.of(status.url()), log, sampling);
+    reader = new Reader(input);
+    for (int second = 0; second < 25; second++) {
+      sampleAfter(1);
+    }
+    for (int second = 0; second < 45; second++) {
+      log("/a", 200);
+      double percent = sampleAfter(1).get("error_rate");
+      if (second < 38) {
+        assertThat(percent).isNaN();
+      }
+    }
+    assertThat(sampleAfter(0).get("error_rate")).isZero();
+  }
+
   private void startWithAnEmptyLog() throws IOException {
     input.close();
     Files.writeString(log, "");

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the agent cannot be sure of is unknown, and its sender is told what to set. */
 class OtlpRefusalsTest extends OtlpFixture {
@@ -211,6 +212,31 @@ class OtlpRefusalsTest extends OtlpFixture {
       pushAfter(1, "a", counter(CUMULATIVE, timeS, 100 * timeS), gauge(timeS, "x", 7));
     }
     assertThat(probe.read(RATE)).isEqualTo("100.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, false", "107, true"})
+  void aSenderThatHasSplitIsBelievedAgainOnceItsProcessHasRestarted(int startS, boolean isNew)
+      throws IOException {
+    begin(10, "a", gauge(100, "x", 1), startedAt(50, counter(CUMULATIVE, 100, 9)));
+    pushAfter(4, "a", startedAt(50, counter(CUMULATIVE, 105, 9)));
+    pushAfter(1, "a", gauge(105, "x", 1));
+    for (int timeS = 110; timeS <= 160; timeS += 5) {
+      pushAfter(5, "a", gauge(timeS, "x", 1), startedAt(startS, counter(CUMULATIVE, timeS, 9)));
+    }
+
+    assertThat(probe.read(DEPTH)).matches(isNew ? "1.0" : UNKNOWN);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1634: nothing shows that a sender without start times has new settings")
+  void aSenderOfGaugesThatHasBeenPutRightIsBelievedAgain() throws IOException {
+    splitOnceAndThenSendFourWhole();
+    for (int timeS = 165; timeS <= 4_000; timeS += 5) {
+      pushAfter(5, "a", gauges(timeS, 4));
+    }
+
+    assertThat(probe.read(DEPTH)).isEqualTo("4.0");
   }
 
   private void splitOnceAndThenSendFourWhole() throws IOException {

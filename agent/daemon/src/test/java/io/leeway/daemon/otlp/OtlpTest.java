@@ -8,6 +8,7 @@ import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.time.Clock;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
 import java.io.IOException;
@@ -321,5 +322,26 @@ class OtlpTest extends OtlpFixture {
       assertThat(probe.read("depth")).matches(second < 74 ? "[A-Z_]+" : ".*=7.0");
       assertThat(probe.read("node_load1")).isEmpty();
     }
+  }
+
+  @Test
+  void aCounterThatReturnsAfterItWasForgottenMayHaveStartedAgain() throws IOException {
+    WindowCall rise =
+        WindowCall.of(
+            WindowCall.Function.INCREASE,
+            SeriesSelector.of("hits_total"),
+            Duration.ofSeconds(1_000));
+    probe.want(rise);
+    for (int timeS = 100; timeS < 1_600; timeS += 10) {
+      if (timeS < 1_200) {
+        pushAfter(10, "a", gauge(timeS, "x", 1), startedAt(50, counter(CUMULATIVE, timeS, 40)));
+      } else {
+        pushAfter(10, "a", gauge(timeS, "x", 1));
+      }
+    }
+    pushAfter(10, "a", gauge(1_600, "x", 1), startedAt(1_195, counter(CUMULATIVE, 1_600, 125)));
+
+    KeyedValue value = probe.store.read(rise, probe.nowUs + 1, probe.nowUs + 1).values().get(0);
+    assertThat(125.0).isBetween(value.lo(), value.hi());
   }
 }

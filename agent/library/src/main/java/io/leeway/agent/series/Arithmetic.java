@@ -43,6 +43,14 @@ final class Arithmetic {
     return result != null && isFinite(result) ? result : UNKNOWN;
   }
 
+  /** Returns what holds both of two values. */
+  static Range either(Range one, Range other) {
+    if (isFinite(one) && isFinite(other)) {
+      return one.hull(other);
+    }
+    return one.equals(other) ? one : UNKNOWN;
+  }
+
   static Range plus(Range left, Range right) {
     return isFinite(left) && isFinite(right)
         ? finiteOrUnknown(left.plus(right))

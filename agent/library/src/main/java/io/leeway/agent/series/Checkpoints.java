@@ -4,12 +4,21 @@ import io.leeway.protocol.expression.Unknown;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows of values from some of the samples in a span of time, oldest first. The oldest is the one
- * nearest to the start of the span. The clock is cut into 64ths of the span and the first sample in
- * each is kept, so a day takes no more memory than a minute. Equal spans of one input thus keep the
- * same samples, whenever they were begun.
+ * Rows of values from some of the samples in a span of time, oldest first. The oldest marks the
+ * {@link Start} of the span. The clock is cut into 64ths of the span and the first sample in each
+ * is kept, so a day takes no more memory than a minute. Equal spans of one input thus keep the same
+ * samples, whenever they were begun.
  */
 final class Checkpoints {
+  /** Which row a span starts at. */
+  enum Start {
+    NEAREST_SAMPLE,
+    /** This is the nearest too, but no row that a gap has left well inside the span. */
+    BEFORE_THE_FIRST_SAMPLE,
+    /** Each row stands for the samples from its time until the end of its doubt. */
+    NEAREST_STRETCH
+  }
+
   static final int STEPS = 64;
 
   /** Growing by a little wastes little, and it stops once the span has filled. */
@@ -17,6 +26,13 @@ final class Checkpoints {
 
   private final long spanUs;
   private final int fields;
+  private final Start start;
+  private int steps = STEPS;
+
+  /** How long the last scrape stands, and the time that there usually is between two. */
+  private long maxAgeUs = Long.MAX_VALUE;
+
+  private long usualStepUs;
 
   /** These are two rings: one of each row's time and doubt, and one of the rows. */
   private long[] timesUs = {};
@@ -36,7 +52,8 @@ final class Checkpoints {
    * @param spanUs 0 to keep only the sample before
    * @param fields the values that each series has in a row
    */
-  Checkpoints(long spanUs, int fields) {
+  Checkpoints(long spanUs, int fields, Start start) {
+    this.start = start;
     this.spanUs = spanUs;
     this.fields = fields;
   }
@@ -44,7 +61,9 @@ final class Checkpoints {
   /** Moves the end of the span. Returns why the rows do not cover it, or null if they do. */
   @Nullable Unknown advanceTo(ScrapeContext scrape) {
     nowUs = scrape.atUs();
-    nowDoubtUs = scrape.doubtUs();
+    nowDoubtUs = start == Start.NEAREST_STRETCH ? 0 : scrape.doubtUs();
+    usualStepUs = Math.min(maxAgeUs, scrape.maxAgeUs()) / 2;
+    maxAgeUs = scrape.maxAgeUs();
     if (size == 0) {
       // A scrape usually stands for two intervals, so a short span need never grow.
       long expectedRows = 2 * spanUs / Math.max(1, scrape.maxAgeUs()) + 2;
@@ -52,9 +71,9 @@ final class Checkpoints {
       return Unknown.WINDOW_FILLING;
     }
     filled = isFilledAt(nowUs);
-    int start = startAt(nowUs);
-    first = slot(start);
-    size -= start;
+    int oldest = startAt(nowUs);
+    first = slot(oldest);
+    size -= oldest;
     if (!filled) {
       return Unknown.WINDOW_FILLING;
     }
@@ -64,10 +83,27 @@ final class Checkpoints {
   /** Returns the row that is nearest to the start of a span which ends at some time. */
   int startAt(long endUs) {
     int row = 0;
-    while (row + 1 < size && errorUs(row + 1, endUs) <= errorUs(row, endUs)) {
+    while (row + 1 < size
+        && errorUs(row + 1, endUs) <= errorUs(row, endUs)
+        && mayStartAt(row + 1, endUs)) {
       row++;
     }
     return row;
+  }
+
+  private boolean mayStartAt(int row, long endUs) {
+    return start != Start.BEFORE_THE_FIRST_SAMPLE
+        || timeUs(row) - (endUs - spanUs) <= (spacingUs() + usualStepUs) / 2;
+  }
+
+  /** Returns whether no sample was taken near the start of the span. */
+  boolean startsInAGap() {
+    return errorUs(0, nowUs) > usualStepUs;
+  }
+
+  /** Keeps about so many rows from now on. */
+  void cutInto(int count) {
+    steps = count;
   }
 
   long prefetch() {
@@ -95,7 +131,9 @@ final class Checkpoints {
   }
 
   private boolean isFilledAt(long endUs) {
-    return filled || endUs - timeUs(0) >= spanUs - spanUs / STEPS;
+    long slackUs =
+        start == Start.NEAREST_STRETCH ? Math.min(usualStepUs, spanUs / STEPS) : spacingUs();
+    return filled || endUs - timeUs(0) >= spanUs - slackUs;
   }
 
   /** Adds a copy of the row, as of the end of the span, unless the last is too recent. */
@@ -107,16 +145,65 @@ final class Checkpoints {
     return isDue;
   }
 
+  /** Adds a row for the last sample before a gap, if it has none. Call it before the span moves. */
+  boolean offerBeforeGap(Values row, ScrapeContext next) {
+    boolean isDue =
+        start == Start.BEFORE_THE_FIRST_SAMPLE
+            && size > 0
+            && timeUs(size - 1) < nowUs
+            && next.atUs() - nowUs > spacingUs() + usualStepUs;
+    if (isDue) {
+      append(row);
+    }
+    return isDue;
+  }
+
+  /**
+   * Begins a stretch with the row, or else widens the last stretch to hold it too. A gap or a NaN
+   * ends a stretch, unless those have doubled the number of rows.
+   */
+  void addToStretch(Values row) {
+    int last = size - 1;
+    if (isDue(nowUs) || (size < 2 * steps && breaksStretch(row))) {
+      append(row);
+      return;
+    }
+    timesUs[2 * slot(last) + 1] = ageUs(last);
+    for (int i = 0; i < width; i++) {
+      int at = indexOf(last, 0) + i;
+      if (row.isPresent(i)) {
+        cells.set(
+            at, cells.isPresent(at) ? Arithmetic.either(cells.get(at), row.get(i)) : row.get(i));
+      }
+    }
+  }
+
+  private boolean breaksStretch(Values row) {
+    for (int i = 0; i < width; i++) {
+      int at = indexOf(size - 1, 0) + i;
+      if (row.isPresent(i)
+          && cells.isPresent(at)
+          && Double.isFinite(row.lo(i)) != Double.isFinite(cells.lo(at))) {
+        return true;
+      }
+    }
+    return ageUs(size - 1) - doubtUs(size - 1) > 2 * usualStepUs;
+  }
+
   private boolean isDue(long atUs) {
     return size == 0 || atUs - timeUs(size - 1) > Math.floorMod(atUs, Math.max(1, spacingUs()));
   }
 
   private boolean isFarOff(int row, long endUs) {
-    return spanUs > 0 && errorUs(row, endUs) > spanUs / 2;
+    return spanUs > 0
+        && errorUs(row, endUs) > spanUs / 2
+        && (row + 1 == size || errorUs(row + 1, endUs) > spanUs / 2);
   }
 
   private long errorUs(int row, long endUs) {
-    return Math.abs(endUs - timeUs(row) - spanUs);
+    long earlyUs = endUs - timeUs(row) - spanUs;
+    long lengthUs = start == Start.NEAREST_STRETCH ? doubtUs(row) : 0;
+    return earlyUs < 0 ? -earlyUs : Math.max(0, earlyUs - lengthUs);
   }
 
   private void append(Values row) {
@@ -191,8 +278,8 @@ final class Checkpoints {
   }
 
   /** Returns the usual time between two rows, if samples come more often than that. */
-  long spacingUs() {
-    return spanUs / STEPS;
+  private long spacingUs() {
+    return spanUs / steps;
   }
 
   long ageUs(int row) {
@@ -205,7 +292,7 @@ final class Checkpoints {
   }
 
   private void grow() {
-    int rows = size == 0 ? firstCapacity : size + GROWTH;
+    int rows = size == 0 ? firstCapacity : size + Math.max(GROWTH, size / 16);
     long[] nextTimesUs = new long[2 * rows];
     Values nextCells = new Values(rows * width);
     for (int row = 0; row < size; row++) {

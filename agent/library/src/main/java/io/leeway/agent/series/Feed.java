@@ -23,6 +23,7 @@ public final class Feed implements AutoCloseable {
   private final FeedConfig config;
   private volatile long maxAgeUs;
   private volatile long intervalUs = Long.MAX_VALUE;
+  private volatile long memoryUs = Long.MAX_VALUE;
   private final boolean isOfGauges;
 
   /** The series whose samples the input is now missing, with no record of that. */
@@ -120,6 +121,11 @@ public final class Feed implements AutoCloseable {
     maxAgeUs = MICROSECONDS.convert(maxAge);
   }
 
+  /** Says that the input cannot tell whether a counter that was away for so long has been reset. */
+  public void forgetCountersAfter(long absenceUs) {
+    memoryUs = absenceUs;
+  }
+
   /** Says how often the input is read, unless the read before has not ended. */
   public void readEvery(Duration interval) {
     intervalUs = MICROSECONDS.convert(interval);
@@ -192,6 +198,10 @@ public final class Feed implements AutoCloseable {
 
   void setLoss(@Nullable Loss present) {
     loss = present;
+  }
+
+  boolean mayHaveForgotten(long absenceUs) {
+    return absenceUs >= memoryUs;
   }
 
   long intervalUs() {

@@ -57,7 +57,11 @@ final class Program {
    *
    * @param keptAt where its samples begin among the kept ones, or -1 if it is read only by windows
    */
-  record Metric(String name, List<Labels> series, int keptAt) {}
+  record Metric(String name, String creationName, List<Labels> series, int keptAt) {
+    Metric(String name, List<Labels> series, int keptAt) {
+      this(name, SampleNotes.creationMetricOf(name), series, keptAt);
+    }
+  }
 
   private final char[] code;
   private final Metric[] metrics;
@@ -108,6 +112,7 @@ final class Program {
       REGISTERS.set(ends);
     }
     double[][] samples = new double[metrics.length][];
+    long[] creations = new long[metrics.length];
     for (int i = 0; i < metrics.length; i++) {
       Metric metric = metrics[i];
       Family family = scrape.family(metric.name());
@@ -115,15 +120,21 @@ final class Program {
         return false;
       }
       samples[i] = family.values();
+      creations[i] = SampleNotes.digestOf(scrape.family(metric.creationName()));
       if (metric.keptAt() >= 0) {
         System.arraycopy(samples[i], 0, ends, samplesAt + metric.keptAt(), metric.series().size());
+      }
+    }
+    for (int i = 0; i < windows.length; i++) {
+      if (!windows[i].knowsCreations(creations[metricOfWindow(i)])) {
+        return false;
       }
     }
     if (context.atUs() > holdsUntilUs || !execute(ends, samples, context)) {
       return false;
     }
     for (int i = 0; i < windows.length; i++) {
-      windows[i].takeRises(samples[code[code.length - windows.length + i]], context);
+      windows[i].takeRises(samples[metricOfWindow(i)], context);
     }
     System.arraycopy(ends, samplesAt, kept, 0, kept.length);
     lastAtUs = context.atUs();
@@ -148,6 +159,10 @@ final class Program {
   }
 
   /** The code ends with the metric of each window. */
+  private int metricOfWindow(int window) {
+    return code[code.length - windows.length + window];
+  }
+
   private boolean execute(double[] ends, double[][] samples, ScrapeContext context) {
     int end = code.length - windows.length;
     int result = samplesAt + kept.length;
@@ -156,7 +171,7 @@ final class Program {
       int kind = code[at];
       int first = code[at + 1];
       if (kind == RISES) {
-        to = windows[first].previewRises(samples[code[end + first]], context, ends, to);
+        to = windows[first].previewRises(samples[metricOfWindow(first)], context, ends, to);
         at += 2;
       } else if (kind == EXPECT) {
         int second = code[at + 2];

@@ -1,7 +1,6 @@
 package io.leeway.agent.series;
 
 import io.leeway.agent.series.Scrape.Family;
-import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -67,9 +66,9 @@ final class Recording {
   }
 
   /** Hands over a window of an earlier run, if every scrape since is recorded. */
-  @Nullable SavedWindow takeWindow(ServerExpression leaf) {
+  @Nullable SavedWindow takeWindow(Selection leaf) {
     forgetStrandedWindows();
-    String text = windows.isEmpty() ? "" : leaf.text();
+    String text = windows.isEmpty() ? "" : leaf.savedName();
     for (int i = 0; i < windows.size(); i++) {
       if (windows.get(i).leaf().equals(text)) {
         return windows.remove(i);

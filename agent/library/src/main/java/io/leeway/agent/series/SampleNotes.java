@@ -17,13 +17,16 @@ final class SampleNotes {
 
   private final Scrape scrape;
   private final String metric;
+  private final String creationMetric;
   private final Family family;
   private final int[] indexes;
   private final boolean needsResults;
   private @Nullable Map<Labels, Double> creations;
 
   /** Takes the index that each selected series has in its metric's family. */
-  SampleNotes(Scrape scrape, String metric, int[] indexes, boolean needsResults) {
+  SampleNotes(
+      Scrape scrape, String metric, String creationMetric, int[] indexes, boolean needsResults) {
+    this.creationMetric = creationMetric;
     this.needsResults = needsResults;
     this.scrape = scrape;
     this.metric = metric;
@@ -34,7 +37,21 @@ final class SampleNotes {
   /** Returns the metric in which OpenMetrics says when each series of a counter began. */
   static String creationMetricOf(String metric) {
     int suffix = SUFFIXES.stream().filter(metric::endsWith).findAny().orElse("").length();
-    return metric.substring(0, metric.length() - suffix) + "_created";
+    return (metric.substring(0, metric.length() - suffix) + "_created").intern();
+  }
+
+  /** Returns a digest of a family's times of creation, which is 0 if it has none. */
+  static long digestOf(Family creations) {
+    long digest = 0;
+    for (int i = 0; i < creations.series().size(); i++) {
+      digest = (digest ^ Double.doubleToLongBits(creations.values()[i])) * 0x9e37_79b9_7f4a_7c15L;
+      digest ^= digest >>> 32;
+    }
+    return digest;
+  }
+
+  long creationsDigest() {
+    return digestOf(scrape.family(creationMetric));
   }
 
   /** Returns false if the scrape only fills a window, whose results at it nothing will read. */
@@ -77,7 +94,7 @@ final class SampleNotes {
   /** Returns when a counter began, in seconds since 1970, or NaN if the scrape does not say. */
   double createdS(int series) {
     if (creations == null) {
-      Family created = scrape.family(creationMetricOf(metric));
+      Family created = scrape.family(creationMetric);
       creations = new HashMap<>();
       for (int i = 0; i < created.series().size(); i++) {
         creations.put(created.series().get(i), created.values()[i]);

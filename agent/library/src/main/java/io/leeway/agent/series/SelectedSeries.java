@@ -41,6 +41,7 @@ final class SelectedSeries {
 
   private Selection selection;
   private final String metric;
+  private final String creationMetric;
   private final Feed feed;
   private final long reachUs;
   private Stage[] stages;
@@ -91,9 +92,10 @@ final class SelectedSeries {
   SelectedSeries(Selection selection, Feed feed) {
     this.selection = selection;
     this.metric = selection.metric().intern();
+    this.creationMetric = SampleNotes.creationMetricOf(metric);
     this.feed = feed;
     this.reachUs = selection.reachUs();
-    this.stages = selection.newStages(feed.maxAgeUs());
+    this.stages = selection.newStages();
   }
 
   /**
@@ -268,7 +270,7 @@ final class SelectedSeries {
     }
     if (needed < recording.knownFrom(metric)) {
       giveUp(Unknown.NOT_EVALUATED);
-      SavedWindow saved = recording.takeWindow(selection.expression());
+      SavedWindow saved = recording.takeWindow(selection);
       needed =
           saved != null && restore(saved)
               ? saved.needed()
@@ -308,8 +310,7 @@ final class SelectedSeries {
     transfer(Transfer.to(out));
     out.list(outages, (it, to) -> to.signed(it.earliestUs()).signed(it.latestUs()));
     long next = Math.min(needed, Objects.requireNonNull(feed.recording()).next());
-    return new SavedWindow(
-        selection.expression().text(), metric, next, selection.server(), out.toBytes());
+    return new SavedWindow(selection.savedName(), metric, next, selection.server(), out.toBytes());
   }
 
   /** Takes up a saved state, and returns false if the server's labels have changed too much. */
@@ -404,7 +405,9 @@ final class SelectedSeries {
       values.keepSpans();
     }
     sample(
-        family, scrape, new SampleNotes(samples, metric, indexes, isNewest || stages.length > 1));
+        family,
+        scrape,
+        new SampleNotes(samples, metric, creationMetric, indexes, isNewest || stages.length > 1));
     return !same || isRelevant() || feed.config().gainsMetricsUnread();
   }
 
@@ -585,7 +588,7 @@ final class SelectedSeries {
   }
 
   private void forgetHistory() {
-    stages = selection.newStages(feed.maxAgeUs());
+    stages = selection.newStages();
     series = Node.NO_SERIES;
     indexes = new int[0];
     lastSeenUs = NO_TIMES;

@@ -158,13 +158,13 @@ record Selection(
   }
 
   /** The window and then the offset, as far as there are any, with nothing in them yet. */
-  Stage[] newStages(long longestStepUs) {
+  Stage[] newStages() {
     List<Stage> stages = new ArrayList<>();
     if (expression instanceof WindowCall call) {
       stages.add(orPartial(Windows.stageOf(call), Windows.summaryOf(call)));
     }
     if (!selector.offset().isZero()) {
-      Delay delay = new Delay(MICROSECONDS.convert(selector.offset()), longestStepUs);
+      Delay delay = new Delay(MICROSECONDS.convert(selector.offset()));
       stages.add(orPartial(delay, new Summary.Nothing()));
     }
     selector.partialReach().ifPresent(reach -> stages.add(new Youth(MICROSECONDS.convert(reach))));
@@ -173,6 +173,11 @@ record Selection(
 
   private Stage orPartial(Stage whole, Summary untilFilled) {
     return selector.allowsPartial() ? new PartialWindow(whole, untilFilled) : whole;
+  }
+
+  /** Names its state in a checkpoint. An offset that was saved without stretches is of no use. */
+  String savedName() {
+    return expression.text() + (selector.offset().isZero() ? "" : " in stretches");
   }
 
   /** How far back it looks. */

@@ -41,7 +41,7 @@ final class SlidingWindow implements Stage {
   SlidingWindow(long lengthUs, Summary summary) {
     this.summary = summary;
     this.fields = summary.fields();
-    this.panes = new Checkpoints(lengthUs, fields);
+    this.panes = new Checkpoints(lengthUs, fields, Checkpoints.Start.BEFORE_THE_FIRST_SAMPLE);
     this.scratch = new Values(fields);
   }
 
@@ -92,6 +92,9 @@ final class SlidingWindow implements Stage {
       originUs = scrape.atUs();
       wallOriginUs = scrape.wallUs();
     }
+    if (panes.offerBeforeGap(open, scrape)) {
+      beginPane();
+    }
     Unknown problem = panes.advanceTo(scrape);
     if (panes.size() <= 1 || panes.timeUs(1) > frontEndUs) {
       makeTheBackTheFront();
@@ -134,9 +137,13 @@ final class SlidingWindow implements Stage {
       }
     }
     if (panes.offer(open)) {
-      mergeRow(back, 0, open, 0);
-      open.clear();
+      beginPane();
     }
+  }
+
+  private void beginPane() {
+    mergeRow(back, 0, open, 0);
+    open.clear();
   }
 
   private void makeTheBackTheFront() {

@@ -2,6 +2,7 @@ package io.leeway.agent.series;
 
 import static io.leeway.agent.series.Arithmetic.ZERO;
 
+import io.leeway.agent.series.Checkpoints.Start;
 import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
@@ -40,8 +41,8 @@ final class StepWindow implements Stage {
 
   private static final long NEVER = SampleNotes.NO_STAMP;
 
-  /** An exporter's clock may be this far behind, so only an older counter is surely not new. */
-  private static final long SURELY_OLD_US = 300_000_000;
+  /** An exporter that works out a time of creation from an uptime may vary it by this much. */
+  private static final double CREATION_JITTER_S = 1;
 
   /** A step that is so many times smaller than its total would lose 16 of its 53 bits to it. */
   private static final double DWARFED = 0x1p16;
@@ -64,6 +65,9 @@ final class StepWindow implements Stage {
   /** When each counter said that it was created, when it last appeared or fell; or NaN. */
   private double[] creationsS = {};
 
+  /** While the scrapes' times of creation have this digest, no counter has been created anew. */
+  private long creationsDigest;
+
   /** This is null until a sample has had a timestamp. */
   private @Nullable Leads leads;
 
@@ -84,20 +88,33 @@ final class StepWindow implements Stage {
     this.step = step;
     this.isOfCounters = isOfCounters;
     this.scale = scale;
-    this.past = new Checkpoints(lengthUs, 1);
+    this.past =
+        new Checkpoints(
+            lengthUs,
+            1,
+            scale == Scale.NONE && lengthUs > 0
+                ? Start.BEFORE_THE_FIRST_SAMPLE
+                : Start.NEAREST_SAMPLE);
   }
 
   @Override
   public @Nullable Unknown apply(Values values, ScrapeContext scrape, SampleNotes notes) {
+    if (past.offerBeforeGap(totals, scrape)) {
+      negateLastCheckpoint();
+    }
     Unknown problem = past.advanceTo(scrape);
     if (isOfCounters && notes.hasResiduals() && lastResiduals == null) {
       lastResiduals = new Values(values.size());
     }
     boolean isPlain = isOfCounters && lastResiduals == null && !notes.hasStamps();
+    long digest = isOfCounters ? notes.creationsDigest() : 0;
+    boolean mayAnyBeNew = digest != creationsDigest;
+    creationsDigest = digest;
     for (int i = 0; i < values.size(); i++) {
       if (values.isPresent(i)) {
-        if (!(isPlain && takeUsualRise(i, values.lo(i)))) {
-          take(i, values.lo(i), scrape, notes);
+        boolean isCreatedAnew = mayAnyBeNew && isCreatedAnew(i, scrape, notes);
+        if (isCreatedAnew || !(isPlain && takeUsualRise(i, values.lo(i)))) {
+          take(i, values.lo(i), isCreatedAnew, scrape, notes);
         }
         lastSeenUs[i] = scrape.atUs();
       }
@@ -116,6 +133,11 @@ final class StepWindow implements Stage {
     offered = sampled.length;
     indexes = offered == 0 || sampled[offered - 1] == offered - 1 ? null : sampled;
     return this;
+  }
+
+  /** Returns whether a scrape dates every counter as the last one did. */
+  boolean knowsCreations(long digest) {
+    return digest == creationsDigest;
   }
 
   long prefetch() {
@@ -240,9 +262,13 @@ final class StepWindow implements Stage {
   private boolean keepTotals() {
     boolean isKept = past.offer(totals);
     if (isKept) {
-      past.cells().negateEnds(past.indexOf(past.size() - 1, 0), totals.size());
+      negateLastCheckpoint();
     }
     return isKept;
+  }
+
+  private void negateLastCheckpoint() {
+    past.cells().negateEnds(past.indexOf(past.size() - 1, 0), totals.size());
   }
 
   private void followStamps(SampleNotes notes, boolean isKept) {
@@ -278,14 +304,23 @@ final class StepWindow implements Stage {
     return isUsual;
   }
 
-  private void take(int series, double value, ScrapeContext scrape, SampleNotes notes) {
+  /** Returns whether a counter says that it is not the one that was last seen. */
+  private boolean isCreatedAnew(int series, ScrapeContext scrape, SampleNotes notes) {
+    double createdS = notes.createdS(series);
+    double changeS = Math.abs(createdS - creationsS[series]);
+    return changeS > CREATION_JITTER_S
+        || (changeS > 0 && scrape.timeOf(createdS) > lastSeenUs[series]);
+  }
+
+  private void take(
+      int series, double value, boolean isCreatedAnew, ScrapeContext scrape, SampleNotes notes) {
     Stamps.Order order = stamps.advance(series, notes);
     Range residual = isOfCounters ? notes.residual(series) : null;
     if (order == Stamps.Order.SAME) {
       return;
     } else if (order == Stamps.Order.EARLIER) {
       add(series, Arithmetic.UNKNOWN);
-    } else if (lastSeenUs[series] == lastAtUs && value >= lastValues[series]) {
+    } else if (lastSeenUs[series] == lastAtUs && value >= lastValues[series] && !isCreatedAnew) {
       add(series, stepFromLast(series, value, residual));
     } else if (isOfCounters) {
       addStepOfCounterThatMayBeNew(series, value, scrape, notes);
@@ -298,7 +333,7 @@ final class StepWindow implements Stage {
     lastValues[series] = value;
   }
 
-  /** Adds the step of a counter that has appeared, come back or fallen. */
+  /** Adds the step of a counter that has appeared, come back, fallen or been created anew. */
   private void addStepOfCounterThatMayBeNew(
       int series, double value, ScrapeContext scrape, SampleNotes notes) {
     Range residual = notes.residual(series);
@@ -309,14 +344,21 @@ final class StepWindow implements Stage {
     boolean isDated = createdS > 0 && createdS * 1e6 <= scrape.wallUs();
     boolean isSameCounter = createdS > 0 && createdS == creationsS[series];
     long createdUs = isDated && !isSameCounter ? scrape.timeOf(createdS) : NEVER;
+    boolean mayHavePassedItsOldTotal =
+        seenUs != NEVER
+            && value >= lastValues[series]
+            && (isCreatedAnew(series, scrape, notes)
+                || (seenUs != lastAtUs && scrape.feed().mayHaveForgotten(scrape.atUs() - seenUs)));
     creationsS[series] = createdS;
     if (past.size() == 0) {
       add(series, ZERO);
     } else if (seenUs != lastAtUs && newCounters == NewCounters.START_AT_ZERO) {
       add(series, fromZero);
-    } else if (createdUs > seenUs) {
-      boolean wasHidden = createdUs < Math.min(past.timeUs(0), scrape.atUs() - SURELY_OLD_US);
-      addSince(createdUs, series, wasHidden ? ZERO : fromZero);
+    } else if (createdUs > seenUs && !(mayHavePassedItsOldTotal && seenUs == lastAtUs)) {
+      addSince(createdUs, series, fromZero);
+    } else if (mayHavePassedItsOldTotal) {
+      // Some exporters date an old total anew whenever they make a page.
+      addSince(seenUs, series, fromZero.hull(stepFromLast(series, value, residual)));
     } else if (seenUs == NEVER && newCounters == NewCounters.MAY_BE_OLD) {
       add(series, fromZero.hull(ZERO));
     } else if (isSameCounter && Windows.isSmallFall(lastValues[series], value)) {

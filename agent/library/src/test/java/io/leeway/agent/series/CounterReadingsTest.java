@@ -77,7 +77,7 @@ class CounterReadingsTest extends StoreFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.5, 40.0", "2.5, 40.0", "20, 0.0..40.0", "600, 0.0", "-20, 0.0..40.0"})
+  @CsvSource({"0.5, 40.0", "2.5, 40.0", "20, 0.0..40.0", "600, 0.0..40.0", "-20, 0.0..40.0"})
   void theAgeOfANewCounterSettlesItsFirstValue(double ageS, String expected) {
     fill("x k a 0");
     scrape("x k a 0", "x k b 40", "x_created k b " + (wallUs() / 1e6 + 1 - ageS));
@@ -123,6 +123,32 @@ class CounterReadingsTest extends StoreFixture {
     fill("x 6999", "x_created 5");
     scrape("x 6998", "x_created " + (wallUs() / 1e6 + 0.5));
     assertThat(read(RISE)).isEqualTo("6998.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RATE, 0.5, 16", "INCREASE, 0.5, 48", "RATE, -400, 16"})
+  void aCounterThatIsCreatedAnewMayHavePassedItsOldTotal(
+      WindowCall.Function function, double createdInS, double truth) {
+    ServerExpression rise = sum(over(function, 3));
+    want(rise);
+    for (int second = 0; second < 20; second++) {
+      scrape("x 40", "x_created 5");
+    }
+    String created = "x_created " + (wallUs() / 1e6 + createdInS);
+    for (int second = 0; second < 3; second++) {
+      scrape("x 48", created);
+      assertHolds(rise, truth);
+    }
+    scrape("x 48", created);
+    assertThat(read(rise)).isEqualTo("0.0");
+  }
+
+  @Test
+  void aFirstErrorCountsThoughItsCounterIsDatedFromTheStartOfItsProcess() {
+    fill("y 1");
+    scrape("x 1", "x_created 5");
+
+    assertHolds(RISE, 1);
   }
 
   private void fill(String... lines) {

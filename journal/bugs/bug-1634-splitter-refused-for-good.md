@@ -1,0 +1,13 @@
+# Bug 1634: a sender that had split a collection stayed refused after it was put right
+
+**Partly open.** An OTLP sender that has split a collection stays unknown after it is put right, if it has only gauges or was not restarted. Give it a new `service.instance.id`, restart the agent, or set `whole_collections`.
+
+Found by a review.
+
+**How it showed.** Its metrics were unknown until the agent restarted.
+
+**Cause.** Nothing was taken as evidence of new settings.
+
+**Fix.** A restart of the sender is: its oldest total comes with a start after its last split. Forgiving after a quiet time would bring back bug 1511, in which a part passed for the whole.
+
+**Test.** `OtlpRefusalsTest.aSenderThatHasSplitIsBelievedAgainOnceItsProcessHasRestarted`. `aSenderOfGaugesThatHasBeenPutRightIsBelievedAgain` is expected to fail.
