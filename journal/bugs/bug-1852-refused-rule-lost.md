@@ -6,8 +6,8 @@ Found by an independent test of the operator's tools.
 
 **Cause.** Rules were paired with queries by their translations, and a refused rule has none.
 
-**Fix.** `RuleIds` pairs them by what the file says. A refused rule keeps every unpaired query of its name. **Partly open:** a namesake that has its old expression still overwrites it.
+**Fix.** `RuleIds` pairs them by what the file says. A refused rule keeps every unpaired query of its name. At first a namesake with its old expression, but other labels or another `for`, still overwrote it. An independent test of the fix found that, and `isKeptFrom` now covers it.
 
-**Test.** `ApplyRulesTest.aRuleThatCannotRunKeepsItsEarlierVersionWhateverItsNamesakesDo`.
+**Test.** `ApplyRulesTest.aRuleThatCannotRunKeepsItsEarlierVersionWhateverItsNamesakesDo` and `aNamesakeWithItsOldExpressionDoesNotReplaceARuleThatCannotRun`.
 
 **Cost.** A dropped namesake is pruned only once the refused rule can run.

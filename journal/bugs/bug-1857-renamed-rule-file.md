@@ -6,7 +6,7 @@ Found by an independent test of the operator's tools.
 
 **Cause.** Only a file of the same base name was taken to have moved.
 
-**Fix.** A file that has vanished from the same folder, and most of whose rules the command has, is taken as renamed if one rule is unchanged. Names alone were tried first, and an independent test of the fix lost another team's alert that way (2004). The check for moved files also holds when `--name` is a path. A file that is both renamed and moved still passes for a new one.
+**Fix.** A file that has vanished from the same folder is taken as renamed if the command has all its rules unchanged. A lesser likeness is refused (2003, 2004). Names alone were tried first, and then names with one unchanged rule, and both lost another team's alert. The check for moved files also holds when `--name` is a path.
 
 **Test.** `ApplyRulesTest.aRenamedFileKeepsItsIdsAndItsOldRecordingRulesGo`.
 

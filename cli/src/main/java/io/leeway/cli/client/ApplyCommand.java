@@ -1,6 +1,8 @@
 package io.leeway.cli.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.cli.CommandFailure;
@@ -83,7 +85,7 @@ public final class ApplyCommand implements Callable<Integer> {
   @Option(
       names = "--force",
       description =
-          "Prune even if the file has no queries, or no metrics, so that all are deleted.")
+          "Prune even if a file is empty, or would lose as many queries, rules or metrics as it has.")
   boolean force;
 
   @Option(
@@ -110,7 +112,7 @@ public final class ApplyCommand implements Callable<Integer> {
     } else if (files.size() > 1 || ruleFlags.areAnyGiven()) {
       throw new CommandFailure(
           Exit.BAD_INPUT,
-          "several files, --name, --within and --tolerate are only for rule files, named *.yml");
+          "several files, --name, --renamed-from, --not-renamed, --within and --tolerate are only for rule files, named *.yml");
     } else {
       applyManifest(read(files.get(0)));
     }
@@ -141,14 +143,14 @@ public final class ApplyCommand implements Callable<Integer> {
               .filter(query -> !query.id().startsWith(StandingQuery.RANKING_PREFIX))
               .filter(query -> RulePlan.fileOf(query).isEmpty())
               .toList();
-      refuseToDeleteAll(
+      refuseIfCutShort(
           files.get(0).toString(), "queries", manifest.queries().size(), strays.size());
       planDeletions(strays);
     }
     if (pruneMetrics) {
       planMetricDeletions(manifest, client);
     }
-    return new Rounds.Round(steps, (change, refusal) -> false, false);
+    return new Rounds.Round(steps, (change, refusal) -> false, change -> false, false);
   }
 
   private static void refuseIfOfRule(Query query) {
@@ -164,17 +166,16 @@ public final class ApplyCommand implements Callable<Integer> {
     steps.clear();
     planQueries(plan.manifest(), registered);
     if (prune) {
+      Map<String, Long> lost =
+          plan.dropped().stream().collect(groupingBy(plan::presentFileOf, counting()));
       for (Path file : wanted.emptyFiles()) {
-        long lost =
-            plan.dropped().stream()
-                .map(RulePlan::fileOf)
-                .filter(ruleFlags.nameOf(file)::equals)
-                .count();
-        refuseToDeleteAll(file.toString(), "rules", 0, (int) lost);
+        refuseIfCutShort(
+            file.toString(), "rules", 0, lost.getOrDefault(ruleFlags.nameOf(file), 0L));
       }
+      lost.forEach((name, count) -> refuseIfCutShort(name, "rules", wanted.countOf(name), count));
       planDeletions(plan.dropped());
     }
-    return new Rounds.Round(steps, plan::takeRefusal, true);
+    return new Rounds.Round(steps, plan::takeRefusal, plan::onlyFollows, true);
   }
 
   /** Returns whether every rule can run. */
@@ -281,24 +282,31 @@ public final class ApplyCommand implements Callable<Integer> {
   /** These come last, after the queries that used them have been changed or deleted. */
   private void planMetricDeletions(Manifest manifest, LeewayClient client) {
     List<String> wanted = manifest.metrics().stream().map(Metric::name).toList();
-    List<Metric> declared = client.listMetrics();
-    refuseToDeleteAll(files.get(0).toString(), "metrics", wanted.size(), declared.size());
-    for (Metric old : declared) {
-      if (!wanted.contains(old.name())) {
-        steps.put(
-            new Change("metric", old.name(), spell(old), null),
-            plan -> plan.deleteMetric(old.name()));
-      }
+    List<Metric> strays =
+        client.listMetrics().stream().filter(old -> !wanted.contains(old.name())).toList();
+    refuseIfCutShort(files.get(0).toString(), "metrics", wanted.size(), strays.size());
+    for (Metric old : strays) {
+      steps.put(
+          new Change("metric", old.name(), spell(old), null),
+          plan -> plan.deleteMetric(old.name()));
     }
   }
 
-  /** A template that fails leaves an empty file. */
-  private void refuseToDeleteAll(String file, String kind, int inFile, int inCluster) {
-    if (inFile == 0 && inCluster > 0 && !force && !dryRun) {
+  /** A template or a copy that fails leaves a file empty, or with only its beginning. */
+  private void refuseIfCutShort(String file, String kind, long inFile, long lost) {
+    if (force || dryRun || lost == 0) {
+      return;
+    }
+    String advice = "Nothing was changed; if you mean it, add --force";
+    if (inFile == 0) {
       throw new CommandFailure(
           Exit.BAD_INPUT,
-          "%s has no %s, so all %d would be deleted. Nothing was changed; if you mean it, add --force"
-              .formatted(file, kind, inCluster));
+          "%s has no %s, so all %d would be deleted. %s".formatted(file, kind, lost, advice));
+    } else if (lost > 1 && lost >= inFile) {
+      throw new CommandFailure(
+          Exit.BAD_INPUT,
+          "%d %s would be deleted, and %s has only %d, as if it were cut short. %s"
+              .formatted(lost, kind, file, inFile, advice));
     }
   }
 

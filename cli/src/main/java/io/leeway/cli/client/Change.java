@@ -1,5 +1,6 @@
 package io.leeway.cli.client;
 
+import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 record Change(String kind, String name, @Nullable String before, @Nullable String after) {
   /** In the manner of a diff. */
+  boolean repeats(Change earlier) {
+    return name.equals(earlier.name)
+        && kind.equals(earlier.kind)
+        && Objects.equals(after, earlier.after);
+  }
+
   @Override
   public String toString() {
     StringJoiner lines = new StringJoiner(System.lineSeparator());

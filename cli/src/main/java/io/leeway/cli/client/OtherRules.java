@@ -1,7 +1,6 @@
 package io.leeway.cli.client;
 
 import io.leeway.client.Query;
-import io.leeway.model.query.Metadata;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -24,21 +23,36 @@ final class OtherRules {
 
   private final Map<String, String> unknownRecords = new HashMap<>();
 
-  /** Takes a test, of a rule's name and file, for whether the command replaces that rule. */
-  OtherRules(List<Query> registered, BiPredicate<String, String> isReplaced) {
+  /**
+   * Takes the present names of renamed files, and a test, of a rule's name and file, for whether
+   * the command replaces that rule.
+   */
+  OtherRules(
+      List<Query> registered,
+      Map<String, String> renamings,
+      BiPredicate<String, String> isReplaced) {
     Set<Recorded> recorded = new HashSet<>();
+    Set<String> files = new HashSet<>();
+    Set<String> names = new HashSet<>();
     for (Query query : registered) {
-      String file = RulePlan.fileOf(query);
+      String file = renamings.getOrDefault(RulePlan.fileOf(query), RulePlan.fileOf(query));
+      files.add(file);
+      names.add(RulePlan.ruleNameOf(query));
       RuleSource source = RuleSource.of(query);
       if (source != null) {
         source
             .reads()
-            .forEach((by, names) -> names.forEach(it -> recorded.add(new Recorded(it, by))));
+            .forEach(
+                (by, read) ->
+                    read.forEach(
+                        it -> recorded.add(new Recorded(it, renamings.getOrDefault(by, by)))));
       }
-      if (file.isEmpty() || isReplaced.test(RulePlan.ruleNameOf(query), file) || isDropped(query)) {
+      if (file.isEmpty()
+          || isReplaced.test(RulePlan.ruleNameOf(query), file)
+          || RuleSource.isDropped(query)) {
         continue;
       } else if (source != null) {
-        withSource.put(source.toRule(query), query);
+        withSource.put(source.toRule(query, file), query);
       } else {
         withoutSource.add(query);
       }
@@ -46,6 +60,8 @@ final class OtherRules {
     withSource
         .keySet()
         .forEach(rule -> recorded.remove(new Recorded(rule.name(), rule.fileName())));
+    // A renaming that was interrupted leaves readers that name the former file.
+    recorded.removeIf(record -> !files.contains(record.file()) && names.contains(record.name()));
     recorded.stream()
         .filter(record -> !isReplaced.test(record.name(), record.file()))
         .forEach(record -> unknownRecords.put(record.name(), record.file()));
@@ -73,9 +89,5 @@ final class OtherRules {
         .filter(it -> metrics.isEmpty() || !Collections.disjoint(metrics, RulePlan.metricsOf(it)))
         .map(RulePlan::fileOf)
         .toList();
-  }
-
-  private static boolean isDropped(Query query) {
-    return RuleSource.DROPPED.equals(query.annotations().get(Metadata.RULE_SOURCE));
   }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,12 +27,14 @@ final class Rounds {
    *
    * @param steps each change and what makes it, in the order in which they must be made
    * @param takeFailure returns true if a failure is that step's alone, so that the rest go on
+   * @param mayRepeat returns true if making a change again would undo nobody's edit
    * @param dependsOnOthers whether the steps follow from queries that they do not write. Those may
    *     change unnoticed, so only a round that finds nothing to do is then the last
    */
   record Round(
       Map<Change, Consumer<Plan>> steps,
       BiPredicate<Change, LeewayException> takeFailure,
+      Predicate<Change> mayRepeat,
       boolean dependsOnOthers) {}
 
   private final Set<Change> made = new LinkedHashSet<>();
@@ -51,6 +54,7 @@ final class Rounds {
     Plan plan = begin.get();
     for (int count = 0; count < MAX_ROUNDS; count++) {
       Round round = read.get();
+      round.steps().keySet().forEach(change -> stopIfUndone(change, round));
       if (make(round, plan) && (round.steps().isEmpty() || !round.dependsOnOthers())) {
         return;
       }
@@ -73,6 +77,16 @@ final class Rounds {
     String outcome = isDryRun ? "Would make " + count + "." : "Made " + count + ".";
     return Stream.concat(made.stream().map(Change::toString), Stream.of(outcome))
         .collect(Collectors.joining(System.lineSeparator()));
+  }
+
+  /** Two commands that each insisted on their own version would never end. */
+  private void stopIfUndone(Change change, Round round) {
+    if (made.stream().anyMatch(change::repeats) && !round.mayRepeat().test(change)) {
+      throw new CommandFailure(
+          Exit.FAILED,
+          "someone else has changed %s %s since this command did, perhaps from another version of the file; apply the version that you want again"
+              .formatted(change.kind(), change.name()));
+    }
   }
 
   /** Returns false if the plan turns out to be outdated. */

@@ -1,5 +1,6 @@
 package io.leeway.cli.client;
 
+import io.leeway.client.Query;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SortedMap;
@@ -50,6 +51,22 @@ record Rule(
       all.put("alertname", name);
     }
     return all;
+  }
+
+  /** Returns whether a query is of a rule that reads as this does, in whatever file. */
+  boolean isWrittenAs(Query query) {
+    RuleSource source = RuleSource.of(query);
+    return source != null && wording().equals(source.toRule(query, fileName()).wording());
+  }
+
+  private List<Object> wording() {
+    return List.of(
+        name,
+        RuleTranslator.canonical(expression),
+        forTime,
+        keepTime,
+        isAlert ? labelsOfQuery() : labels,
+        annotations);
   }
 
   Remark remark(String reason) {

@@ -5,6 +5,8 @@ import io.leeway.cli.Exit;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,8 +36,24 @@ final class RuleFlags {
       description = "How many of a rule's members may be missing. Default: '5%% or 1'.")
   String tolerance = USUAL_TOLERANCE;
 
+  @Option(
+      names = "--renamed-from",
+      paramLabel = "NAME",
+      description =
+          "The former absolute path or --name of these files, whose rules they take over.")
+  List<String> formerNames = new ArrayList<>();
+
+  @Option(
+      names = "--not-renamed",
+      description = "Take new rules for new, however much they resemble another file's.")
+  boolean isNotRenamed;
+
   boolean areAnyGiven() {
-    return name != null || bound != null || !tolerance.equals(USUAL_TOLERANCE);
+    return !formerNames.isEmpty()
+        || isNotRenamed
+        || name != null
+        || bound != null
+        || !tolerance.equals(USUAL_TOLERANCE);
   }
 
   String nameOf(Path file) {

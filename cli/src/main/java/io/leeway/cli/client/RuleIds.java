@@ -37,11 +37,12 @@ final class RuleIds {
         List.of(
             sameFile.and(sameMeaning).and(RuleIds::haveSameWait),
             sameFile.and(sameMeaning),
+            sameMeaning.and(RuleIds::haveSameWait),
             sameMeaning,
             sameFile.and(sameLabels),
             sameFile.and(this::haveSameExpression),
             wasRenamed.or((rule, query) -> prunes).and(sameLabels),
-            sameFile.or(wasRenamed).and((rule, query) -> entries.containsKey(rule)));
+            sameFile.or(wasRenamed).and((rule, query) -> !isRefused(rule)));
   }
 
   /**
@@ -77,14 +78,10 @@ final class RuleIds {
   private List<Rule> pair(List<Rule> rules, List<Query> queries) {
     List<Rule> rest = new ArrayList<>(rules);
     for (BiPredicate<Rule, Query> isLike : likenesses) {
-      boolean isGuess = isLike.equals(likenesses.get(likenesses.size() - 1));
-      List<Rule> refused = rest.stream().filter(rule -> !entries.containsKey(rule)).toList();
       for (Query query : queries) {
-        // A query that may be the earlier version of a refused rule must not be overwritten.
-        boolean isKept = refused.stream().anyMatch(rule -> isGuess || isLike.test(rule, query));
         rest.stream()
-            .filter(rule -> !byId.containsKey(query.id()) && (!isKept || refused.contains(rule)))
-            .filter(rule -> isLike.test(rule, query))
+            .filter(rule -> !byId.containsKey(query.id()) && isLike.test(rule, query))
+            .filter(rule -> isRefused(rule) || !isKeptFrom(rule, query, rules, queries))
             .findFirst()
             .ifPresent(
                 rule -> {
@@ -94,6 +91,29 @@ final class RuleIds {
       }
     }
     return rest;
+  }
+
+  /** Returns whether a rule would alter what may be the earlier version of a refused namesake. */
+  private boolean isKeptFrom(Rule rule, Query query, List<Rule> namesakes, List<Query> queries) {
+    List<Rule> refused =
+        namesakes.stream()
+            .filter(other -> isRefused(other) && queries.stream().noneMatch(other::isWrittenAs))
+            .toList();
+    long claims = refused.stream().filter(other -> haveSameLabels(other, query)).count();
+    if (!haveSameLabels(rule, query)) {
+      return claims > 0 || !refused.stream().allMatch(byId::containsValue);
+    } else if (!haveSameExpression(rule, query)) {
+      return claims > 0;
+    }
+    return !haveSameWait(rule, query)
+        && claims
+            >= queries.stream()
+                .filter(other -> !byId.containsKey(other.id()) && haveSameLabels(rule, other))
+                .count();
+  }
+
+  private boolean isRefused(Rule rule) {
+    return !entries.containsKey(rule);
   }
 
   private static boolean haveSameLabels(Rule rule, Query query) {

@@ -33,6 +33,8 @@ final class RulePlan {
   private static final Pattern METRIC_NAME = Pattern.compile("[a-zA-Z_:][\\w:]*");
 
   private final ClusterFacts facts;
+  private final List<Query> registered;
+  private final Map<String, String> renamings;
   private final boolean prunes;
   private final Set<String> fileNames;
   private final Set<String> ruleNames;
@@ -50,11 +52,14 @@ final class RulePlan {
     this.prunes = wanted.prunes();
     this.ruleNames = own.stream().map(Rule::name).collect(toSet());
     this.rules = new ArrayList<>(own);
-    Set<String> renamed = MovedFiles.formerNames(wanted, registered);
+    this.registered = registered;
+    this.renamings = MovedFiles.renamings(wanted, registered);
+    Set<String> renamed = renamings.keySet();
     this.fileNames = Stream.concat(wanted.fileNames().stream(), renamed.stream()).collect(toSet());
     OtherRules others =
         new OtherRules(
             registered,
+            renamings,
             (name, file) -> fileNames.contains(file) && (prunes || ruleNames.contains(name)));
     Set<String> exported = exportedBefore(registered);
     this.translator =
@@ -99,18 +104,24 @@ final class RulePlan {
     return io.leeway.model.query.Query.parse(query.query()).expression().metrics();
   }
 
-  /** Returns the queries to put. A replaced recording rule that stays is marked, and not read. */
+  /**
+   * Returns the queries to put. A replaced recording rule that stays is marked, and not read. A
+   * dropped rule that stays goes with its renamed file, to be pruned later.
+   */
   Manifest manifest() {
     SortedMap<String, Manifest.Entry> queries = new TreeMap<>();
     byId.forEach((id, rule) -> queries.compute(id, (same, none) -> entries.get(rule)));
-    for (Query query : dropped) {
-      if (!prunes && isRecord(query) && ruleNames.contains(ruleNameOf(query))) {
-        Metadata metadata = Metadata.of(query.labels(), query.annotations());
+    for (Query query : prunes ? List.<Query>of() : dropped) {
+      Map<String, String> annotations = new TreeMap<>(query.annotations());
+      annotations.put(Metadata.RULE_FILE, presentFileOf(query));
+      Metadata metadata = Metadata.of(query.labels(), annotations);
+      io.leeway.model.query.Query text = io.leeway.model.query.Query.parse(query.query());
+      if (isRecord(query) && ruleNames.contains(ruleNameOf(query))) {
         queries.put(
             query.id(),
-            new Manifest.Entry(
-                io.leeway.model.query.Query.parse(query.query()),
-                RuleTranslator.withSource(metadata, RuleSource.DROPPED)));
+            new Manifest.Entry(text, RuleTranslator.withSource(metadata, RuleSource.DROPPED)));
+      } else if (renamings.containsKey(fileOf(query))) {
+        queries.putIfAbsent(query.id(), new Manifest.Entry(text, metadata));
       }
     }
     return new Manifest(List.of(), queries);
@@ -119,6 +130,10 @@ final class RulePlan {
   /** Returns the queries that these files put, and whose rules they no longer have in any state. */
   List<Query> dropped() {
     return dropped;
+  }
+
+  String presentFileOf(Query query) {
+    return renamings.getOrDefault(fileOf(query), fileOf(query));
   }
 
   /** Returns how many rules are written, with those of other files that follow. */
@@ -135,6 +150,16 @@ final class RulePlan {
     }
     facts.noteRefusal(step.name(), entry, String.valueOf(failure.getMessage()));
     return true;
+  }
+
+  /** Returns whether a step only brings a rule into line with the recording rules that it reads. */
+  boolean onlyFollows(Change step) {
+    Rule rule = byId.get(step.name());
+    return rule != null
+        && registered.stream()
+            .filter(query -> query.id().equals(step.name()) && rule.isWrittenAs(query))
+            .filter(query -> fileOf(query).equals(rule.fileName()))
+            .anyMatch(query -> requireNonNull(RuleSource.of(query)).wasPutWith(rule.flags()));
   }
 
   /** Returns why each rule that cannot run does not, in the files' order. */

@@ -25,6 +25,10 @@ record RuleSet(List<Path> files, List<Rule> rules, RuleFlags flags, boolean prun
     return files.stream().map(flags::nameOf).distinct().toList();
   }
 
+  long countOf(String fileName) {
+    return rules.stream().filter(rule -> rule.fileName().equals(fileName)).count();
+  }
+
   List<Path> emptyFiles() {
     Set<Path> filled = new HashSet<>();
     rules.forEach(rule -> filled.add(rule.file().toAbsolutePath().normalize()));

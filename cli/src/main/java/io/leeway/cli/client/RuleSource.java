@@ -50,14 +50,23 @@ record RuleSource(
     }
   }
 
+  static boolean isDropped(Query query) {
+    return DROPPED.equals(query.annotations().get(Metadata.RULE_SOURCE));
+  }
+
+  boolean wasPutWith(RuleFlags flags) {
+    return within.equals(flags.bound == null ? "" : flags.bound)
+        && tolerate.equals(flags.tolerance);
+  }
+
   String toJson() {
     return JSON.valueToTree(this).toString();
   }
 
   /** Returns the rule that put the query whose source this is. */
-  Rule toRule(Query query) {
+  Rule toRule(Query query, String fileName) {
     RuleFlags flags = new RuleFlags();
-    flags.name = RulePlan.fileOf(query);
+    flags.name = fileName;
     flags.bound = within.isEmpty() ? null : within;
     flags.tolerance = tolerate;
     Metadata metadata = Metadata.of(query.labels(), query.annotations());

@@ -47,7 +47,7 @@ class ApplyRulesTest {
   ApplyRulesTest() throws IOException {
     coordinator.review(this::keepQueries);
     exportersGive();
-    for (String id : List.of("Hot", "Hot-2", "Hot-3", "Down", "busy", "Busy")) {
+    for (String id : List.of("Hot", "Hot-2", "Hot-3", "Down", "Down-2", "busy", "Busy")) {
       coordinator.reply("PUT /v1/queries/" + id, 200, "{}");
       coordinator.reply("DELETE /v1/queries/" + id, 200, "{}");
     }
@@ -325,7 +325,6 @@ class ApplyRulesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1605: only a wholly empty file needs --force")
   void aFileThatWasCutShortPrunesNothingUnlessForced() throws IOException {
     apply(
         file(
@@ -358,11 +357,97 @@ class ApplyRulesTest {
   void aRenamedFileKeepsItsIdsAndItsOldRecordingRulesGo() throws IOException {
     String alerts = file("c.yml", "{alert: Busy, expr: count(busy) > 3}");
     apply(file("a.yml", "{record: busy, expr: load > 5}", HOT), alerts);
-    Files.delete(dir.resolve("a.yml"));
+    Files.move(dir.resolve("a.yml"), dir.resolve("b.yml"));
+    assertThat(apply(dir.resolve("b.yml").toString()).exit()).isZero();
 
     apply(file("b.yml", "{record: busy, expr: load > 9}", HOT), "--prune");
     assertThat(registered).containsOnlyKeys("busy", "Busy", "Hot");
     assertThat(textOf("Busy")).startsWith("count(load > 9) > 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"page, warning, 0s", "critical, critical, 1h"})
+  void aNamesakeWithItsOldExpressionDoesNotReplaceARuleThatCannotRun(
+      String severityOfRefused, String severityOfNamesake, String wait) throws IOException {
+    apply(file("a.yml", HOT));
+    JsonNode earlier = registered.get("Hot");
+
+    apply(
+        file(
+            "a.yml",
+            HOT.replace("critical", severityOfNamesake).replace("90", "90, for: " + wait),
+            HOT.replace("critical", severityOfRefused).replace("t > 90", "'t[1h:5m]'")));
+
+    assertThat(registered).containsEntry("Hot", earlier).containsKey("Hot-2");
+  }
+
+  @Test
+  void anEditedRuleKeepsItsIdBesideANewNamesakeThatCannotRun() throws IOException {
+    apply(file("a.yml", HOT));
+    apply(file("a.yml", WARM.replace("t > 80", "'t[1h:5m]'"), HOT.replace("90", "95")));
+    assertThat(registered).containsOnlyKeys("Hot");
+    assertThat(textOf("Hot")).startsWith("t > 95");
+  }
+
+  @Test
+  void aNewFileDoesNotTakeOverASimilarOneThatIsAbsent() throws IOException {
+    String theirs = file("a.yml", DOWN, HOT);
+    apply(theirs);
+    Files.delete(Path.of(theirs));
+    String ours = file("b.yml", DOWN, HOT.replace("90", "95"));
+
+    assertThat(apply(ours, "--prune").err()).contains(theirs, "--renamed-from", "--not-renamed");
+    assertThat(registered).containsOnlyKeys("Down", "Hot");
+
+    assertThat(apply(ours, "--prune", "--not-renamed").exit()).isZero();
+    assertThat(apply(ours, "--prune").out()).isEqualTo("Nothing to change.\n");
+    assertThat(textOf("Hot")).startsWith("t > 90");
+    assertThat(textOf("Hot-2")).startsWith("t > 95");
+  }
+
+  @Test
+  void aFileThatIsRenamedAndMovedDoesNotDoubleItsRules() throws IOException {
+    String first = file("one/a.yml", HOT, DOWN);
+    apply(first);
+    Files.delete(Path.of(first));
+    String second = file("two/b.yml", HOT, DOWN);
+
+    assertThat(apply(second).err()).contains("--renamed-from '" + first + "'");
+    assertThat(apply(second, "--renamed-from", first).exit()).isZero();
+    assertThat(apply(second).out()).isEqualTo("Nothing to change.\n");
+    assertThat(registered).containsOnlyKeys("Down", "Hot");
+  }
+
+  @Test
+  void rulesThatAreDroppedAsTheirFileIsRenamedCanBePrunedLater() throws IOException {
+    String first = file("a.yml", HOT, WARM, DOWN, "{record: busy, expr: load > 5}");
+    String alerts = file("c.yml", "{alert: Busy, expr: count(busy) > 3}");
+    apply(first, alerts);
+    Files.delete(Path.of(first));
+    String second = file("b.yml", HOT, WARM);
+
+    assertThat(apply(alerts, second, "--renamed-from", first).exit()).isZero();
+    assertThat(apply(alerts).exit()).isZero();
+    assertThat(textOf("Busy")).contains("load > 5");
+
+    apply(second, "--prune", "--force");
+    assertThat(registered).containsOnlyKeys("Hot", "Hot-2", "Busy");
+  }
+
+  @Test
+  void aCommandStopsOnceAnotherVersionOfItsFileHasReplacedItsWrite() throws IOException {
+    apply(file("a.yml", HOT));
+    JsonNode theirs = registered.remove("Hot");
+    coordinator.review(
+        (request, prepared) -> {
+          registered.replace("Hot", theirs);
+          return keepQueries(request, prepared);
+        });
+
+    Run run = apply(file("a.yml", HOT.replace("90", "95")));
+
+    assertThat(run.exit()).isEqualTo(1);
+    assertThat(run.err()).contains("someone else has changed query Hot");
   }
 
   @Test

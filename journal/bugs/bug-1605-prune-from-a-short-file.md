@@ -1,0 +1,13 @@
+# Bug 1605: `apply --prune` on a file that was cut short deleted the rest
+
+Found by the test of the fix for bug 117.
+
+**How it showed.** A file that was cut off between two queries lost all those after the cut, with exit code 0.
+
+**Cause.** Only a wholly empty file needed `--force`.
+
+**Fix.** So does a prune of several queries, rules or metrics, if the file has no more than it loses. A file that loses less cannot be told from an ordinary edit, and is pruned as asked.
+
+**Test.** `ApplyRulesTest.aFileThatWasCutShortPrunesNothingUnlessForced`.
+
+**Cost.** A large clean-up needs `--force`.

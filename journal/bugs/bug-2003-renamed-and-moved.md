@@ -1,0 +1,13 @@
+# Bug 2003: a file that was both renamed and moved doubled its pages
+
+Found by an independent test of the first fixes to `leeway apply`.
+
+**How it showed.** Each rule got a second id, with exit code 0.
+
+**Cause.** Only a file of the same folder or the same base name was compared.
+
+**Fix.** An absent file of any folder is refused if the new rules have most of its names and one of its rules unchanged. `--renamed-from` then takes its rules over. Names alone do not count, since the files of other teams are absent too, and often share names. So a file whose folder, name and every rule change at once is a new file.
+
+**Test.** `ApplyRulesTest.aFileThatIsRenamedAndMovedDoesNotDoubleItsRules`.
+
+**Cost.** A copy of another team's file needs `--not-renamed` once.
