@@ -137,6 +137,11 @@ final class RuleTranslator {
                     countsSilence ? "or silent" : "",
                     flags.bound == null ? "" : "within " + flags.bound,
                     flags.tolerance));
+    if (Liveness.looksForReboots(syntax)) {
+      warnings.add(
+          rule.remark(
+              "no window spans a reboot, which leaves it unknown; time() - node_boot_time_seconds < 600 would fire"));
+    }
     boolean isOfUp =
         query.expression().metrics().equals(List.of(Liveness.UP))
             || syntax.parts().anyMatch(Liveness::saysTargetIsDown);

@@ -28,6 +28,9 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
   /** A centre that is no wider than this share of its value is wide only through rounding. */
   private static final double ROUNDING = 0x1p-12;
 
+  /** The holders of a key that this share of the members have may come and go without a report. */
+  private static final double NEARLY_ALL = 0.9;
+
   /**
    * Where cells roam. One whose centre is within {@code centres} has {@code filter} as its filter.
    * Any other reports before it falls back among them, since it may be the one that holds the
@@ -35,16 +38,17 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
    */
   public record Band(Range centres, Range filter) {
     /** Adds the filter of a cell of a max or a min, given the ends that it would have alone. */
-    private void addFilter(Rows cells, int cell, double lo, double hi, int members, Rows filters) {
+    private void addFilter(
+        Rows cells, int cell, double lo, double hi, int fewest, int most, Rows filters) {
       int key = cells.key(cell);
       if (cells.hi(cell) > centres.hi()) {
         filters.add(
-            key, Math.max(lo, Math.min(hi, centres.hi())), Math.max(hi, filter.hi()), 1, members);
+            key, Math.max(lo, Math.min(hi, centres.hi())), Math.max(hi, filter.hi()), fewest, most);
       } else if (cells.lo(cell) < centres.lo()) {
         filters.add(
-            key, Math.min(lo, filter.lo()), Math.min(hi, Math.max(lo, centres.lo())), 1, members);
+            key, Math.min(lo, filter.lo()), Math.min(hi, Math.max(lo, centres.lo())), fewest, most);
       } else {
-        filters.add(key, filter.lo(), filter.hi(), 1, members);
+        filters.add(key, filter.lo(), filter.hi(), fewest, most);
       }
     }
 
@@ -130,8 +134,8 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
 
   /**
    * Adds a cell's filter. It does not take over any doubt that the centre had at its own instant,
-   * or the answer would stay wide after the doubt had passed. Only an exact filter says how many of
-   * the servers have the key.
+   * or the answer would stay wide after the doubt had passed. It says how many of the servers have
+   * the key, which a tolerance needs, unless nearly all do.
    */
   void addFilter(
       Rows centres, int cell, Combination combination, int members, Stretch stretch, Rows filters) {
@@ -151,14 +155,20 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
       lo = Math.min(lo, centreLo);
       hi = Math.max(hi, centreHi);
     }
+    boolean isCounted =
+        isExact(stretch)
+            || (combination != Combination.DISTRIBUTION
+                && centres.surely(cell) == holders
+                && holders < NEARLY_ALL * members);
+    int fewest = isCounted ? holders : 1;
+    int most = isCounted ? holders : members;
     if (band == null) {
-      boolean isExact = isExact(stretch);
-      filters.add(key, lo, hi, isExact ? holders : 1, isExact ? holders : members);
+      filters.add(key, lo, hi, fewest, most);
     } else if (combination.adds()) {
       // A key of a sum that is far behind needs only a ceiling, and may come and go.
       filters.add(key, centreLo < band.filter.lo() ? lo : band.filter.lo(), hi, 0, members);
     } else {
-      band.addFilter(centres, cell, lo, hi, members, filters);
+      band.addFilter(centres, cell, lo, hi, fewest, most, filters);
     }
   }
 

@@ -70,17 +70,6 @@ public final class Labels implements Comparable<Labels> {
     return pairs.length == 2 ? Map.of(pairs[0], pairs[1]) : toMap();
   }
 
-  /** Returns whether each label that both have has the same value in both. */
-  public boolean agreesWith(Labels other) {
-    for (int index = 0; index < pairs.length; index += 2) {
-      String value = other.get(pairs[index]);
-      if (!value.isEmpty() && !value.equals(pairs[index + 1])) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   public String firstValue() {
     return pairs[1];
   }

@@ -82,6 +82,12 @@ public final class Combiner {
     totals.addRow(rows, row);
   }
 
+  /** Adds the combined values of so many servers, whose filters may allow for more of them. */
+  public void add(Rows rows, int row, int servers) {
+    totals.addRow(
+        rows, row, combination == Combination.DISTRIBUTION ? KeyedValue.MAX_HOLDERS : servers);
+  }
+
   /** Adds the combined value of some other servers, which have no key. */
   public void add(double lo, double hi, int surely, int possibly) {
     totals.add(KeyTable.NONE, lo, hi, surely, possibly);

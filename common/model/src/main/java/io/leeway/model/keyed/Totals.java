@@ -124,6 +124,11 @@ final class Totals {
    * Adds a row with its rest. Nothing may be read until it has been {@linkplain #settle settled}.
    */
   void addRow(Rows rows, int row) {
+    addRow(rows, row, KeyedValue.MAX_HOLDERS);
+  }
+
+  /** Adds a row of which no key has more than so many holders. */
+  void addRow(Rows rows, int row, int servers) {
     int rest = rows.rest(row);
     boolean isPutOff = rest != Rows.ABSENT && combination == Combination.SUM && rows.lo(rest) == 0;
     int earlier = restHis.size();
@@ -135,7 +140,8 @@ final class Totals {
       if (restsPassed[slot] < earlier) {
         catchUp(slot);
       }
-      fold(slot, rows.lo(cell), rows.hi(cell), rows.surely(cell), rows.possibly(cell));
+      int most = Math.max(rows.surely(cell), Math.min(servers, rows.possibly(cell)));
+      fold(slot, rows.lo(cell), rows.hi(cell), rows.surely(cell), most);
       lastListedBy[slot] = rowsAdded;
       restsPassed[slot] = passed;
     }

@@ -331,4 +331,12 @@ public final class Expression {
   private <T> Stream<T> partsOfKind(Class<T> kind) {
     return syntax.parts().filter(kind::isInstance).map(kind::cast);
   }
+
+  /** Returns whether a term stands inside an {@code absent}. */
+  public boolean testsAbsenceOf(int term) {
+    return parts().stream()
+        .filter(Formula.Absent.class::isInstance)
+        .flatMap(Formula::parts)
+        .anyMatch(part -> part instanceof Formula.Leaf leaf && leaf.term() == term);
+  }
 }

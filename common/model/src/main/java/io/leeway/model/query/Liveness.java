@@ -35,6 +35,19 @@ public final class Liveness {
         && !holds(test.operator(), 1, level.value().doubleValue());
   }
 
+  /** Returns whether an expression looks for a step in a metric that only a reboot makes. */
+  public static boolean looksForReboots(Syntax syntax) {
+    return syntax
+        .parts()
+        .filter(part -> Shapes.isCallOf(part, "changes") || Shapes.isCallOf(part, "resets"))
+        .flatMap(Syntax::parts)
+        .anyMatch(
+            part ->
+                part instanceof Syntax.Series series
+                    && (series.metric().contains("boot_time")
+                        || series.metric().contains("system_uptime")));
+  }
+
   /** Returns the term whose last values tell which targets a silent server had. */
   public static Term targetsOf(Query alertCountingSilence) {
     List<Term> terms = alertCountingSilence.expression().terms();

@@ -89,6 +89,10 @@ public record Coverage(
         members, missing.notCounting(zone, positions), tolerated, excluded, partial, 0);
   }
 
+  Coverage notTolerated() {
+    return new Coverage(members, missing, false, excluded, partial, fillingUntilUs);
+  }
+
   Coverage fillingUntil(long untilUs) {
     return new Coverage(members, missing, tolerated, excluded, partial, untilUs);
   }

@@ -7,7 +7,9 @@ import io.leeway.model.query.Query;
 import io.leeway.model.work.WorkMeter;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +66,12 @@ public final class Evaluation {
     if (query.expression().isPlain() && !query.expression().isOfGauges() && terms.size() > 1) {
       operands = Operand.withZerosOfEmptyGroups(operands, query.expression());
     }
-    return new FormulaResult(query, operands, members, termsAgree, terms.get(0).instantUs(), meter)
-        .evaluation();
+    Evaluation evaluation =
+        new FormulaResult(query, operands, members, termsAgree, terms.get(0).instantUs(), meter)
+            .evaluation();
+    return query.alert() != null && evaluation.coverage().missing().isAnyLasting()
+        ? evaluation.clearingOnlyOverAll()
+        : evaluation;
   }
 
   /** Of a query of which nothing can be said. */
@@ -167,6 +173,38 @@ public final class Evaluation {
     BitSet fewer = (BitSet) termsWithData.clone();
     fewer.clear(term);
     return new Evaluation(values, gone, rest, fewer, silence);
+  }
+
+  /**
+   * Returns the same evaluation, with no tolerance in the values that are of some groups of series.
+   * The rest stands for a group that is not listed.
+   */
+  public Evaluation notTolerating(Set<Labels> groups) {
+    if (groups.isEmpty()) {
+      return this;
+    }
+    Set<Labels> unlisted = new HashSet<>(groups);
+    List<Value> changed = new ArrayList<>(values.size());
+    values.forEach(
+        value -> changed.add(unlisted.remove(value.labels()) ? value.notTolerated() : value));
+    return new Evaluation(
+        changed,
+        gone,
+        rest == null || unlisted.isEmpty() ? rest : rest.notTolerated(),
+        termsWithData,
+        silence);
+  }
+
+  /**
+   * Returns the same evaluation of an alert, which no tolerance clears. The groups of series that
+   * others report may still clear, so that their pages end.
+   */
+  public Evaluation clearingOnlyOverAll() {
+    return mapValues(
+        value ->
+            value.condition() != null && value.labels().equals(Labels.NONE)
+                ? new Value(value.labels(), value.result(), value.condition().failingOnlyOverAll())
+                : value);
   }
 
   boolean hasData(int term) {

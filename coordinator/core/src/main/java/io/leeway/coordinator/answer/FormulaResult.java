@@ -201,7 +201,7 @@ final class FormulaResult {
     Sample reported = overReported.get(labels);
     Truth ofReported =
         !termsAgree || (isAnyBlank() && reported == null) ? Truth.UNKNOWN : alert.holdsOf(reported);
-    Condition condition = conditionOf(labels, alert.holdsOf(overAll.get(labels)), ofReported);
+    Condition condition = Condition.of(alert.holdsOf(overAll.get(labels)), ofReported, coverage);
     if (result.range() != null) {
       return new Value(labels, result, condition);
     }
@@ -213,17 +213,6 @@ final class FormulaResult {
     }
     Result open = measure(Range.ALL, null, List.of());
     return new Value(labels, open.withReason(requireNonNull(result.reason())), condition);
-  }
-
-  /**
-   * A tolerance never clears an alert over a member that lastingly cannot answer. The groups of
-   * series that others report may still clear, so that their pages end.
-   */
-  private Condition conditionOf(Labels labels, Truth ofAll, Truth ofReported) {
-    Condition condition = Condition.of(ofAll, ofReported, coverage);
-    return labels.equals(Labels.NONE) && coverage.missing().isAnyLasting()
-        ? condition.failingOnlyOverAll()
-        : condition;
   }
 
   /** Returns whether an empty result is a verdict, since each term that needs series has some. */
@@ -407,7 +396,7 @@ final class FormulaResult {
     }
     Truth ofReported = isUnknown ? Truth.UNKNOWN : anyOf(reported, alert::holdsOf);
     return new Value(
-        Labels.NONE, result, conditionOf(Labels.NONE, anyOf(others, alert::holdsOf), ofReported));
+        Labels.NONE, result, Condition.of(anyOf(others, alert::holdsOf), ofReported, coverage));
   }
 
   /** False if the test fails for all, and otherwise unknown, since the result stands for each. */

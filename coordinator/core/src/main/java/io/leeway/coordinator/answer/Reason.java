@@ -88,6 +88,11 @@ public enum Reason {
     return this == WINDOW_TOO_SHORT || this == AMBIGUOUS_SERIES || this == OVER_LIMIT;
   }
 
+  /** Returns whether a member is heard, and has said that it does not know its value. */
+  public boolean isOfLivingMember() {
+    return isLasting() || this == WARMING_UP || this == VALUE_UNKNOWN;
+  }
+
   /** For a member whose agent gave this reason. */
   public static Reason of(Unknown unknown) {
     return switch (unknown) {

@@ -163,6 +163,23 @@ public record Result(
         alertDecision);
   }
 
+  /** Returns the same result, which lacks too many members to be acted on. */
+  Result notTolerated() {
+    return new Result(
+        status,
+        range,
+        allowedWidth,
+        coverage.notTolerated(),
+        reason,
+        reported,
+        withinBound,
+        null,
+        peak,
+        bucket,
+        ranking,
+        alertDecision);
+  }
+
   /** It must not be bounded. */
   Result withReason(Reason other) {
     return new Result(
@@ -202,6 +219,13 @@ public record Result(
   /** Returns the same result, which blames the clocks if it is too wide. */
   public Result blamingClocks() {
     return reason == Reason.TOO_WIDE ? withReason(Reason.CLOCK_UNCERTAIN) : this;
+  }
+
+  /** Returns the same result, in which the missing members that matter are those warming up. */
+  public Result blamingWindows() {
+    return !coverage.isComplete() && reason == coverage.missing().reason()
+        ? withReason(Reason.WARMING_UP)
+        : this;
   }
 
   Result withBucket(@Nullable Range edges) {

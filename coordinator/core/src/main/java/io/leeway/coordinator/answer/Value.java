@@ -26,4 +26,14 @@ record Value(Labels labels, Result result, @Nullable Condition condition) {
   Value neverFailing() {
     return new Value(labels, result, condition == null ? null : condition.neverFailing());
   }
+
+  Value notTolerated() {
+    Result strict = result.notTolerated();
+    return new Value(
+        labels,
+        strict,
+        condition == null
+            ? null
+            : Condition.of(condition.overAll(), condition.overReported(), strict.coverage()));
+  }
 }

@@ -505,7 +505,14 @@ public final class Certifier {
       int members =
           countMembers(group.terms().subList(0, terms.size()), group.groupQuery().widestTerm())
               + guests.count();
-      return evaluate(asked, group, terms, members, termsAgree(query, group), meter);
+      return evaluate(
+          asked,
+          group,
+          terms,
+          group.groupQuery().ownHolders(),
+          members,
+          termsAgree(query, group),
+          meter);
     }
 
     /** An undescribed run that has the picked value as a label is missing, as a guest. */
@@ -533,7 +540,7 @@ public final class Certifier {
                 - undescribed.countInAny(expression.sharedTerms());
         agree &= !undescribed.divide(expression.terms());
       }
-      return evaluate(query, group, terms, members, agree, meter);
+      return evaluate(query, group, terms, group.groupQuery().ownHolders(), members, agree, meter);
     }
 
     private Evaluation evaluateWithLoans(
@@ -554,7 +561,9 @@ public final class Certifier {
               .map(this::resultOf)
               .allMatch(own -> query.tolerance().allows(own.missing(), own.members()));
       Query asked = (isTolerated ? query : query.withoutTolerance()).ofGroup(group.labels());
-      Evaluation evaluation = evaluate(asked, group, terms, members, agree, meter);
+      Evaluation evaluation =
+          evaluate(
+              asked, group, terms, group.groupQuery().holdersWithLoans(), members, agree, meter);
       if (asked.alert() == null) {
         return evaluation;
       }
@@ -566,6 +575,7 @@ public final class Certifier {
         Query asked,
         Group group,
         List<TermResult> terms,
+        Holders holders,
         int members,
         boolean agree,
         WorkMeter meter) {
@@ -596,8 +606,19 @@ public final class Certifier {
                 && Dilution.lacksTooMany(
                     asked.tolerance(), term, resultOf(term), answeredBy, scanner);
       }
+      Holders.Lack lack = holders.observe(asked, terms);
+      Query tolerant = isDiluted || lack.isOfAll() ? asked.withoutTolerance() : asked;
       Evaluation evaluation =
-          Evaluation.of(isDiluted ? asked.withoutTolerance() : asked, terms, members, agree, meter);
+          Evaluation.of(tolerant, terms, members, agree, meter).notTolerating(lack.groups());
+      boolean hasFailed = group.groupQuery().unjudged().observe(asked, terms.get(0));
+      boolean mayHideReboot = Unjudged.mayHideReboot(asked, terms);
+      evaluation = hasFailed || mayHideReboot ? evaluation.clearingOnlyOverAll() : evaluation;
+      if (!hasFailed
+          && (lack.isOfAll() ? lack.isWarmingUp() : mayHideReboot)
+          && terms.stream()
+              .allMatch(term -> asked.tolerance().allows(term.missing(), term.members()))) {
+        evaluation = evaluation.map(Result::blamingWindows);
+      }
       for (int index = 0; index < terms.size(); index++) {
         if (hasOnlyRelabelled(terms.get(index))) {
           evaluation = evaluation.withoutDataOf(index);

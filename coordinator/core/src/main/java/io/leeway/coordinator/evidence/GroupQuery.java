@@ -18,6 +18,9 @@ public final class GroupQuery {
   private @Nullable Query whole;
   private @Nullable Query asked;
   private int widest = -1;
+  private final Unjudged unjudged = new Unjudged();
+  private Holders ownHolders = new Holders();
+  private Holders holdersWithLoans = new Holders();
 
   /**
    * Returns the query as it is asked of the group that owns this. Throws if the group has other
@@ -35,6 +38,10 @@ public final class GroupQuery {
           throw new IllegalArgumentException(term + " is not what the query asks for");
         }
       }
+      if (whole != null && !whole.expression().equals(query.expression())) {
+        ownHolders = new Holders();
+        holdersWithLoans = new Holders();
+      }
       whole = query;
       asked = narrowed;
       widest = findWidest(needed);
@@ -45,6 +52,18 @@ public final class GroupQuery {
   /** Returns the index of a term that has all the members of the others, or else -1. */
   int widestTerm() {
     return widest;
+  }
+
+  Unjudged unjudged() {
+    return unjudged;
+  }
+
+  Holders ownHolders() {
+    return ownHolders;
+  }
+
+  Holders holdersWithLoans() {
+    return holdersWithLoans;
   }
 
   private static int findWidest(List<Term> terms) {

@@ -149,7 +149,7 @@ public final class Summariser {
 
   private void add(
       Rows values, int row, int members, boolean isPartSharp, double sharpPart, double partPeak) {
-    combiner.add(values, row);
+    combiner.add(values, row, members);
     cellsAdded += values.size(row);
     double sharp = isPartSharp && combination.adds() ? widthOf(values, row) : sharpPart;
     count(members, isPartSharp, sharp, partPeak);

@@ -198,7 +198,7 @@ final class TermParts {
     terms[at + HI] = isFirst ? hi : how.upper(terms[at + HI], hi);
     terms[at + PEAK] = how.further(isFirst ? Double.NaN : terms[at + PEAK], tallies.peak(tally));
     terms[at + SURELY] += values.surely(cell);
-    terms[at + POSSIBLY] += values.possibly(cell);
+    terms[at + POSSIBLY] += Math.max(values.surely(cell), Math.min(members, values.possibly(cell)));
     terms[at + REPORTING] += members;
     if (!tallies.isSharp(tally)) {
       blunt.set(term);

@@ -60,6 +60,7 @@ final class Installation {
   private final Map<String, Runnable> cuts = new HashMap<>();
   private final Map<String, List<Page.Line>> pages = new HashMap<>();
   private final Set<String> scraped = new TreeSet<>();
+  private final Set<String> failed = new TreeSet<>();
   private final Set<String> notices = new TreeSet<>();
 
   Installation() {
@@ -123,11 +124,21 @@ final class Installation {
         .filter(line -> !line.labelValue().isEmpty())
         .forEach(line -> truth.pages().noteLabelledSeriesOf(line.metric()));
     pages.put(id, lines);
+    failed.remove(id);
+  }
+
+  /** Makes a server's page unreadable until it is set again. */
+  void failExporter(String id) {
+    failed.add(id);
   }
 
   private void publish(String id) {
     Server server = server(id);
     List<Page.Line> lines = requireNonNull(pages.get(id));
+    if (failed.contains(id)) {
+      server.host().failInput();
+      return;
+    }
     server.host().publish(new Page(id, Map.of(), lines, true));
     // A metric that is a gauge on other servers has this value here.
     lines.stream()

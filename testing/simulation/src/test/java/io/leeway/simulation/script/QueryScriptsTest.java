@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs each script in src/test/resources/queries. README.md describes their language. */
 class QueryScriptsTest {
@@ -141,6 +142,44 @@ class QueryScriptsTest {
         source c site=ams
         expect envs env=x: bounded, from 5 to 5
         expect early site=ams: bounded, from 5 to 5
+        """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1751: no window spans a reboot")
+  void theUsualRuleForARebootFires() {
+    run(
+        "reboot",
+        """
+        page a node_boot_time_seconds=100
+        source a site=ams
+        query rebooted changes(node_boot_time_seconds[30s]) > 0
+        beat 20
+        page a node_boot_time_seconds=200
+        source a site=ams
+        expect rebooted: firing
+        """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2030: a new coordinator does not know which series the silent servers had")
+  void aToleranceIsOfTheHoldersAfterARestart() {
+    run(
+        "holders after a restart",
+        """
+        page a requests=100
+        page b requests=100
+        page c other=1
+        source a site=ams
+        source b site=ams
+        source c site=ams
+        query total sum(requests) within 1 tolerate 40% missing
+        beat 4
+        cut a
+        beat 4
+        restart
+        beat 10
+        expect total: unusable
         """);
   }
 

@@ -47,6 +47,7 @@ final class Script {
           pairs(arguments.subList(1, arguments.size()))
               .forEach((id, value) -> cluster.spike(id, words[1], parseDouble(value)));
       case "cut" -> arguments.forEach(cluster::cut);
+      case "fail" -> arguments.forEach(cluster::failExporter);
       case "mend" -> arguments.forEach(cluster::mend);
       case "retire" -> cluster.retire(arguments);
       case "pages" ->

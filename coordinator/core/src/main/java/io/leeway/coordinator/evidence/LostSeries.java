@@ -1,0 +1,84 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.query.Tolerance;
+import io.leeway.model.roster.Grouping;
+import io.leeway.protocol.keyed.Key;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * What a term has lost with its missing members. Summaries count the servers that hold each key
+ * without naming them. So when a count falls just as some members go missing, the loss is put down
+ * to those, until they report or leave.
+ *
+ * @param suspects the missing members among which the lost holders are
+ * @param cells how many pairs of a server and a key are lost
+ * @param byKey how many holders each group of series has lost
+ */
+record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
+  static final LostSeries NONE = new LostSeries(Servers.NONE, 0, Map.of());
+
+  /**
+   * What the reporting members hold of a term.
+   *
+   * @param servers at least so many of them have series
+   * @param cells how many pairs of a server and a key there are
+   * @param groups the holders of each group of series, or nothing if the keys are no groups
+   */
+  record Held(int servers, int cells, KeyedSummary groups) {
+    int holdersOf(Key key) {
+      return groups.possibly(groups.find(key));
+    }
+  }
+
+  /** Returns what is lost after a change of the missing members. */
+  LostSeries after(Servers wereMissing, Held before, Servers missing, Held now) {
+    boolean hasAnyLeft = !suspects.without(missing).isEmpty();
+    Map<Key, Integer> lostByKey = lostByKey(before, now, hasAnyLeft);
+    int fall = before.cells() - now.cells();
+    if (!hasAnyLeft
+        && (missing.without(wereMissing).isEmpty() || (fall <= 0 && lostByKey.equals(byKey)))) {
+      return this;
+    }
+    Servers blamed = missing.without(wereMissing.without(suspects));
+    int lost = Math.max(hasAnyLeft ? 0 : cells, cells + fall);
+    return blamed.isEmpty() || (lost == 0 && lostByKey.isEmpty())
+        ? NONE
+        : new LostSeries(blamed, lost, lostByKey);
+  }
+
+  /**
+   * No tolerance covers the last holder. Where servers hold different keys, their number is not
+   * known, so a share of the cells is enough too.
+   */
+  boolean isWithin(Tolerance tolerance, Held held) {
+    int servers = Math.min(cells, suspects.count());
+    return cells == 0
+        || (held.cells() > 0
+            && (tolerance.allows(servers, servers + held.servers())
+                || tolerance.allows(cells, cells + held.cells())));
+  }
+
+  /** A group that was one server's own goes with that server, as any tolerance expects. */
+  boolean isWithin(Tolerance tolerance, Held held, Key key) {
+    int lost = Math.min(byKey.getOrDefault(key, 0), suspects.count());
+    int all = lost + held.holdersOf(key);
+    return all == 1 || tolerance.allows(lost, all);
+  }
+
+  private Map<Key, Integer> lostByKey(Held before, Held now, boolean mayRecover) {
+    Map<Key, Integer> lost = new HashMap<>(byKey);
+    for (int cell = 0; cell < before.groups().size(); cell++) {
+      lost.merge(before.groups().key(cell), before.groups().possibly(cell), Integer::sum);
+    }
+    lost.replaceAll(
+        (key, expected) ->
+            Math.max(mayRecover ? 0 : byKey.getOrDefault(key, 0), expected - now.holdersOf(key)));
+    // Keys come and go, so those that nobody reports are kept only while they are few.
+    boolean isCrowded = lost.size() > now.groups().size() + Grouping.MAX_GROUPS;
+    lost.entrySet()
+        .removeIf(one -> one.getValue() == 0 || (isCrowded && now.holdersOf(one.getKey()) == 0));
+    return lost;
+  }
+}

@@ -1,0 +1,53 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.model.query.Liveness;
+import io.leeway.model.query.Query;
+import io.leeway.model.reduction.TopK;
+import java.util.List;
+
+/** Finds the living servers that a tolerance must not pass over when it clears an alert. */
+final class Unjudged {
+  /** An exporter may fail for this long, as it does in a deploy. */
+  private static final long LASTING_US = 60_000_000;
+
+  /** These have had no value at any instant since {@link #sinceUs}. */
+  private Servers failing = Servers.NONE;
+
+  /** These had then already had none for long. */
+  private Servers lasting = Servers.NONE;
+
+  private long sinceUs;
+
+  /** Returns whether a rule about reboots lacks the very samples that would show one. */
+  static boolean mayHideReboot(Query query, List<TermResult> terms) {
+    return query.alert() != null
+        && terms.stream()
+            .anyMatch(
+                term ->
+                    term.missing() > 0
+                        && !Servers.of(term.missingMembers(), Reason.WARMING_UP::equals).isEmpty())
+        && Liveness.looksForReboots(query.expression().syntax());
+  }
+
+  /** Returns whether it is an alert on each series, and some server's have long been unknown. */
+  boolean observe(Query query, TermResult listing) {
+    if (query.alert() == null
+        || query.tolerance().isNone()
+        || !(query.expression().terms().get(0).reduction() instanceof TopK)) {
+      return false;
+    }
+    if (listing.isSettled()) {
+      Servers now = Servers.of(listing.missingMembers(), Reason.VALUE_UNKNOWN::equals);
+      failing = failing.within(now);
+      lasting = lasting.within(now);
+      if (failing.isEmpty() || listing.instantUs() >= sinceUs + LASTING_US) {
+        lasting = failing;
+        failing = now;
+        sinceUs = listing.instantUs();
+      }
+    }
+    return !lasting.isEmpty();
+  }
+}
