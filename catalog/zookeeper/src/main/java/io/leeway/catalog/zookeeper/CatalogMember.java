@@ -1,6 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
-import io.leeway.protocol.seal.WholeFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -23,6 +23,7 @@ public final class CatalogMember implements AutoCloseable {
 
   private final MemberConfig config;
   private final MemberStatusServer statusServer;
+  private final Closeable folderLock;
   private final MemberDisk disk;
   private final GuardedPeer peer;
   private final Thread thread;
@@ -35,9 +36,14 @@ public final class CatalogMember implements AutoCloseable {
       throws IOException {
     this.config = config;
     this.statusServer = statusServer;
-    WholeFiles.createParents(config.dataDir().resolve(VoteGuard.ACCEPT_LOSS_FILE));
+    this.folderLock = FolderLock.take(config.dataDir());
+    try {
     this.disk = new MemberDisk(config.dataDir(), this::onDiskFailure);
     this.peer = load(distances);
+    } catch (IOException | RuntimeException e) {
+      folderLock.close();
+      throw e;
+    }
     this.thread = Threads.daemon("catalog-member-" + config.id(), this::run);
   }
 
@@ -131,7 +137,7 @@ public final class CatalogMember implements AutoCloseable {
   private void shutDown() {
     // The request to stop may have come while this thread was not waiting.
     Thread.interrupted();
-    try {
+    try (folderLock) {
       peer.shutdown();
       peer.join();
       disk.close();

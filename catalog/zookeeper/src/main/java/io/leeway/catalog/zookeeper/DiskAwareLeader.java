@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import org.apache.zookeeper.server.quorum.StateSummary;
 import java.io.IOException;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -8,7 +9,7 @@ import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 
 /**
- * A leader that tells a follower whose disk is slow from one that is silent.
+ * A leader that tells a follower whose disk or link is slow from one that is silent.
  *
  * <p>ZooKeeper has one limit for both. Ours is short, so that a paused member is soon replaced. But
  * an election does not help with a slow disk, because it needs several more syncs on that disk.
@@ -32,15 +33,19 @@ final class DiskAwareLeader extends Leader {
   }
 
   private final Server server;
+  private final GuardedPeer peer;
+  private final CatchUps catchUps;
 
-  private DiskAwareLeader(GuardedPeer peer, Server server) throws IOException {
+  private DiskAwareLeader(GuardedPeer peer, Server server, CatchUps catchUps) throws IOException {
     super(peer, server);
     this.server = server;
+    this.peer = peer;
+    this.catchUps = catchUps;
   }
 
-  static DiskAwareLeader of(GuardedPeer peer, FileTxnSnapLog log, ZKDatabase database)
+  static DiskAwareLeader of(GuardedPeer peer, FileTxnSnapLog log, ZKDatabase database, CatchUps catchUps)
       throws IOException {
-    return new DiskAwareLeader(peer, new Server(peer, log, database));
+    return new DiskAwareLeader(peer, new Server(peer, log, database), catchUps);
   }
 
   /** Has an election held. May be called on any thread. */
@@ -55,5 +60,33 @@ final class DiskAwareLeader extends Leader {
   @Override
   public int syncTimeout() {
     return Thread.currentThread() instanceof LearnerHandler ? super.syncTimeout() : SLOW_DISK_MS;
+  }
+
+  /** A follower's handler calls this just before it sends the history. */
+  @Override
+  public void waitForEpochAck(long id, StateSummary state) throws IOException, InterruptedException {
+    super.waitForEpochAck(id, state);
+    if (Thread.currentThread() instanceof LearnerHandler handler) {
+      catchUps.onStarted((int) id, peer.getAcceptedEpoch(), handler.getSocket());
+    }
+  }
+
+  /** Waits for a majority to have the history, for as long as some follower is still taking it. */
+  @Override
+  public void waitForNewLeaderAck(long id, long zxid) throws InterruptedException {
+    if (Thread.currentThread() instanceof LearnerHandler handler) {
+      catchUps.onEnded(handler.getSocket());
+    }
+    while (true) {
+      try {
+        super.waitForNewLeaderAck(id, zxid);
+        return;
+      } catch (InterruptedException e) {
+        // ZooKeeper reports its timeout as an interruption that has a message.
+        if (e.getMessage() == null || !peer.isRunning() || !catchUps.isAnyUnderWay()) {
+          throw e;
+        }
+      }
+    }
   }
 }

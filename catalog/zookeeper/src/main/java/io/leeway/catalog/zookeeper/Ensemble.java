@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Over long links that wait would outlast a beat's deadline, which the newest entries must meet.
  * So such an entry is soon asked of every member that has it.
  *
+ * <p>A backlog of entries or a snapshot may take any time to cross a slow link, and copies would only
+ * slow it. So such a transfer goes to another member only if those that have it fall silent. No read
+ * of the log is given up while it is on its way, since the next would queue behind its reply.
+ *
  * <p>All state belongs to the log's thread, on which replies complete too.
  */
 final class Ensemble {
@@ -78,9 +82,21 @@ final class Ensemble {
 
   /** Like {@link #call}, but passes over members that have not reached the given entry yet. */
   <T> CompletableFuture<T> callMemberWith(long index, Request<T> request) {
-    Call<T> call = new Call<>(index, request);
+    return start(new Call<>(index, request, false));
+  }
+
+  /** Like {@link #callMemberWith}, for a part of a backlog or of a snapshot. */
+  <T> CompletableFuture<T> transfer(long index, Request<T> request) {
+    return start(new Call<>(index, request, true));
+  }
+
+  private <T> CompletableFuture<T> start(Call<T> call) {
     loop.execute(call::start);
     return call.result;
+  }
+
+  private static boolean isSending(Session session, long nowUs) {
+    return session.silentUs(nowUs) < session.hedgeUs() + CatalogTimes.LARGE_REPLY_US;
   }
 
   private static boolean isConnectionTrouble(Throwable failure) {
@@ -92,13 +108,18 @@ final class Ensemble {
   private final class Call<T> {
     private final long neededIndex;
     private final Request<T> request;
+    private final boolean isTransfer;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final Set<Session> asked = new HashSet<>();
     private Future<?> hedge = CompletableFuture.completedFuture(null);
     private Future<?> deadline = CompletableFuture.completedFuture(null);
     private boolean isUrgent;
 
-    Call(long neededIndex, Request<T> request) {
+    /** Those that were asked, and have neither replied nor been lost. */
+    private final Set<Session> owing = new HashSet<>();
+
+    Call(long neededIndex, Request<T> request, boolean isTransfer) {
+      this.isTransfer = isTransfer;
       this.neededIndex = neededIndex;
       this.request = request;
     }
@@ -111,6 +132,11 @@ final class Ensemble {
 
     void askNext() {
       long nowUs = Clock.SYSTEM.monotonicUs();
+      if (isTransfer && owing.stream().anyMatch(session -> isSending(session, nowUs))) {
+        sessions.forEach(this::askIfMuchNearer);
+        hedgeAfter(CatalogTimes.hedgeUs(0));
+        return;
+      }
       sessions.stream()
           .filter(this::mayAsk)
           .min(
@@ -135,12 +161,13 @@ final class Ensemble {
 
     private void ask(Session session) {
       asked.add(session);
-      isUrgent |=
+      owing.add(session);
+      isUrgent |= !isTransfer &&
           neededIndex > 0
               && neededIndex > lastIndex() - NEWEST_ENTRIES
               && session.isFarFromQuorum();
       hedgeAfter(session.hedgeUs());
-      session.send(request).whenComplete(this::onReply);
+      session.send(request).whenComplete((value, failure) -> onReply(session, value, failure));
     }
 
     private void hedgeAfter(long waitUs) {
@@ -150,7 +177,8 @@ final class Ensemble {
               this::askNext, isUrgent ? CatalogTimes.URGENT_HEDGE_US : waitUs, MICROSECONDS);
     }
 
-    private void onReply(T value, @Nullable Throwable failure) {
+    private void onReply(Session session, T value, @Nullable Throwable failure) {
+      owing.remove(session);
       if (result.isDone()) {
         return;
       }
@@ -166,6 +194,10 @@ final class Ensemble {
     }
 
     private void giveUp() {
+      if ((isTransfer || neededIndex > 0) && !owing.isEmpty()) {
+        deadline = loop.schedule(this::giveUp, GIVE_UP_US, MICROSECONDS);
+        return;
+      }
       end();
       result.completeExceptionally(new KeeperException.OperationTimeoutException());
     }

@@ -36,6 +36,7 @@ final class GuardedPeer extends QuorumPeer {
   private final MemberDisk disk;
   private final MemberDatabase database;
   private final long catalogIdAtStart;
+  private final boolean isMisplaced;
   private final LossFile losses;
   private final VoteGuard guard;
   private final MemberDistances distances;
@@ -53,10 +54,12 @@ final class GuardedPeer extends QuorumPeer {
     PeerSettings.apply(this, config, disk);
     this.database = new MemberDatabase(disk, config.dataDir());
     setZKDatabase(database);
-    LogTail.repair(disk.getSnapDir(), config.members().size() == 1);
+    disk.recover(config.members().size() == 1);
     // A copy to throw away: the server loads its own when it starts, and cannot load it twice.
     MemberDatabase copy = new MemberDatabase(disk, config.dataDir());
     long lastZxid = copy.loadDataBase();
+    disk.requireWhole(lastZxid);
+    this.isMisplaced = !FolderOwner.claim(config, lastZxid > 0);
     settleAt(lastZxid);
     forgetEpochsAfter(lastZxid);
     this.catalogIdAtStart = copy.catalogId();
@@ -90,7 +93,9 @@ final class GuardedPeer extends QuorumPeer {
         catalogId == MemberStatus.NO_CATALOG ? catalogIdAtStart : catalogId,
         stage,
         leading != null,
-        losses.at(ZxidUtils.getEpochFromZxid(historyZxid)));
+        losses.at(ZxidUtils.getEpochFromZxid(historyZxid)),
+        getZabState() == ZabState.SYNCHRONIZATION,
+        isMisplaced);
   }
 
   /** Completes when this member is first up to date. */
@@ -137,7 +142,7 @@ final class GuardedPeer extends QuorumPeer {
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
     // Coordinators read the ensemble's size there. A follower fills it in by itself.
     initConfigInZKDatabase();
-    return DiskAwareLeader.of(this, log, getZkDb());
+    return DiskAwareLeader.of(this, log, getZkDb(), new CatchUps(guard, getInitLimit() * (long) getTickTime()));
   }
 
   @Override

@@ -4,15 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Greets each caller of a port on a thread of its own, so that a slow one holds up no other.
@@ -22,7 +19,6 @@ import org.slf4j.LoggerFactory;
  * stranger no way to fill the port with connections that are already open. Any thread may call.
  */
 final class Handshakes {
-  private static final Logger LOG = LoggerFactory.getLogger(Handshakes.class);
   private static final int MAX_CALLERS = 32;
   private static final int DEADLINE_S = 10;
 
@@ -66,10 +62,6 @@ final class Handshakes {
 
   private void hangUp(Socket caller) {
     callers.remove(caller);
-    try {
-      caller.close();
-    } catch (IOException e) {
-      LOG.debug("Could not hang up on {}", caller, e);
-    }
+    Sockets.hangUp(caller);
   }
 }

@@ -56,6 +56,9 @@ final class LogReader {
   private int waitingForListener;
   private boolean recovering;
 
+  /** Whether it has reached the log's end since it started, or last needed a snapshot. */
+  private boolean hasCaughtUp;
+
   LogReader(
       Ensemble ensemble,
       HistoryCheck historyCheck,
@@ -85,13 +88,15 @@ final class LogReader {
     }
     onProgress.run();
     long lastIndex = ensemble.lastIndex();
+    hasCaughtUp |= deliveredIndex > 0 && deliveredIndex == lastIndex;
     while (!recovering
         && deliveredIndex + fetches.size() < lastIndex
         && fetches.size() < WINDOW
         && waitingForListener < MAX_WAITING) {
       long index = deliveredIndex + fetches.size() + 1;
+      Request<Request.Content> read = Request.read(Nodes.entry(index));
       CompletableFuture<Request.Content> fetch =
-          ensemble.callMemberWith(index, Request.read(Nodes.entry(index)));
+          hasCaughtUp ? ensemble.callMemberWith(index, read) : ensemble.transfer(index, read);
       fetches.addLast(fetch);
       fetch.whenComplete((content, failure) -> advance());
     }
@@ -162,6 +167,7 @@ final class LogReader {
       return;
     }
     deliveredIndex = snapshot.index();
+    hasCaughtUp = false;
     historyCheck.onSnapshot(deliveredIndex);
     deliver(to -> snapshot.rest().run());
     resume();

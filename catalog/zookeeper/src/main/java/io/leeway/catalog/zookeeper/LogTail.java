@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * <p>If whole records follow the damage, they may have been acknowledged. A member that has others
- * cuts them too, and catches up as it would with an old disk. A single member refuses to start.
+ * cuts them too, and catches up as it would with an old disk. A single member refuses to start,
+ * as it does if its {@link AcknowledgedFile} covers the damaged record.
  */
 final class LogTail {
   private static final Logger LOG = LoggerFactory.getLogger(LogTail.class);
@@ -40,9 +41,9 @@ final class LogTail {
 
   private LogTail() {}
 
-  static void repair(File folder, boolean isOnlyCopy) throws IOException {
+  static void repair(File folder, boolean isOnlyCopy, AcknowledgedFile acknowledged) throws IOException {
     for (Path log : newestFirst(folder)) {
-      if (cutDamage(log, isOnlyCopy) > FILE_HEADER_BYTES) {
+      if (cutDamage(log, isOnlyCopy, acknowledged) > FILE_HEADER_BYTES) {
         return;
       }
       Files.delete(log);
@@ -72,7 +73,7 @@ final class LogTail {
   }
 
   /** Returns how many bytes of the file are sound. */
-  private static int cutDamage(Path log, boolean isOnlyCopy) throws IOException {
+  private static int cutDamage(Path log, boolean isOnlyCopy, AcknowledgedFile acknowledged) throws IOException {
     try (FileChannel file = FileChannel.open(log, READ, WRITE)) {
       ByteBuffer bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size());
       int sound = soundLength(bytes, Long.MAX_VALUE);
@@ -85,11 +86,20 @@ final class LogTail {
             "%s is damaged at byte %d, and writes follow. To go on without them, cut it there"
                 .formatted(log, sound));
       }
+      acknowledged.requireReachedBy(lastSoundZxid(log, bytes, sound));
       LOG.warn("Cutting {} at byte {}, where it is torn or damaged", log, sound);
       file.truncate(sound);
       file.force(true);
       return sound;
     }
+  }
+
+  private static long lastSoundZxid(Path log, ByteBuffer bytes, int sound) {
+    long zxid = Util.getZxidFromName(log.toFile().getName(), FileTxnLog.LOG_FILE_PREFIX) - 1;
+    for (int start = FILE_HEADER_BYTES; start < sound; start = endOf(start, bytes)) {
+      zxid = bytes.getLong(start + ZXID_OFFSET);
+    }
+    return zxid;
   }
 
   private static int soundLength(ByteBuffer bytes, long lastZxid) {

@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.seal.WholeFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +44,7 @@ final class MemberDatabase extends ZKDatabase {
   /** By the leader's clock, how long a running member may differ after the digests have agreed. */
   private static final long DIFFERENCE_MS = 1_000;
 
-  /** And how long before they have, which is more than a leader may take to send a snapshot. */
+  /** And how long before they have, besides the time that the leader's snapshot took to arrive. */
   private static final long SNAPSHOT_DIFFERENCE_MS = 30_000;
 
   private final MemberDisk disk;
@@ -53,6 +54,7 @@ final class MemberDatabase extends ZKDatabase {
   // One thread at a time loads or applies transactions, and the rest belongs to that one.
   private boolean markedAsCatchingUp;
   private boolean snapshotMayBeAhead;
+  private long snapshotTookMs;
   private @Nullable TxnHeader firstAgreement;
   private volatile @Nullable TxnHeader differsSince;
 
@@ -134,7 +136,9 @@ final class MemberDatabase extends ZKDatabase {
     disk.perform(() -> WholeFiles.writeDurably(catchingUpFile, ""));
     markedAsCatchingUp = true;
     snapshotMayBeAhead = true;
+    long startUs = Clock.SYSTEM.monotonicUs();
     super.deserializeSnapshot(fromLeader);
+    snapshotTookMs = (Clock.SYSTEM.monotonicUs() - startUs) / 1_000;
   }
 
   @Override
@@ -166,7 +170,7 @@ final class MemberDatabase extends ZKDatabase {
     try {
       maybeUnmark();
       TxnHeader since = differsSince;
-      long allowedMs = isDifferenceInnocent() ? SNAPSHOT_DIFFERENCE_MS : DIFFERENCE_MS;
+      long allowedMs = isDifferenceInnocent() ? SNAPSHOT_DIFFERENCE_MS + snapshotTookMs : DIFFERENCE_MS;
       if (since != null && header.getTime() - since.getTime() > allowedMs) {
         failIfDifferent();
       }

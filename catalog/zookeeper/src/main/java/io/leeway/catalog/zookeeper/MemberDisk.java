@@ -34,6 +34,8 @@ final class MemberDisk extends FileTxnSnapLog {
   }
 
   private final Consumer<IOException> onFailure;
+  private final AcknowledgedFile acknowledged;
+  private volatile boolean isOnlyCopy;
   private volatile @Nullable IOException failure;
   private volatile long appendedZxid;
   private volatile long durableZxid;
@@ -44,7 +46,22 @@ final class MemberDisk extends FileTxnSnapLog {
   MemberDisk(Path dir, Consumer<IOException> onFailure) throws IOException {
     super(dir.toFile(), dir.toFile());
     this.onFailure = onFailure;
+    this.acknowledged = new AcknowledgedFile(dir);
     WholeFiles.sync(dir);
+  }
+
+  /** Readies the files to be loaded. A member that has others learns from them what it has lost. */
+  void recover(boolean isOnlyCopy) throws IOException {
+    this.isOnlyCopy = isOnlyCopy;
+    if (!isOnlyCopy) {
+      acknowledged.delete();
+    }
+    LogTail.repair(getSnapDir(), isOnlyCopy, acknowledged);
+  }
+
+  /** Refuses a history that is known to lack an acknowledged write. */
+  void requireWhole(long lastZxid) throws IOException {
+    acknowledged.requireReachedBy(lastZxid);
   }
 
   /** No transaction beyond this one has been acknowledged. */
@@ -75,6 +92,9 @@ final class MemberDisk extends FileTxnSnapLog {
   public void commit() throws IOException {
     long zxid = appendedZxid;
     perform(super::commit);
+    if (isOnlyCopy) {
+      perform(() -> acknowledged.record(zxid));
+    }
     durableZxid = zxid;
   }
 

@@ -14,6 +14,8 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  * @param catalogId which catalog the history belongs to: see {@link MemberDatabase#catalogId}
  * @param leads whether its port for followers is open
  * @param losses those that its history has come through, and one that it may be about to
+ * @param copies whether it is taking the history of the leader of the epoch that it has promised
+ * @param isMisplaced whether its folder last ran elsewhere: see {@link FolderOwner}
  */
 record MemberStatus(
     long historyZxid,
@@ -22,7 +24,9 @@ record MemberStatus(
     long catalogId,
     Stage stage,
     boolean leads,
-    Losses losses) {
+    Losses losses,
+    boolean copies,
+    boolean isMisplaced) {
   /** The order is part of the wire format. */
   enum Stage {
     /** No leader has brought it up to date since it started, so its disk may be old. */
@@ -41,6 +45,11 @@ record MemberStatus(
           0, 0, MemberDistances.UNKNOWN, NO_CATALOG, Stage.STARTING, false, Losses.NONE);
 
   private static final long UNKNOWN_CATALOG = -1;
+
+  /** The status of a member that is on its own folder, and is not copying. */
+  MemberStatus(long historyZxid, long promisedEpoch, long toQuorumUs, long catalogId, Stage stage, boolean leads, Losses losses) {
+    this(historyZxid, promisedEpoch, toQuorumUs, catalogId, stage, leads, losses, false, false);
+  }
 
   /** The status of a member of an earlier release, which says no more than this. */
   MemberStatus(long historyZxid, long promisedEpoch, long toQuorumUs) {

@@ -26,10 +26,10 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * | "LWS1" (4) | member id (4) | history zxid (8) | promised epoch (8) | us to a quorum (8) |
  * | catalog id (8) | stage (1) | leads (1) | losses are known (1) | count (4) | epoch (8) | id (8) | ...
+ * | copies (1) | is misplaced (1) |
  * </pre>
  *
- * <p>Members of earlier releases neither send nor read the second line, and some stop a field
- * sooner.
+ * <p>Members of earlier releases send and read only a beginning of this.
  */
 final class MemberStatusServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MemberStatusServer.class);
@@ -105,14 +105,17 @@ final class MemberStatusServer implements AutoCloseable {
       toQuorumUs = in.readLong();
       long catalogId = in.readLong();
       Stage stage = Stage.values()[in.readUnsignedByte()];
+      boolean leads = in.readBoolean();
+      Losses losses = Losses.read(in);
+      boolean copies = in.read() == 1;
+      boolean isMisplaced = in.read() == 1;
       return new MemberStatus(
           historyZxid,
           promisedEpoch,
           toQuorumUs,
           catalogId,
           stage,
-          in.readBoolean(),
-          Losses.read(in));
+leads, losses, copies, isMisplaced);
     } catch (EOFException e) {
       return new MemberStatus(historyZxid, promisedEpoch, toQuorumUs);
     }
@@ -144,6 +147,8 @@ final class MemberStatusServer implements AutoCloseable {
       reply.writeByte(status.stage().ordinal());
       reply.writeBoolean(status.leads());
       status.losses().write(reply);
+      reply.writeBoolean(status.copies());
+      reply.writeBoolean(status.isMisplaced());
       reply.flush();
     } catch (IOException | InterruptedException e) {
       LOG.debug("Left a status request unanswered", e);

@@ -2,7 +2,6 @@ package io.leeway.catalog.zookeeper;
 
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
-import java.io.IOException;
 import java.net.Socket;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
@@ -57,6 +56,8 @@ final class OpenConnections {
       for (long reviews = lastTurn * REVIEWS_PER_TURN + 1; ; reviews++) {
         Thread.sleep(REVIEW_MS);
         amongMembers.keySet().removeIf(Socket::isClosed);
+        // Not at the handshake: a member asks to be called back by a greeting and an orderly close.
+        amongMembers.keySet().forEach(Sockets::resetOnClose);
         Object latest = credentials.edition();
         if (!latest.equals(edition)) {
           edition = latest;
@@ -99,7 +100,6 @@ final class OpenConnections {
     }
   }
 
-  /** Closing a TLS socket can wait for its other end, so each has a thread of its own. */
   private void hangUpIf(Predicate<Shown> isOver) {
     amongMembers.forEach(
         (socket, shown) -> {
@@ -107,18 +107,8 @@ final class OpenConnections {
             LOG.info(
                 "Hanging up on {}, since the certificates have changed",
                 socket.getRemoteSocketAddress());
-            Threads.daemon("catalog-hang-up", () -> close(socket)).start();
+            Sockets.hangUp(socket);
           }
         });
-  }
-
-  private static void close(Socket socket) {
-    try {
-      // Otherwise a peer that does not read could keep it open.
-      socket.setSoLinger(true, 0);
-      socket.close();
-    } catch (IOException e) {
-      LOG.debug("Could not hang up on {}", socket, e);
-    }
   }
 }

@@ -37,6 +37,9 @@ final class PeerSettings {
             entry("zookeeper.fastleader.maxNotificationInterval", "400"),
             // A follower is often a moment quicker than its new leader.
             entry("zookeeper.leaderConnectDelayDuringRetryMs", "40"),
+            // A write to a leader that has vanished blocks until TCP gives up. It must hold up
+            // neither the thread that notices the silence, nor those that this one then joins.
+            entry("zookeeper.learner.asyncSending", "true"),
             // Closing a TLS socket waits for the other end, here one that was just given up on.
             entry("zookeeper.learner.closeSocketAsync", "true"),
             entry("zookeeper.leader.closeSocketAsync", "true"),

@@ -23,6 +23,7 @@ final class Session {
   private final Deque<Long> unansweredSinceUs = new ArrayDeque<>();
 
   private long lastIndex;
+  private long answeredAtUs = Clock.SYSTEM.monotonicUs();
 
   Session(ZooKeeper zooKeeper, Executor loop) {
     this.zooKeeper = zooKeeper;
@@ -51,6 +52,7 @@ final class Session {
         .whenCompleteAsync(
             (value, failure) -> {
               unansweredSinceUs.remove();
+ answeredAtUs = Clock.SYSTEM.monotonicUs();
               if (failure == null) {
                 onLoop.complete(value);
               } else {
@@ -93,6 +95,11 @@ final class Session {
   /** Whether the member has left a request unanswered for so long that it may be cut off. */
   boolean isOverdue(long nowUs) {
     return waitedUs(nowUs) > hedgeUs();
+  }
+
+  /** Returns how long the member has owed a reply and sent none, or zero. */
+  long silentUs(long nowUs) {
+    return Math.min(waitedUs(nowUs), nowUs - answeredAtUs);
   }
 
   /** For the oldest request that is unanswered, or zero. */

@@ -66,7 +66,7 @@ final class Snapshots {
     }
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     for (int chunk = 0; chunk < manifest.chunks(); chunk++) {
-      packed.write(await(ensemble.call(Request.read(manifest.chunkPath(chunk)))).data());
+      packed.write(await(ensemble.transfer(index, Request.read(manifest.chunkPath(chunk)))).data());
     }
     try (InputStream in =
         new GZIPInputStream(new ByteArrayInputStream(packed.toByteArray()), CHUNK_BYTES)) {
@@ -101,7 +101,7 @@ final class Snapshots {
       byte[] data = Arrays.copyOfRange(packed, from, Math.min(packed.length, from + CHUNK_BYTES));
       String path = manifest.chunkPath(chunk);
       try {
-        await(ensemble.call(Request.create(path, data, CreateMode.PERSISTENT)));
+        await(ensemble.transfer(0, Request.create(path, data, CreateMode.PERSISTENT)));
       } catch (KeeperException.NodeExistsException e) {
         // Nobody else uses this name, so it was the same request, through another member.
       }

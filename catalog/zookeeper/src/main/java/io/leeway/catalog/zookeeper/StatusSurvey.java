@@ -39,7 +39,9 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
   /** Whether a majority holds a catalog, or a branch, other than this member's. */
   boolean isStranger(int id) {
     MemberStatus member = statuses.get(id);
-    return member != null && isMajority(member::conflictsWith);
+    return member != null
+        && (isMajority(member::conflictsWith)
+            || (member.isMisplaced() && isMajority(one -> !one.isMisplaced() && !one.isEmpty())));
   }
 
   /** Whether a majority has left this member's branch so far behind that it may copy from them. */

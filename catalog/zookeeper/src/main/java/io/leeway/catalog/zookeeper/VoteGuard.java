@@ -136,6 +136,13 @@ final class VoteGuard {
     return leader.losses();
   }
 
+  /** Returns whether a member says that it is taking an epoch's history. Any thread may call. */
+  boolean isCopying(int id, long epoch) {
+    return MemberStatusServer.ask(id, config.statusAddress(id), tls)
+        .filter(status -> status.copies() && status.promisedEpoch() == epoch)
+        .isPresent();
+  }
+
   /**
    * Any thread may call. A leader is asked last, or under load its followers would seem to be ahead
    * of it.
@@ -158,6 +165,16 @@ final class VoteGuard {
 
   /** Returns what the survey says of this catalog, if that is enough for this member to vote. */
   private Optional<StatusSurvey> sufficient(StatusSurvey taken) throws IOException {
+    if (taken.statuses().getOrDefault(config.id(), MemberStatus.EMPTY).isMisplaced()) {
+      warn(
+          "its folder last ran with other --members, which "
+              + FolderOwner.fileOf(config)
+              + " names. Stop this member, and correct that option, or move the folder's contents"
+              + " away so that it copies from the others. Only if you have changed the list on"
+              + " purpose, and the folder has never run apart from this catalog, delete that file"
+              + " instead. Then start it again.");
+      return Optional.empty();
+    }
     if (taken.isStranger(config.id()) && !taken.isSuperseded(config.id())) {
       warn(
           config.dataDir()

@@ -127,7 +127,9 @@ class BadDisksTest {
       Path log = members.logs(1).get(0);
       byte[] bytes = Files.readAllBytes(log);
       int end = endOfRecords(bytes);
-      Arrays.fill(bytes, end - 12, end - 2, (byte) 0x55);
+      int length = recordAfter(LOG_HEADER_BYTES, bytes) - LOG_HEADER_BYTES;
+      System.arraycopy(bytes, LOG_HEADER_BYTES, bytes, end, length);
+      Arrays.fill(bytes, end + length - 12, end + length - 2, (byte) 0x55);
       Files.write(log, bytes);
 
       members.runEpoch("later");
@@ -289,6 +291,84 @@ class BadDisksTest {
           .flatMap(sync -> sync.getStackTrace().getFrames())
           .map(frame -> frame.getMethod().getName())
           .contains("append", "save", "setCurrentEpoch", "setAcceptedEpoch");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flipped", "zeroed", "cut", "deleted"})
+  void aSingleMemberDoesNotServeWithoutAnAcknowledgedWrite(String damage) throws IOException {
+    try (LocalMembers members = new LocalMembers(dir, 1)) {
+      members.runEpoch("first");
+      members.runEpoch("last");
+      Path log = logWith("last", members.logs(1));
+      byte[] bytes = Files.readAllBytes(log);
+      int end = endOfRecords(bytes);
+      switch (damage) {
+        case "flipped" -> bytes[end - 2] ^= 1;
+        case "zeroed" -> Arrays.fill(bytes, recordAfter(LOG_HEADER_BYTES, bytes), end, (byte) 0);
+        default -> bytes = Arrays.copyOf(bytes, end - 5);
+      }
+      Files.write(log, bytes);
+      if (damage.equals("deleted")) {
+        Files.delete(log);
+      }
+
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatIOException().isThrownBy(() -> members.start(1)).withMessageContaining("acknowledged writes");
+      }
+
+      Files.delete(members.folder(1).resolve("acknowledged"));
+      members.start(1);
+      members.assertAllHave("first");
+    }
+  }
+
+  @Test
+  void aCopyThatHasRunByItselfErasesNothing() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.runEpoch("first");
+      Path copy = members.copyFolder(3);
+      MemberConfig alone = new MemberConfig(1, Ports.forMembers(1), copy, false);
+      for (int epoch = 0; epoch < 4; epoch++) {
+        try (CatalogMember clone = CatalogMember.start(alone);
+            Client client = new Client(alone.connectString())) {
+          assertThat(clone.awaitCaughtUp()).isTrue();
+          client.write("only in the copy " + epoch);
+        }
+      }
+      members.runEpoch("acknowledged");
+      members.replaceFolder(3, copy);
+
+      members.start(3, 2, 1);
+
+      members.assertHas(1, "first", "acknowledged");
+      members.assertHas(2, "first", "acknowledged");
+    }
+  }
+
+  @Test
+  void anEnsembleMovesToOtherAddressesAtTheOperatorsWord() throws IOException {
+    try (LocalMembers before = new LocalMembers(dir, 3);
+        LocalMembers after = new LocalMembers(dir, 3)) {
+      before.runEpoch("kept");
+      for (int id = 1; id <= 3; id++) {
+        Files.delete(after.files(id).resolve("members"));
+      }
+
+      after.start(1, 2, 3);
+
+      after.assertAllHave("kept");
+    }
+  }
+
+  @Test
+  void twoMembersCannotShareAFolder() throws IOException {
+    try (LocalMembers first = new LocalMembers(dir, 1);
+        LocalMembers second = new LocalMembers(dir, 1)) {
+      first.start(1);
+      first.awaitCaughtUp(1);
+
+      assertThatIOException().isThrownBy(() -> second.start(1)).withMessageContaining("another catalog member");
     }
   }
 

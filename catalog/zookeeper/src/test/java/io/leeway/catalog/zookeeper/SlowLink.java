@@ -16,15 +16,24 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A port on loopback that leads to a member, and delays what passes each way. */
 final class SlowLink implements AutoCloseable {
-  private final ServerSocket port = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+  private static final int SMALL_BYTES = 4_000;
+
+  private final ServerSocket port;
   private final ScheduledExecutorService delayLine = Threads.loop("slow-link");
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final AtomicLong bytesCarried = new AtomicLong();
   private final InetSocketAddress member;
   private final long oneWayMs;
   private volatile long bytesPerMs = Long.MAX_VALUE;
+  private volatile boolean hasVanished;
+  private volatile boolean isDeaf;
 
   SlowLink(InetSocketAddress member, Duration roundTrip) throws IOException {
+    this(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), member, roundTrip);
+  }
+
+  SlowLink(InetSocketAddress entrance, InetSocketAddress member, Duration roundTrip) throws IOException {
+    this.port = new ServerSocket(entrance.getPort(), 0, entrance.getAddress());
     this.member = new InetSocketAddress(member.getHostString(), member.getPort());
     this.oneWayMs = roundTrip.toMillis() / 2;
     Threads.daemon("slow-link-accept", this::acceptAll).start();
@@ -37,6 +46,16 @@ final class SlowLink implements AutoCloseable {
   /** From now on each connection carries no more than this, as TCP does when packets are lost. */
   void limitTo(long bytesPerSecond) {
     bytesPerMs = bytesPerSecond / 1_000;
+  }
+
+  /** From now on nothing is read or passed on, not even a close, as when a host has lost power. */
+  void vanish() {
+    hasVanished = true;
+  }
+
+  /** From the next large message on, nothing is read of what is sent to the member. */
+  void deafen() {
+    isDeaf = true;
   }
 
   long bytesCarried() {
@@ -57,7 +76,7 @@ final class SlowLink implements AutoCloseable {
       try {
         Socket client = port.accept();
         sockets.add(client);
-        Socket server = new Socket(member.getAddress(), member.getPort());
+        Socket server = connectOrClose(client);
         sockets.add(server);
         Threads.daemon("slow-link-up", () -> copy(client, server)).start();
         Threads.daemon("slow-link-down", () -> copy(server, client)).start();
@@ -67,11 +86,23 @@ final class SlowLink implements AutoCloseable {
     }
   }
 
+  private Socket connectOrClose(Socket client) throws IOException {
+    try {
+      return new Socket(member.getAddress(), member.getPort());
+    } catch (IOException e) {
+      client.close();
+      throw e;
+    }
+  }
+
   private void copy(Socket from, Socket to) {
     byte[] buffer = new byte[65_536];
     try {
       to.setTcpNoDelay(true);
-      for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
+      for (int length; !hasVanished && (length = from.getInputStream().read(buffer)) > 0; ) {
+        if (isDeaf && length > SMALL_BYTES && from.getLocalPort() == port.getLocalPort()) {
+          return;
+        }
         byte[] bytes = Arrays.copyOf(buffer, length);
         bytesCarried.addAndGet(length);
         MILLISECONDS.sleep(length / bytesPerMs);
@@ -86,7 +117,9 @@ final class SlowLink implements AutoCloseable {
   private void later(MemberDisk.Action action) {
     delayLine.schedule(
         () -> {
-          action.run();
+          if (!hasVanished) {
+ action.run();
+}
           return null;
         },
         oneWayMs,

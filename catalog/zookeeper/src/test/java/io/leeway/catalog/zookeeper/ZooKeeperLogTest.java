@@ -350,6 +350,24 @@ class ZooKeeperLogTest {
     awaitOneSnapshotAndAtMost(10);
   }
 
+  @Test
+  void aReaderOnASlowLinkFetchesALongLogOnce() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(1);
+    startMembers(addresses, "data");
+    Client writer = newClient();
+    int entryBytes = 50_000;
+    for (int i = 0; i < 60; i++) {
+      writer.write(i + "x".repeat(entryBytes));
+    }
+    try (SlowLink link = new SlowLink(addresses.get(0), Duration.ZERO)) {
+      link.limitTo(400_000);
+      try (Client distant = new Client(link.address())) {
+        assertThat(distant.read()).isEqualTo(writer.read());
+        assertThat(link.bytesCarried()).isLessThan(writer.lastIndex() * (entryBytes + 5_000L));
+      }
+    }
+  }
+
   private void startMembers(List<InetSocketAddress> addresses, String folder) throws IOException {
     for (int id = 1; id <= addresses.size(); id++) {
       MemberConfig config = new MemberConfig(id, addresses, dir.resolve(folder + id), true);

@@ -24,6 +24,9 @@ public final class CatalogTimes {
   /** While a confirmation is on its way, callers that need a later one share one this often. */
   public static final long CONFIRMATION_GAP_US = 25_000;
 
+  /** A member that is sending a backlog may be silent this much longer, for one large reply. */
+  public static final long LARGE_REPLY_US = 1_500_000;
+
   /** Over long links, a new entry that has not come after this is asked of another member too. */
   public static final long URGENT_HEDGE_US = 20_000;
 
@@ -146,7 +149,7 @@ public final class CatalogTimes {
     return 1_500_000 + 5 * roundTripUs;
   }
 
-  /** How long a follower may take to fetch the leader's state. */
+  /** How long a follower's copy of the leader's state may stall. */
   public static long memberCatchUpUs(long roundTripUs) {
     return 5_000_000 + 30 * roundTripUs;
   }
