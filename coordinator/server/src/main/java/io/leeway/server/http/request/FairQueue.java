@@ -29,12 +29,10 @@ public final class FairQueue {
    */
   static final long MAX_WAIT_US = TimeUnit.SECONDS.toMicros(20);
 
-  private record Job(long bytes, Supplier<Future<?>> start) {}
-
   /** One owner's jobs. The bytes include those of the job that is running. */
   private static final class Backlog {
     final String owner;
-    final Deque<Job> jobs = new ArrayDeque<>();
+    final Deque<Supplier<Future<?>>> jobs = new ArrayDeque<>();
     long bytes;
 
     Backlog(String owner) {
@@ -62,17 +60,19 @@ public final class FairQueue {
   /** The work has its slot until its future completes. An owner's only job may be of any size. */
   public <T> Future<T> submit(String owner, long bodyBytes, Supplier<Future<T>> work) {
     long bytes = REQUEST_BYTES + bodyBytes;
+    boolean isIdle = !byOwner.containsKey(owner);
     Backlog backlog = byOwner.computeIfAbsent(owner, Backlog::new);
-    if (backlog.bytes == 0) {
+    if (isIdle) {
       awaitingTurn.add(backlog);
-    } else if (backlog.bytes + bytes > MAX_BYTES_PER_OWNER) {
+    } else if (backlog.bytes > 0 && backlog.bytes + bytes > MAX_BYTES_PER_OWNER) {
       return Future.failedFuture(
           ApiException.unavailable("too many of this token's large requests are waiting"));
     }
     Promise<T> result = Promise.promise();
     backlog.bytes += bytes;
     long deadlineUs = clock.monotonicUs() + MAX_WAIT_US;
-    backlog.jobs.add(new Job(bytes, () -> startBy(deadlineUs, work).andThen(result)));
+    // The bytes are released first, since the result may submit the same request's next step.
+    backlog.jobs.add(() -> startBy(deadlineUs, work).andThen(done -> backlog.bytes -= bytes).andThen(result));
     startJobs();
     return result.future();
   }
@@ -89,14 +89,12 @@ public final class FairQueue {
     while (freeSlots > 0 && !awaitingTurn.isEmpty()) {
       freeSlots--;
       Backlog backlog = awaitingTurn.remove();
-      Job job = backlog.jobs.remove();
-      job.start().get().onComplete(done -> loop.execute(() -> finish(backlog, job)));
+      backlog.jobs.remove().get().onComplete(done -> loop.execute(() -> finish(backlog)));
     }
   }
 
-  private void finish(Backlog backlog, Job job) {
+  private void finish(Backlog backlog) {
     freeSlots++;
-    backlog.bytes -= job.bytes();
     if (backlog.jobs.isEmpty()) {
       byOwner.remove(backlog.owner);
     } else {

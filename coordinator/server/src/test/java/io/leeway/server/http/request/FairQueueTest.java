@@ -69,6 +69,21 @@ class FairQueueTest {
     assertThat(started).containsExactly("a");
   }
 
+  @Test
+  void aLargeRequestMayPassTheSameQueueTwice() {
+    Deque<Runnable> loop = new ArrayDeque<>();
+    FairQueue queue = new FairQueue(1, loop::add, clock);
+    long bytes = 2 * FairQueue.MAX_BYTES_PER_OWNER;
+
+    Future<Void> both = submit(queue, "a", bytes).compose(first -> submit(queue, "a", bytes));
+    while (!running.isEmpty()) {
+      running.remove().complete();
+      loop.remove().run();
+    }
+
+    assertThat(both.succeeded()).isTrue();
+  }
+
   private Future<Void> submit(FairQueue queue, String owner, long bodyBytes) {
     return queue.submit(
         owner,
