@@ -1,5 +1,6 @@
 package io.leeway.catalog.old;
 
+import io.leeway.model.query.Schema;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
@@ -58,6 +59,15 @@ public record OldQuery(
     return Query.parseStored(SERIES_CLAUSE.matcher(text).replaceFirst(" series ()"));
   }
 
+  /** Returns whether the label "id" named the server in an old stored text. */
+  public static boolean isIdOfServers(String text) {
+    return !seriesLabelsOf(text).contains(Schema.ID);
+  }
+
+  private static List<String> seriesLabelsOf(String text) {
+    return SERIES_CLAUSE.matcher(text).results().flatMap(clause -> Stream.of(clause.group(1).split(" "))).toList();
+  }
+
   /** Returns the gauges that relays summarised for the query, which had to be declared. */
   List<String> gauges() {
     return parse(text).expression().terms().stream()
@@ -68,13 +78,10 @@ public record OldQuery(
 
   /** Returns the tests by which each of the query's terms chose its servers. */
   List<List<Matcher>> selectors() {
-    List<String> seriesLabels =
-        SERIES_CLAUSE
-            .matcher(text)
-            .results()
-            .flatMap(clause -> Stream.of(clause.group(1).split(" ")))
-            .toList();
-    return parse(text).expression().terms().stream()
+    List<String> seriesLabels = seriesLabelsOf(text);
+    // Today "id" names the server only in a query of declared metrics.
+    Query query = isIdOfServers(text) ? parse(text).withDeclared(true) : parse(text);
+    return query.expression().terms().stream()
         .map(
             term ->
                 term.selector().matchers().stream()

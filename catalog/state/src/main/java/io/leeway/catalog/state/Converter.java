@@ -1,5 +1,10 @@
 package io.leeway.catalog.state;
 
+import io.leeway.protocol.expression.NumericLabels;
+import io.leeway.model.query.Schema;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.old.OldCatalog;
@@ -29,6 +34,9 @@ import java.util.TreeMap;
  * converts for itself, and so the result depends on nothing but the log.
  */
 public final class Converter {
+  private static final Pattern STRING_OR_LABEL_LIST =
+      Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"|\\b(by|on) ?\\([^()]*\\)");
+
   private final OldCatalog old;
   private final Catalog catalog;
   private final long stampUs;
@@ -160,7 +168,7 @@ public final class Converter {
     for (OldEpisodes.Episode open : old.episodes().openOf(query.id())) {
       // A firing that was only marked may have heard any of the excused.
       Excused excused = unnamedUs.isPresent() ? Excused.NOBODY : Excused.of(open.excused());
-      pages.add(Page.none(open.group()).opened(open.firedUs(), excused, 0));
+      pages.add(Page.none(groupOf(open.group())).opened(open.firedUs(), excused, 0));
     }
     unnamedUs.ifPresent(
         firedUs -> pages.add(Page.none(Page.OVERFLOW).opened(firedUs, Excused.NOBODY, 0)));
@@ -181,7 +189,26 @@ public final class Converter {
 
   /** Returns the query of today that means what a stored text of an earlier version did. */
   public static Query queryOf(String text) {
-    return OldQuery.parse(text).keepingZeros();
+    Query query = OldQuery.parse(text);
+    // An alert on each server's series named its groups by "instance", even if its text had "id".
+    Query byInstance = OldQuery.parse(STRING_OR_LABEL_LIST.matcher(text).replaceAll(Converter::withInstanceForId));
+    return (listsOffenders(byInstance) && !listsOffenders(query) && OldQuery.isIdOfServers(text) ? byInstance : query).keepingZeros();
+  }
+
+  private static boolean listsOffenders(Query query) {
+    return query.expression().isAnswerable() && query.expression().schema().listsOffenders();
+  }
+
+  private static String withInstanceForId(MatchResult part) {
+    return Matcher.quoteReplacement(
+        part.group(1) == null ? part.group() : part.group().replaceAll("(?<=[( ,])id(?=[,)])", Schema.INSTANCE));
+  }
+
+  /** Returns the labels that an old page's group has today, when 1 is spelt "1.0" in some. */
+  public static SortedMap<String, String> groupOf(SortedMap<String, String> labels) {
+    SortedMap<String, String> group = new TreeMap<>(labels);
+    NumericLabels.NAMES.forEach(name -> group.computeIfPresent(name, (same, value) -> NumericLabels.normalize(value)));
+    return group;
   }
 
   /**

@@ -67,6 +67,8 @@ record Edit(String thing, @Nullable String before, @Nullable String after) {
       return removing(retire.sources().stream().map(id -> "source " + id));
     } else if (command instanceof Command.Enrol enrol) {
       return touching(enrol.members().stream().map(member -> "source " + member.id()));
+    } else if (command instanceof FleetChange.RestoreZone restore) {
+      return touching(restore.sources().stream().map(member -> "source " + member.id()));
     } else if (command instanceof FleetChange.RestoreSources restore) {
       return touching(restore.sources().stream().map(member -> "source " + member.id()));
     } else if (command instanceof FleetChange.StartMaintenance start) {

@@ -123,7 +123,11 @@ public final class Fleet {
   }
 
   Outcome enrol(Enrol enrol, Effect effect) {
-    String zone = enrol.zone();
+    return place(enrol.zone(), enrol.members(), false, effect);
+  }
+
+  /** Gives members records in a zone. Unless all must have one, any that cannot is skipped. */
+  private Outcome place(String zone, List<Member> members, boolean mustPlaceAll, Effect effect) {
     RosterEdit edit = new RosterEdit(rosters);
     if (zone.startsWith(Zone.NOT_ENROLLED)) {
       return Outcome.failed(Kind.INVALID, "the zone name " + zone + " is reserved");
@@ -131,16 +135,24 @@ public final class Fleet {
       return Outcome.failed(Kind.INVALID, "at most " + Roster.MAX_ZONES + " zones are allowed");
     }
     List<String> placed = new ArrayList<>();
-    for (Member member : enrol.members()) {
-      Zone home = rosters.zoneOf(member.id());
-      boolean isElsewhere = home != null && !home.isOfUnenrolled() && !home.name().equals(zone);
-      if (!isElsewhere && !describes(member) && edit.put(zone, inheriting(member))) {
-        runs.record(RunId.anyOf(member.id()), effect.stampUs());
+    for (Member member : members) {
+      if (isElsewhere(member.id(), zone) ? !mustPlaceAll : describes(member)) {
+        continue;
+      }
+      if (edit.put(zone, inheriting(member))) {
         placed.add(member.id());
+      } else if (mustPlaceAll) {
+        return Outcome.failed(Kind.INVALID, "the roster has no room for %s in %s".formatted(member.id(), zone));
       }
     }
+    placed.forEach(id -> runs.record(RunId.anyOf(id), effect.stampUs()));
     welcome(placed, zone);
     return commit(edit, effect);
+  }
+
+  private boolean isElsewhere(String source, String zone) {
+    Zone home = rosters.zoneOf(source);
+    return home != null && !home.isOfUnenrolled() && !home.name().equals(zone);
   }
 
   /** Records and ends runs. Of the claims that would change one id's record, the first counts. */
@@ -296,6 +308,11 @@ public final class Fleet {
     }
     return new Member(retired.id(), own, retired.limits(), retired.metrics(), retired.salt())
         .withLabels(expected.labels());
+  }
+
+  Outcome restoreZone(String zone, List<Member> saved, Effect effect) {
+    List<Member> members = saved.stream().map(one -> isElsewhere(one.id(), zone) ? one : restored(one)).toList();
+    return place(zone, members, true, effect);
   }
 
   Outcome restoreSources(String zone, List<Member> saved, Effect effect) {

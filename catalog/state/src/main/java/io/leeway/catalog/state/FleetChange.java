@@ -112,7 +112,22 @@ public sealed interface FleetChange extends Command {
     }
   }
 
-  /** Enrols a backup's sources, without undoing what their agents have told this catalog since. */
+  /**
+   * Enrols all of a backup's sources in their zone, or fails. An id that another zone has enrolled
+   * meanwhile is taken back, since that agent may be a namesake of a server that is silent.
+   */
+  record RestoreZone(String zone, List<Member> sources) implements FleetChange {
+    public RestoreZone {
+      Names.checkText("zone name", zone);
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.text(zone).list(sources, Member::write);
+    }
+  }
+
+  /** Like {@link RestoreZone}, but skips what it cannot place. Logs up to version 9 have it. */
   record RestoreSources(String zone, List<Member> sources) implements FleetChange {
     public RestoreSources {
       Names.checkText("zone name", zone);

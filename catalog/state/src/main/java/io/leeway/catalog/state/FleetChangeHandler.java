@@ -49,6 +49,8 @@ final class FleetChangeHandler {
       return fleet.retireSilent(retire.runs(), retire.silentAtUs(), effect);
     } else if (command instanceof Expect expect) {
       return fleet.expect(expect.sources(), effect);
+    } else if (command instanceof FleetChange.RestoreZone restore) {
+      return fleet.restoreZone(restore.zone(), restore.sources(), effect);
     } else if (command instanceof RestoreSources restore) {
       return fleet.restoreSources(restore.zone(), restore.sources(), effect);
     } else if (command instanceof RestoreRetired restore) {

@@ -106,6 +106,18 @@ class OldCatalogTest {
         .satisfies(source -> assertThat(source.labels()).isEqualTo(Map.of("site", "a")));
   }
 
+  @Test
+  void aQueryOfOneServersSeriesPollsOnlyThatServer() {
+    announce(6);
+    declare("m");
+    enrol("a", 1_500, 1, "m");
+
+    put("accepted", "sum(m{id='a1'}) within 5% every 200ms series ()");
+    put("refused", "sum(m{id='a1'}) within 5% every 200ms series (id)");
+
+    assertThat(catalog.queries().all()).map(OldQuery::id).containsExactly("accepted");
+  }
+
   private void announce(int newest) {
     version = newest;
     commit(ANNOUNCE, out -> out.text("c").text("c:1").text("c:2").unsigned(newest));

@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -180,6 +182,23 @@ class ConversionTest {
         .hasMessageContaining("upgrade this process");
     assertThatThrownBy(() -> new Node().replica.onSnapshot(1, new byte[] {Versions.STORED + 1}))
         .hasMessageContaining("upgrade this process");
+  }
+
+  @Test
+  void anAlertOnEachServersSeriesKeepsItsGroupsAndItsCounts() {
+    for (String alert : List.of("max by (%s) (queue{pool=\"by (id)\"}) > 90", "count by (%s) (queue > 15) < 1")) {
+      String text = alert + " tolerate 1 missing series ()";
+
+      assertThat(Converter.queryOf(text.formatted("id"))).isEqualTo(Query.parseStored(text.formatted("instance")));
+    }
+    assertThat(Converter.queryOf("max by (id) (memory) > 90 series (id)").expression().by()).containsExactly("id");
+    assertThat(Converter.queryOf("max by (id) (load) > 90").expression().by()).containsExactly("id");
+  }
+
+  @Test
+  void aPagesGroupTakesTodaysSpellingOfNumbers() {
+    assertThat(Converter.groupOf(new TreeMap<>(Map.of("le", "1", "quantile", "1", "rack", "1"))))
+        .isEqualTo(Map.of("le", "1.0", "quantile", "1.0", "rack", "1"));
   }
 
   private static byte[] oldDeletion(String query) {

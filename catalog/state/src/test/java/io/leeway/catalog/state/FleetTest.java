@@ -65,7 +65,7 @@ class FleetTest {
   void aRestoreLeavesAnEnrolledServerItsLabelsButMissesTheGaugeThatItHasLost() {
     apply(new Command.Announce("c1", "c:1", "c:2"));
 
-    apply(new FleetChange.RestoreSources("z0", List.of(agent("z0-0", "former", "gpu"))));
+    apply(new FleetChange.RestoreZone("z0", List.of(agent("z0-0", "former", "gpu"))));
 
     assertThat(members("sum(gpu{site='z0'})")).isEqualTo(1);
     assertThat(members("sum(load{site='z0'})")).isEqualTo(100);
@@ -82,7 +82,7 @@ class FleetTest {
     Member saved = new Member(old.id(), old.labels(), old.limits(), old.metrics(), 7);
 
     for (int attempt = 0; attempt < 2; attempt++) {
-      apply(new FleetChange.RestoreSources("z0", List.of(saved)));
+      apply(new FleetChange.RestoreZone("z0", List.of(saved)));
       assertThat(catalog.rosters().member("z0-0")).isEqualTo(saved);
       assertThat(catalog.fleet().runs().of("z0-0")).isEqualTo(RunId.anyOf("z0-0"));
     }
@@ -397,6 +397,17 @@ class FleetTest {
 
     assertThat(full.fleet().inventory()).containsOnlyKeys("z0-0");
     assertThat(full.rosters().isEnrolled("z0-2")).isTrue();
+  }
+
+  @Test
+  void aRestoreTakesBackAnIdThatAnotherZoneHasEnrolled() {
+    apply(new Command.Announce("c1", "c:1", "c:2"));
+    apply(new Enrol("z1", List.of(agent("cache", "z1", "load"))));
+
+    apply(new FleetChange.RestoreZone("z0", List.of(agent("cache", "z0", "load"))));
+
+    assertThat(members("sum(load{site='z0'})")).isEqualTo(101);
+    assertThat(requireNonNull(catalog.rosters().zoneOf("cache")).name()).isEqualTo("z0");
   }
 
   private Catalog withEveryZoneOpen() {

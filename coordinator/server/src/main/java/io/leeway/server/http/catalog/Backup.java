@@ -306,7 +306,7 @@ final class Backup {
           Batches.of(
               zone.members(),
               Batches.SOURCES_PER_COMMAND,
-              some -> new FleetChange.RestoreSources(zone.name(), some)));
+              some -> new FleetChange.RestoreZone(zone.name(), some)));
     }
     List<Member> expected = inventory.stream().map(SavedSource::member).toList();
     commands.addAll(Batches.of(expected, Batches.SOURCES_PER_COMMAND, FleetChange.Expect::new));

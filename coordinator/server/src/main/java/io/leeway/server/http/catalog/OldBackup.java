@@ -45,7 +45,7 @@ final class OldBackup {
           query,
           owner,
           Stream.concat(
-                  groups.stream().map(open -> open.pageOf(open.labels())),
+                  groups.stream().map(open -> open.pageOf(Converter.groupOf(open.labels()))),
                   overflows.stream().map(all -> all.episode().pageOf(Page.OVERFLOW)))
               .toList());
     }
