@@ -1,8 +1,8 @@
 package io.leeway.catalog.old;
 
-import io.leeway.model.query.Schema;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
 import io.leeway.model.query.Term;
 import io.leeway.protocol.wire.WireReader;
 import java.util.List;
@@ -65,7 +65,11 @@ public record OldQuery(
   }
 
   private static List<String> seriesLabelsOf(String text) {
-    return SERIES_CLAUSE.matcher(text).results().flatMap(clause -> Stream.of(clause.group(1).split(" "))).toList();
+    return SERIES_CLAUSE
+        .matcher(text)
+        .results()
+        .flatMap(clause -> Stream.of(clause.group(1).split(" ")))
+        .toList();
   }
 
   /** Returns the gauges that relays summarised for the query, which had to be declared. */

@@ -63,7 +63,10 @@ public interface Command extends MessageCodec.Message {
           .with(91, RestoreRetired.class, in -> new RestoreRetired(in.list(Member::read)))
           .with(
               120, RestoreSources.class, in -> new RestoreSources(in.text(), in.list(Member::read)))
-          .with(125, FleetChange.RestoreZone.class, in -> new FleetChange.RestoreZone(in.text(), in.list(Member::read)))
+          .with(
+              125,
+              FleetChange.RestoreZone.class,
+              in -> new FleetChange.RestoreZone(in.text(), in.list(Member::read)))
           .with(92, RecordRead.class, RecordRead::read)
           .with(93, RestoreOutliers.class, RestoreOutliers::read)
           .with(60, RecordRelays.class, in -> new RecordRelays(KnownRelays.readByZone(in)))

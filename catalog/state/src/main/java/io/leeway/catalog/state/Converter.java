@@ -1,10 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.expression.NumericLabels;
-import io.leeway.model.query.Schema;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.old.OldCatalog;
@@ -16,10 +11,12 @@ import io.leeway.catalog.old.OldSource;
 import io.leeway.catalog.old.OldWindows;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.datagram.Limits;
+import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,6 +24,9 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Turns what earlier versions stored into today's state. It restores an {@link OldCatalog} much as
@@ -191,8 +191,12 @@ public final class Converter {
   public static Query queryOf(String text) {
     Query query = OldQuery.parse(text);
     // An alert on each server's series named its groups by "instance", even if its text had "id".
-    Query byInstance = OldQuery.parse(STRING_OR_LABEL_LIST.matcher(text).replaceAll(Converter::withInstanceForId));
-    return (listsOffenders(byInstance) && !listsOffenders(query) && OldQuery.isIdOfServers(text) ? byInstance : query).keepingZeros();
+    Query byInstance =
+        OldQuery.parse(STRING_OR_LABEL_LIST.matcher(text).replaceAll(Converter::withInstanceForId));
+    return (listsOffenders(byInstance) && !listsOffenders(query) && OldQuery.isIdOfServers(text)
+            ? byInstance
+            : query)
+        .keepingZeros();
   }
 
   private static boolean listsOffenders(Query query) {
@@ -201,13 +205,16 @@ public final class Converter {
 
   private static String withInstanceForId(MatchResult part) {
     return Matcher.quoteReplacement(
-        part.group(1) == null ? part.group() : part.group().replaceAll("(?<=[( ,])id(?=[,)])", Schema.INSTANCE));
+        part.group(1) == null
+            ? part.group()
+            : part.group().replaceAll("(?<=[( ,])id(?=[,)])", Schema.INSTANCE));
   }
 
   /** Returns the labels that an old page's group has today, when 1 is spelt "1.0" in some. */
   public static SortedMap<String, String> groupOf(SortedMap<String, String> labels) {
     SortedMap<String, String> group = new TreeMap<>(labels);
-    NumericLabels.NAMES.forEach(name -> group.computeIfPresent(name, (same, value) -> NumericLabels.normalize(value)));
+    NumericLabels.NAMES.forEach(
+        name -> group.computeIfPresent(name, (same, value) -> NumericLabels.normalize(value)));
     return group;
   }
 

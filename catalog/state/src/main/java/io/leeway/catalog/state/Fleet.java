@@ -142,7 +142,8 @@ public final class Fleet {
       if (edit.put(zone, inheriting(member))) {
         placed.add(member.id());
       } else if (mustPlaceAll) {
-        return Outcome.failed(Kind.INVALID, "the roster has no room for %s in %s".formatted(member.id(), zone));
+        return Outcome.failed(
+            Kind.INVALID, "the roster has no room for %s in %s".formatted(member.id(), zone));
       }
     }
     placed.forEach(id -> runs.record(RunId.anyOf(id), effect.stampUs()));
@@ -311,7 +312,8 @@ public final class Fleet {
   }
 
   Outcome restoreZone(String zone, List<Member> saved, Effect effect) {
-    List<Member> members = saved.stream().map(one -> isElsewhere(one.id(), zone) ? one : restored(one)).toList();
+    List<Member> members =
+        saved.stream().map(one -> isElsewhere(one.id(), zone) ? one : restored(one)).toList();
     return place(zone, members, true, effect);
   }
 

@@ -1,7 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +19,8 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
@@ -186,13 +186,17 @@ class ConversionTest {
 
   @Test
   void anAlertOnEachServersSeriesKeepsItsGroupsAndItsCounts() {
-    for (String alert : List.of("max by (%s) (queue{pool=\"by (id)\"}) > 90", "count by (%s) (queue > 15) < 1")) {
+    for (String alert :
+        List.of("max by (%s) (queue{pool=\"by (id)\"}) > 90", "count by (%s) (queue > 15) < 1")) {
       String text = alert + " tolerate 1 missing series ()";
 
-      assertThat(Converter.queryOf(text.formatted("id"))).isEqualTo(Query.parseStored(text.formatted("instance")));
+      assertThat(Converter.queryOf(text.formatted("id")))
+          .isEqualTo(Query.parseStored(text.formatted("instance")));
     }
-    assertThat(Converter.queryOf("max by (id) (memory) > 90 series (id)").expression().by()).containsExactly("id");
-    assertThat(Converter.queryOf("max by (id) (load) > 90").expression().by()).containsExactly("id");
+    assertThat(Converter.queryOf("max by (id) (memory) > 90 series (id)").expression().by())
+        .containsExactly("id");
+    assertThat(Converter.queryOf("max by (id) (load) > 90").expression().by())
+        .containsExactly("id");
   }
 
   @Test

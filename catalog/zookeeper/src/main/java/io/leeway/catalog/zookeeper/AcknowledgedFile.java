@@ -2,6 +2,7 @@ package io.leeway.catalog.zookeeper;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.leeway.protocol.seal.WholeFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,7 +29,8 @@ final class AcknowledgedFile {
   /** Refuses a history that ends before what was acknowledged. Without a file, any will do. */
   void requireReachedBy(long lastZxid) throws IOException {
     if (Files.exists(file) && lastZxid < read()) {
-      throw refusal("acknowledged writes after transaction 0x%x are damaged or gone".formatted(lastZxid));
+      throw refusal(
+          "acknowledged writes after transaction 0x%x are damaged or gone".formatted(lastZxid));
     }
   }
 

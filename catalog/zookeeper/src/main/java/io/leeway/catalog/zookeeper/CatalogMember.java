@@ -38,8 +38,8 @@ public final class CatalogMember implements AutoCloseable {
     this.statusServer = statusServer;
     this.folderLock = FolderLock.take(config.dataDir());
     try {
-    this.disk = new MemberDisk(config.dataDir(), this::onDiskFailure);
-    this.peer = load(distances);
+      this.disk = new MemberDisk(config.dataDir(), this::onDiskFailure);
+      this.peer = load(distances);
     } catch (IOException | RuntimeException e) {
       folderLock.close();
       throw e;

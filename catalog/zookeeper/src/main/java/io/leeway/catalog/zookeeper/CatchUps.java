@@ -1,6 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.net.Socket;
@@ -12,9 +13,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets each follower of one leader take as long to catch up as it makes progress.
  *
- * <p>ZooKeeper's leader has one limit for the whole copy, which a large catalog on a slow link never
- * meets. Its follower applies the same limit to each read, and so gives up just when the copy stalls.
- * The leader therefore waits for as long as the follower says that it is copying. Any thread may call.
+ * <p>ZooKeeper's leader has one limit for the whole copy, which a large catalog on a slow link
+ * never meets. Its follower applies the same limit to each read, and so gives up just when the copy
+ * stalls. The leader therefore waits for as long as the follower says that it is copying. Any
+ * thread may call.
  */
 final class CatchUps {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUps.class);
@@ -29,7 +31,9 @@ final class CatchUps {
     this.silenceUs = MILLISECONDS.toMicros(silenceMs);
   }
 
-  /** Takes over the limit on a follower's socket. ZooKeeper sets another when the copy has ended. */
+  /**
+   * Takes over the limit on a follower's socket. ZooKeeper sets another when the copy has ended.
+   */
   void onStarted(int id, long epoch, Socket follower) throws IOException {
     follower.setSoTimeout(0);
     copying.add(follower);

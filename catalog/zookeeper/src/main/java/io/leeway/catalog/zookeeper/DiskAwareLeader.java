@@ -1,12 +1,12 @@
 package io.leeway.catalog.zookeeper;
 
-import org.apache.zookeeper.server.quorum.StateSummary;
 import java.io.IOException;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.StateSummary;
 
 /**
  * A leader that tells a follower whose disk or link is slow from one that is silent.
@@ -43,7 +43,8 @@ final class DiskAwareLeader extends Leader {
     this.catchUps = catchUps;
   }
 
-  static DiskAwareLeader of(GuardedPeer peer, FileTxnSnapLog log, ZKDatabase database, CatchUps catchUps)
+  static DiskAwareLeader of(
+      GuardedPeer peer, FileTxnSnapLog log, ZKDatabase database, CatchUps catchUps)
       throws IOException {
     return new DiskAwareLeader(peer, new Server(peer, log, database), catchUps);
   }
@@ -64,7 +65,8 @@ final class DiskAwareLeader extends Leader {
 
   /** A follower's handler calls this just before it sends the history. */
   @Override
-  public void waitForEpochAck(long id, StateSummary state) throws IOException, InterruptedException {
+  public void waitForEpochAck(long id, StateSummary state)
+      throws IOException, InterruptedException {
     super.waitForEpochAck(id, state);
     if (Thread.currentThread() instanceof LearnerHandler handler) {
       catchUps.onStarted((int) id, peer.getAcceptedEpoch(), handler.getSocket());

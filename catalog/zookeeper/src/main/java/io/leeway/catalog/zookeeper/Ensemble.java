@@ -28,9 +28,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Over long links that wait would outlast a beat's deadline, which the newest entries must meet.
  * So such an entry is soon asked of every member that has it.
  *
- * <p>A backlog of entries or a snapshot may take any time to cross a slow link, and copies would only
- * slow it. So such a transfer goes to another member only if those that have it fall silent. No read
- * of the log is given up while it is on its way, since the next would queue behind its reply.
+ * <p>A backlog of entries or a snapshot may take any time to cross a slow link, and copies would
+ * only slow it. So such a transfer goes to another member only if those that have it fall silent.
+ * No read of the log is given up while it is on its way, since the next would queue behind its
+ * reply.
  *
  * <p>All state belongs to the log's thread, on which replies complete too.
  */
@@ -162,8 +163,9 @@ final class Ensemble {
     private void ask(Session session) {
       asked.add(session);
       owing.add(session);
-      isUrgent |= !isTransfer &&
-          neededIndex > 0
+      isUrgent |=
+          !isTransfer
+              && neededIndex > 0
               && neededIndex > lastIndex() - NEWEST_ENTRIES
               && session.isFarFromQuorum();
       hedgeAfter(session.hedgeUs());

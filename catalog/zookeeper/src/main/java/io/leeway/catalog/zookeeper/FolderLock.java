@@ -2,6 +2,7 @@ package io.leeway.catalog.zookeeper;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.leeway.protocol.seal.WholeFiles;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,19 +1,20 @@
 package io.leeway.catalog.zookeeper;
 
-import java.util.List;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.leeway.protocol.seal.WholeFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.List;
 
 /**
  * Records in a folder which ensemble runs on it.
  *
  * <p>A copy that runs elsewhere keeps its catalog's id and gains epochs. If it came back, it would
- * seem to have the longest history, and the other members would take that. So a folder that last ran
- * elsewhere is misplaced, and its member does not vote. An ensemble of one takes any folder, since it
- * has no other copy to erase.
+ * seem to have the longest history, and the other members would take that. So a folder that last
+ * ran elsewhere is misplaced, and its member does not vote. An ensemble of one takes any folder,
+ * since it has no other copy to erase.
  */
 final class FolderOwner {
   private FolderOwner() {}

@@ -142,7 +142,8 @@ final class GuardedPeer extends QuorumPeer {
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
     // Coordinators read the ensemble's size there. A follower fills it in by itself.
     initConfigInZKDatabase();
-    return DiskAwareLeader.of(this, log, getZkDb(), new CatchUps(guard, getInitLimit() * (long) getTickTime()));
+    return DiskAwareLeader.of(
+        this, log, getZkDb(), new CatchUps(guard, getInitLimit() * (long) getTickTime()));
   }
 
   @Override

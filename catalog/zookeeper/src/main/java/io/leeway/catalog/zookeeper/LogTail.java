@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * <p>If whole records follow the damage, they may have been acknowledged. A member that has others
- * cuts them too, and catches up as it would with an old disk. A single member refuses to start,
- * as it does if its {@link AcknowledgedFile} covers the damaged record.
+ * cuts them too, and catches up as it would with an old disk. A single member refuses to start, as
+ * it does if its {@link AcknowledgedFile} covers the damaged record.
  */
 final class LogTail {
   private static final Logger LOG = LoggerFactory.getLogger(LogTail.class);
@@ -41,7 +41,8 @@ final class LogTail {
 
   private LogTail() {}
 
-  static void repair(File folder, boolean isOnlyCopy, AcknowledgedFile acknowledged) throws IOException {
+  static void repair(File folder, boolean isOnlyCopy, AcknowledgedFile acknowledged)
+      throws IOException {
     for (Path log : newestFirst(folder)) {
       if (cutDamage(log, isOnlyCopy, acknowledged) > FILE_HEADER_BYTES) {
         return;
@@ -73,7 +74,8 @@ final class LogTail {
   }
 
   /** Returns how many bytes of the file are sound. */
-  private static int cutDamage(Path log, boolean isOnlyCopy, AcknowledgedFile acknowledged) throws IOException {
+  private static int cutDamage(Path log, boolean isOnlyCopy, AcknowledgedFile acknowledged)
+      throws IOException {
     try (FileChannel file = FileChannel.open(log, READ, WRITE)) {
       ByteBuffer bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size());
       int sound = soundLength(bytes, Long.MAX_VALUE);

@@ -1,7 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
-import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.seal.WholeFiles;
+import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -170,7 +170,8 @@ final class MemberDatabase extends ZKDatabase {
     try {
       maybeUnmark();
       TxnHeader since = differsSince;
-      long allowedMs = isDifferenceInnocent() ? SNAPSHOT_DIFFERENCE_MS + snapshotTookMs : DIFFERENCE_MS;
+      long allowedMs =
+          isDifferenceInnocent() ? SNAPSHOT_DIFFERENCE_MS + snapshotTookMs : DIFFERENCE_MS;
       if (since != null && header.getTime() - since.getTime() > allowedMs) {
         failIfDifferent();
       }

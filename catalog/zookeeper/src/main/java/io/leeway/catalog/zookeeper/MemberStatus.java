@@ -47,7 +47,14 @@ record MemberStatus(
   private static final long UNKNOWN_CATALOG = -1;
 
   /** The status of a member that is on its own folder, and is not copying. */
-  MemberStatus(long historyZxid, long promisedEpoch, long toQuorumUs, long catalogId, Stage stage, boolean leads, Losses losses) {
+  MemberStatus(
+      long historyZxid,
+      long promisedEpoch,
+      long toQuorumUs,
+      long catalogId,
+      Stage stage,
+      boolean leads,
+      Losses losses) {
     this(historyZxid, promisedEpoch, toQuorumUs, catalogId, stage, leads, losses, false, false);
   }
 

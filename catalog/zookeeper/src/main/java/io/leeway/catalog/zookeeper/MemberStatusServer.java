@@ -115,7 +115,10 @@ final class MemberStatusServer implements AutoCloseable {
           toQuorumUs,
           catalogId,
           stage,
-leads, losses, copies, isMisplaced);
+          leads,
+          losses,
+          copies,
+          isMisplaced);
     } catch (EOFException e) {
       return new MemberStatus(historyZxid, promisedEpoch, toQuorumUs);
     }

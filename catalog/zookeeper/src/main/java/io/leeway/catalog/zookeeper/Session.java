@@ -52,7 +52,7 @@ final class Session {
         .whenCompleteAsync(
             (value, failure) -> {
               unansweredSinceUs.remove();
- answeredAtUs = Clock.SYSTEM.monotonicUs();
+              answeredAtUs = Clock.SYSTEM.monotonicUs();
               if (failure == null) {
                 onLoop.complete(value);
               } else {

@@ -314,7 +314,9 @@ class BadDisksTest {
       }
 
       for (int attempt = 0; attempt < 2; attempt++) {
-        assertThatIOException().isThrownBy(() -> members.start(1)).withMessageContaining("acknowledged writes");
+        assertThatIOException()
+            .isThrownBy(() -> members.start(1))
+            .withMessageContaining("acknowledged writes");
       }
 
       Files.delete(members.folder(1).resolve("acknowledged"));
@@ -368,7 +370,9 @@ class BadDisksTest {
       first.start(1);
       first.awaitCaughtUp(1);
 
-      assertThatIOException().isThrownBy(() -> second.start(1)).withMessageContaining("another catalog member");
+      assertThatIOException()
+          .isThrownBy(() -> second.start(1))
+          .withMessageContaining("another catalog member");
     }
   }
 

@@ -1,7 +1,8 @@
 package io.leeway.catalog.zookeeper;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.authority.Authority;
@@ -12,16 +13,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Three members reach each other through links that fail. Those in a process share their keys. */
 @Isolated
@@ -52,7 +51,8 @@ class MemberLinksTest {
     try (Client client = new Client(addressOf(leader % 3 + 1), coordinator)) {
       client.write("before");
 
-      // The leader's pings still arrive for a while, so the follower owes a reply behind the writes.
+      // The leader's pings still arrive for a while, so the follower owes a reply behind the
+      // writes.
       linksTo(leader).forEach(SlowLink::deafen);
       for (int i = 0; i < 40; i++) {
         client.log().append(new byte[400_000]);
@@ -88,7 +88,9 @@ class MemberLinksTest {
   private int startAll(@Nullable Credentials credentials) throws Exception {
     for (int id = 1; id <= 3; id++) {
       for (int port = 0; port < MemberConfig.PORTS; port++) {
-        links.add(new SlowLink(at(entrances.get(id - 1), port), at(own.get(id - 1), port), Duration.ZERO));
+        links.add(
+            new SlowLink(
+                at(entrances.get(id - 1), port), at(own.get(id - 1), port), Duration.ZERO));
       }
       members.add(CatalogMember.start(config(id, credentials)));
     }
@@ -97,7 +99,9 @@ class MemberLinksTest {
     }
     for (int id = 1; ; id = id % 3 + 1) {
       MemberConfig config = config(id, credentials);
-      if (MemberStatusServer.ask(id, config.statusAddress(id), MemberTls.amongMembers(config)).filter(MemberStatus::leads).isPresent()) {
+      if (MemberStatusServer.ask(id, config.statusAddress(id), MemberTls.amongMembers(config))
+          .filter(MemberStatus::leads)
+          .isPresent()) {
         return id;
       }
       Thread.sleep(20);

@@ -32,7 +32,8 @@ final class SlowLink implements AutoCloseable {
     this(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), member, roundTrip);
   }
 
-  SlowLink(InetSocketAddress entrance, InetSocketAddress member, Duration roundTrip) throws IOException {
+  SlowLink(InetSocketAddress entrance, InetSocketAddress member, Duration roundTrip)
+      throws IOException {
     this.port = new ServerSocket(entrance.getPort(), 0, entrance.getAddress());
     this.member = new InetSocketAddress(member.getHostString(), member.getPort());
     this.oneWayMs = roundTrip.toMillis() / 2;
@@ -118,8 +119,8 @@ final class SlowLink implements AutoCloseable {
     delayLine.schedule(
         () -> {
           if (!hasVanished) {
- action.run();
-}
+            action.run();
+          }
           return null;
         },
         oneWayMs,

@@ -72,7 +72,8 @@ public final class FairQueue {
     backlog.bytes += bytes;
     long deadlineUs = clock.monotonicUs() + MAX_WAIT_US;
     // The bytes are released first, since the result may submit the same request's next step.
-    backlog.jobs.add(() -> startBy(deadlineUs, work).andThen(done -> backlog.bytes -= bytes).andThen(result));
+    backlog.jobs.add(
+        () -> startBy(deadlineUs, work).andThen(done -> backlog.bytes -= bytes).andThen(result));
     startJobs();
     return result.future();
   }
