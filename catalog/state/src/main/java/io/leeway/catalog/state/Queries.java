@@ -60,7 +60,11 @@ final class Queries {
   /** Returns whether every metric that an expression names is declared. */
   boolean areDeclared(Expression expression) {
     return expression.metrics().stream()
-        .allMatch(name -> declared.stream().anyMatch(metric -> metric.name().equals(name)));
+        .allMatch(
+            name ->
+                declared.stream()
+                    .anyMatch(
+                        metric -> metric.name().equals(name) && !metric.equals(Roster.DELETED)));
   }
 
   SortedMap<String, StandingQuery> byId() {

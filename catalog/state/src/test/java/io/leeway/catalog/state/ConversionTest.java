@@ -193,10 +193,10 @@ class ConversionTest {
       assertThat(Converter.queryOf(text.formatted("id")))
           .isEqualTo(Query.parseStored(text.formatted("instance")));
     }
-    assertThat(Converter.queryOf("max by (id) (memory) > 90 series (id)").expression().by())
-        .containsExactly("id");
-    assertThat(Converter.queryOf("max by (id) (load) > 90").expression().by())
-        .containsExactly("id");
+    assertThat(Converter.queryOf("max by (id) (memory) > 90 series (id)"))
+        .isEqualTo(Query.parseStored("max by (id) (memory) > 90 series ()"));
+    assertThat(Converter.queryOf("max by (id) (load) > 90"))
+        .isEqualTo(Query.parseStored("max by (id) (load) > 90"));
   }
 
   @Test
