@@ -47,7 +47,7 @@ record Rule(
     SortedMap<String, String> all = new TreeMap<>();
     if (isAlert) {
       all.putAll(labels);
-      all.values().removeIf(String::isEmpty);
+      all.replaceAll((label, text) -> text.isEmpty() ? AlertTemplates.EMPTY : text);
       all.put("alertname", name);
     }
     return all;

@@ -90,6 +90,12 @@ final class RuleFile {
       throw damagedAt(rule, "a rule needs a name, as its \"alert\" or its \"record\"");
     }
     labels.putAll(textsOf(fields.get("labels")));
+    SortedMap<String, String> annotations = textsOf(fields.get("annotations"));
+    String expression = textOf(fields.get("expr"));
+    if (isAlert) {
+      labels.replaceAll((key, text) -> AlertTemplates.withMetricName(text, expression));
+      annotations.replaceAll((key, text) -> AlertTemplates.withMetricName(text, expression));
+    }
     Set<String> known = isAlert ? ALERT_KEYS : RECORD_KEYS;
     return new Rule(
         file,
@@ -97,11 +103,11 @@ final class RuleFile {
         flags,
         name,
         isAlert,
-        textOf(fields.get("expr")),
+        expression,
         textOf(fields.get("for")),
         textOf(fields.get("keep_firing_for")),
         labels,
-        textsOf(fields.get("annotations")),
+        annotations,
         fields.keySet().stream().filter(key -> !known.contains(key)).toList());
   }
 

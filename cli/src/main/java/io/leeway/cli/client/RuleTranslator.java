@@ -214,6 +214,9 @@ final class RuleTranslator {
 
     Map<String, String> annotations = new TreeMap<>(rule.annotations());
     if (rule.isAlert()) {
+      if (rule.labels().containsKey("query")) {
+        warnings.add(rule.remark("the label query is replaced by the rule's id; rename it"));
+      }
       rule.labels()
           .forEach(
               (name, text) -> {
@@ -231,6 +234,9 @@ final class RuleTranslator {
   }
 
   private void checkTemplate(Rule rule, String name, String text) {
+    if (AlertTemplates.readsMetricName(text)) {
+      warnings.add(rule.remark("__name__ is empty in the template of %s, since the result is not of one metric".formatted(name)));
+    }
     try {
       if (Template.parse(text).asksQueries()) {
         warnings.add(rule.remark("the query in the template of %s finds nothing".formatted(name)));

@@ -1,5 +1,9 @@
 package io.leeway.cli.client;
 
+import org.yaml.snakeyaml.scanner.ScannerException;
+import java.io.StringWriter;
+import java.io.StringReader;
+import java.io.Reader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -41,15 +45,13 @@ final class YamlNodes {
     options.setCodePointLimit(Integer.MAX_VALUE);
     options.setMaxAliasesForCollections(Integer.MAX_VALUE);
     try {
-      Iterator<Node> all =
-          new Yaml(options)
-              .composeAll(new UnicodeReader(new ByteArrayInputStream(yaml)))
-              .iterator();
-      List<Node> documents = new ArrayList<>();
-      while (documents.size() < most && all.hasNext()) {
-        documents.add(all.next());
+      try {
+        return compose(readerOf(yaml), options, most);
+      } catch (ScannerException mayBeOfGo) {
+        StringWriter text = new StringWriter();
+        readerOf(yaml).transferTo(text);
+        return compose(new StringReader(GoYaml.respelt(text.toString(), options)), options, most);
       }
-      return documents;
     } catch (MarkedYAMLException e) {
       throw damagedAt(e.getProblemMark(), e.getProblem());
     } catch (YAMLException e) {
@@ -57,6 +59,19 @@ final class YamlNodes {
       throw new IOException(
           isOfEncoding ? "it is not UTF-8" : "it is damaged: " + e.getMessage(), e);
     }
+  }
+
+  private static Reader readerOf(byte[] yaml) {
+    return new UnicodeReader(new ByteArrayInputStream(yaml));
+  }
+
+  private static List<Node> compose(Reader yaml, LoaderOptions options, int most) {
+    Iterator<Node> all = new Yaml(options).composeAll(yaml).iterator();
+    List<Node> documents = new ArrayList<>();
+    while (documents.size() < most && all.hasNext()) {
+      documents.add(all.next());
+    }
+    return documents;
   }
 
   static boolean isNull(Node node) {

@@ -507,6 +507,51 @@ class ApplyRulesTest {
   }
 
   @Test
+  void anAlertOnBurnRatesLoadsOverRecordsWithManyLabels() throws IOException {
+    String record =
+        "{record: busy, expr: '(sum(rate(errors[%1$s]))) / (sum(rate(requests[%1$s])))', labels:"
+            + " {window: %1$s, id: a, service: b, slo: c, owner: d, repo: e, tier: f, team: g, env: h}}";
+    List<String> windows = List.of("5m", "1h", "30m", "6h");
+    String over = "max(busy{slo=\"c\", window=\"%s\"} > (14.4 * 0.001)) without (window)";
+    String alert =
+        "{alert: Busy, expr: '(%s and %s) or (%s and %s)'}"
+            .formatted(windows.stream().map(over::formatted).toArray());
+    Stream<String> rules = Stream.concat(windows.stream().map(record::formatted), Stream.of(alert));
+
+    Run run = apply(file("a.yml", rules.toArray(String[]::new)), "--dry-run");
+
+    assertThat(run.err()).isEmpty();
+    assertThat(run.out()).contains("+ query Busy");
+  }
+
+  @Test
+  void anEmptyLabelAndTheMetricsNameReachTheCluster() throws IOException {
+    String rules =
+        file("a.yml", "{alert: Hot, expr: t > 9, labels: {pid: '', of: '{{ $labels.__name__ }}'}}");
+    apply(rules);
+
+    assertThat(String.valueOf(registered.get("Hot"))).contains("\"pid\":\"{{``}}\"", "{{ `t` }}");
+    assertThat(apply(rules).out()).isEqualTo("Nothing to change.\n");
+  }
+
+  @Test
+  void tabsAndEscapesAreReadAsPrometheusReadsThem() throws IOException {
+    Path file =
+        Path.of(file("a.yml", "{alert: Hot, expr: t > 9, annotations: {a: \"it's\\ta\", b: \"\\\\'\"}}"));
+    apply(file.toString());
+
+    for (String saved :
+        List.of(
+            "groups:\t\n- name:\tall\n  rules:\n  - alert: Hot\t# \uD83D\uDD25\n    expr: 't > 9'\t\n"
+                + "    annotations:\n      a: \"it\\'s\ta\"\t\n      b: \\'\n",
+            "{\n\t\"groups\": [{\"name\": \"all\", \"rules\": [\n\t\t{\"alert\": \"Hot\", \"expr\":"
+                + "\t\"t > 9\", \"annotations\": {\"a\": \"it's\\ta\", \"b\": \"\\\\'\"}}]}]\n}")) {
+      Files.writeString(file, saved);
+      assertThat(apply(file.toString())).isEqualTo(new Run(0, "Nothing to change.\n", ""));
+    }
+  }
+
+  @Test
   void aFileMeansTheSameHoweverItIsSaved() throws IOException {
     Path file = Path.of(file("a.yml", HOT));
     String plain = Files.readString(file);

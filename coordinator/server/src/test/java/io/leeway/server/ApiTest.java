@@ -81,6 +81,19 @@ class ApiTest {
   }
 
   @Test
+  void aQuestionOfARecordedNameIsRefused() throws Exception {
+    client.putQuery("all:load", "sum(load) within 1", Map.of(), Map.of("leeway_rule_file", "a.yml"));
+    Http writer = new Http(first.httpAddress());
+    await(() -> writer.get("/v1/queries/all:load").status(), status -> status == 200);
+
+    Reply reply = writer.send("POST", "/api/v1/query", "query=sum(all:load) or vector(0)");
+    client.deleteQuery("all:load");
+
+    assertThat(reply.text()).contains("all:load is recorded by a rule");
+    assertThat(reply.status()).isEqualTo(400);
+  }
+
+  @Test
   void aCoordinatorThatIsStartingSaysSoAsItWouldAnyError() throws Exception {
     try (HttpApi starting = new HttpApi(registry -> {})) {
       int port = starting.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
@@ -330,6 +343,7 @@ class ApiTest {
           GET    | /api/v1/labels?limit=1       |                                     | 200 | ["__name__"]
           GET    | /api/v1/metadata             |                                     | 200 | gauge
           POST   | /api/v1/query                | query=1%2B1&time=4                  | 200 | [4.000,"2"]
+          POST   | /api/v1/query                | query=1%2B1&note=#&time=4           | 200 | [4.000,"2"]
           POST   | /api/v1/query                | query=sum(leeway_query_hi)          | 400 | only selectors
           POST   | /api/v1/query_range          | query=a&start=0&end=99999&step=1s   | 400 | longer step
           PUT    | /v1/queries/q                | {"query":"sum(load) in 1%"}         | 400 | "column":11

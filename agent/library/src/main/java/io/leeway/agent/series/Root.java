@@ -1,5 +1,9 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.LabelJoin;
+import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.ServerExpression;
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The top of one expression, which gives each series its key and logs the result. The key of an
  * aggregation with {@code by} is the values of those labels. That of anything else is its labels'
- * names and values in turn, less the server's own labels, which the coordinators know.
+ * names and values in turn, less those of the server's own labels that every series keeps, which the coordinators know.
  */
 final class Root {
   private static final Key[] NO_KEYS = {};
@@ -233,7 +237,27 @@ final class Root {
           ? labels.toKey()
           : new Key(names.stream().map(labels::get).toList());
     }
-    Labels own = labels.keeping(name -> !labels.get(name).equals(server.get(name)));
+    Labels own = labels.keeping(name -> !labels.get(name).equals(server.get(name)) || !isImplied(name));
     return own.size() == 0 ? Key.NONE : new Key(own.namesAndValues());
+  }
+
+  /** Returns whether the coordinators can tell that each series has this label of the server. */
+  private boolean isImplied(String label) {
+    return label.equals("instance") || alwaysKeeps(expression, label);
+  }
+
+  private static boolean alwaysKeeps(ServerExpression part, String label) {
+    if (part instanceof Binary binary && binary.operator() != Operator.OR && !binary.left().isScalar()) {
+      ServerExpression origin =
+          binary.operator().kind() == Operator.Kind.SET
+              ? binary.left()
+              : binary.matching().originOf(label, binary.left(), binary.right());
+      return origin != null && alwaysKeeps(origin, label);
+    }
+    boolean mayAlter =
+        (part instanceof Aggregation aggregation && !aggregation.by().keeps(label))
+            || (part instanceof LabelReplace replace && replace.target().equals(label))
+            || (part instanceof LabelJoin join && join.target().equals(label));
+    return !mayAlter && part.operands().stream().allMatch(inner -> alwaysKeeps(inner, label));
   }
 }

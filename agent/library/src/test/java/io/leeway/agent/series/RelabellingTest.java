@@ -1,5 +1,9 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.Matching;
+import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.LabelReplace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.expression.LabelMatcher;
@@ -16,6 +20,19 @@ import org.junit.jupiter.api.Test;
 /** A server's labels change while a window over its series is full. */
 class RelabellingTest extends StoreFixture {
   private static final ServerExpression LOWEST = over(WindowCall.Function.MIN_OVER_TIME, 10);
+
+  @Test
+  void aKeyHasTheServersLabelsThatItsExpressionDoesNotAlwaysKeep() {
+    ServerExpression set = new LabelReplace(X, "env", "prod", "env", ".*");
+    ServerExpression either = new Binary(Operator.OR, X, sum(Y, "site"), Matching.DEFAULT);
+    store.relabel(Map.of("env", "prod", "site", "ams"));
+    want(X, set, either);
+    scrape("x 9");
+
+    assertThat(valueOf(X).key()).isEqualTo(Key.NONE);
+    assertThat(valueOf(set).key()).isEqualTo(new Key(List.of("env", "prod")));
+    assertThat(valueOf(either).key()).isEqualTo(new Key(List.of("env", "prod")));
+  }
 
   @Test
   void aWindowKeepsItsSamplesUnderTheNewLabels() {

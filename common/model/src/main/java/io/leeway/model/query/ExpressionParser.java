@@ -204,7 +204,25 @@ final class ExpressionParser {
   private Apply call(int column, String function) {
     List<Syntax> arguments = new ArrayList<>();
     list("(", ")", () -> arguments.add(expression()));
+    if (function.equals("label_replace") && setsFixedLabel(arguments)) {
+      operands -= arguments.size() - 1;
+    }
     return new Apply(column, function, List.copyOf(arguments));
+  }
+
+  /** This is how a recording rule's label is written out. It is cheap, so it is one part. */
+  private static boolean setsFixedLabel(List<Syntax> arguments) {
+    List<String> texts =
+        arguments.stream()
+            .skip(1)
+            .filter(Syntax.Text.class::isInstance)
+            .map(text -> ((Syntax.Text) text).value())
+            .toList();
+    return arguments.size() == 5
+        && texts.size() == 4
+        && !texts.get(1).contains("$")
+        && texts.get(2).equals(texts.get(0))
+        && texts.get(3).equals(".*");
   }
 
   private Series seriesNamedByLabel(int column) {

@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
@@ -150,6 +152,18 @@ final class Normalizer {
   /** As in PromQL, the result has the labels that the argument, if a selector, tests with "=". */
   private Syntax absent(int column, Syntax operand, Syntax argument) {
     Syntax absent = new Apply(column, "absent", List.of(overAll(Aggregate.GROUP, operand)));
+    for (Map.Entry<String, String> label : labelsOfAbsent(argument).entrySet()) {
+      List<Syntax> arguments = new ArrayList<>(List.of(absent));
+      for (String text : List.of(label.getKey(), label.getValue().replace("$", "$$"), "", "")) {
+        arguments.add(new Syntax.Text(column, text));
+      }
+      absent = new Apply(column, "label_replace", arguments);
+    }
+    return absent;
+  }
+
+  static Map<String, String> labelsOfAbsent(Syntax argument) {
+    Map<String, String> labels = new LinkedHashMap<>();
     List<Matcher> matchers =
         argument instanceof Series series ? series.selector().matchers() : List.of();
     for (Matcher matcher : matchers) {
@@ -159,14 +173,11 @@ final class Normalizer {
       } else if (matchers.stream().filter(it -> it.label().equals(matcher.label())).count() > 1) {
         // PromQL's labels then depend on the order of the tests, which a selector does not keep.
         throw argument.refusal("beside \"=\", leave out the other tests of " + matcher.label());
+      } else if (!value.isEmpty()) {
+        labels.put(matcher.label(), value);
       }
-      List<Syntax> arguments = new ArrayList<>(List.of(absent));
-      for (String text : List.of(matcher.label(), value.replace("$", "$$"), "", "")) {
-        arguments.add(new Syntax.Text(column, text));
-      }
-      absent = value.isEmpty() ? absent : new Apply(column, "label_replace", arguments);
     }
-    return absent;
+    return labels;
   }
 
   /** It has no value unless there is exactly one series, as with PromQL's {@code scalar}. */

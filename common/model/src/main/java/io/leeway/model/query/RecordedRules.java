@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import io.leeway.protocol.expression.LabelChoice;
+import java.util.IdentityHashMap;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;
@@ -26,6 +28,8 @@ public final class RecordedRules {
   /** Rules that each read the next several times would otherwise grow without end. */
   private static final int MAX_PARTS = 2_000;
 
+  private static final Set<String> ABSENCES = Set.of("absent", "absent_over_time");
+
   private record Rule(String expression, SortedMap<String, String> labels) {}
 
   private final Map<String, List<Rule>> byName = new HashMap<>();
@@ -47,7 +51,7 @@ public final class RecordedRules {
    * QuerySyntaxException}.
    */
   public Syntax writtenOut(String expression, SortedMap<String, String> labels) {
-    return withLabels(Syntax.parse(expression).rewritten(this::writtenOut), labels);
+    return withLabels(writtenOut(expression), labels);
   }
 
   /** Returns the names that an expression reads, by itself or through recording rules. */
@@ -71,7 +75,38 @@ public final class RecordedRules {
     }
   }
 
-  private Syntax writtenOut(Syntax part) {
+  private Syntax writtenOut(String expression) {
+    IdentityHashMap<Syntax, Syntax> asWritten = new IdentityHashMap<>();
+    return Syntax.parse(expression)
+        .rewritten(
+            part -> {
+              if (part instanceof Apply call && ABSENCES.contains(call.function()) && call.operands().size() == 1) {
+                Syntax operand = call.operands().get(0);
+                return absence(call, asWritten.getOrDefault(operand, operand));
+              }
+              Syntax written = standIn(part);
+              asWritten.put(written, part);
+              return written;
+            });
+  }
+
+  /** An absence takes its labels from the selector that was written, whatever that stands for. */
+  private static Syntax absence(Apply call, Syntax reader) {
+    Syntax operand = call.operands().get(0);
+    Map<String, String> labels = Normalizer.labelsOfAbsent(reader);
+    if (!(operand instanceof Series series)) {
+      return withLabels(call, labels);
+    } else if (labels.equals(Normalizer.labelsOfAbsent(operand))) {
+      return call;
+    }
+    Syntax present =
+        call.function().equals("absent")
+            ? new Reduce(call.column(), Aggregate.GROUP, null, LabelChoice.NONE, series)
+            : new Apply(call.column(), "present_over_time", List.of(series));
+    return withLabels(new Apply(call.column(), "absent", List.of(present)), labels);
+  }
+
+  private Syntax standIn(Syntax part) {
     if (!(part instanceof Series reader) || !byName.containsKey(reader.metric())) {
       return part;
     } else if (!beingWritten.add(reader.metric())) {
@@ -107,7 +142,7 @@ public final class RecordedRules {
         return null;
       }
     }
-    Syntax written = Syntax.parse(rule.expression()).rewritten(this::writtenOut);
+    Syntax written = writtenOut(rule.expression());
     if (Shapes.isScalar(written) && !tests.stream().allMatch(test -> test.accepts(""))) {
       return null;
     }
@@ -202,7 +237,7 @@ public final class RecordedRules {
   }
 
   private static boolean mayMake(Apply call, String label) {
-    return call.function().startsWith("absent")
+    return ABSENCES.contains(call.function())
         || (call.operands().size() > 1
             && call.operands().get(1) instanceof Syntax.Text target
             && target.value().equals(label));
@@ -220,7 +255,7 @@ public final class RecordedRules {
     return Shapes.isScalar(syntax) ? new Apply(1, "vector", List.of(syntax)) : syntax;
   }
 
-  private static Syntax withLabels(Syntax syntax, SortedMap<String, String> labels) {
+  private static Syntax withLabels(Syntax syntax, Map<String, String> labels) {
     Syntax labelled = syntax;
     for (Map.Entry<String, String> label : labels.entrySet()) {
       List<Syntax> arguments = new ArrayList<>();

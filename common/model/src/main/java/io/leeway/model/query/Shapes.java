@@ -155,16 +155,10 @@ final class Shapes {
   private static @Nullable Syntax originOf(String label, Infix infix) {
     if (isScalar(infix.left())) {
       return infix.right();
-    } else if (infix.operator().kind() == Operator.Kind.SET) {
-      return infix.left();
     }
-    Matching matching = infix.matching();
-    boolean isCopied = matching.copied().contains(label);
-    return switch (matching.cardinality()) {
-      case ONE_TO_ONE -> matching.on().keeps(label) ? infix.left() : null;
-      case GROUP_LEFT -> isCopied ? infix.right() : infix.left();
-      case GROUP_RIGHT -> isCopied ? infix.left() : infix.right();
-    };
+    return infix.operator().kind() == Operator.Kind.SET
+        ? infix.left()
+        : infix.matching().originOf(label, infix.left(), infix.right());
   }
 
   /** Whether it is a call of {@code label_replace} or {@code label_join} that sets this label. */

@@ -1,10 +1,11 @@
 package io.leeway.model.template;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.HexFormat;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.Instant;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,7 +17,8 @@ import java.util.stream.Collectors;
 /** Spells values as Go's and Prometheus's functions do. */
 final class Formats {
   private static final Pattern VERB =
-      Pattern.compile("%([-+0 #]*)(\\d{0,3})(?:\\.(\\d{0,2}))?([a-zA-Z%])");
+      Pattern.compile("%([-+0 #]*)(\\d{0,3})(?:\\.(\\d{0,2}))?(?:\\[(\\d{1,3})])?([a-zA-Z%])");
+  private static final Pattern INFINITY = Pattern.compile("(?i)^([-+]?)inf(inity)?$");
   private static final Pattern START_OF_WORD = Pattern.compile("(?U)\\b\\p{L}");
 
   /** The precision that stands for as many digits as a number needs. */
@@ -49,7 +51,7 @@ final class Formats {
   }
 
   static double numberOf(Object value) {
-    return value instanceof Number number ? number.doubleValue() : Double.parseDouble(plain(value));
+    return value instanceof Number number ? number.doubleValue() : Double.parseDouble(INFINITY.matcher(plain(value)).replaceFirst("$1Infinity"));
   }
 
   static String title(String text) {
@@ -57,14 +59,20 @@ final class Formats {
   }
 
   static String printf(String format, List<Object> arguments) {
-    Iterator<Object> rest = arguments.iterator();
-    return VERB.matcher(format)
-        .replaceAll(
-            verb ->
-                verb.group(4).equals("%")
-                    ? "%"
-                    : Matcher.quoteReplacement(
-                        rest.hasNext() ? formatted(verb, rest.next()) : verb.group()));
+    Matcher verb = VERB.matcher(format);
+    StringBuilder text = new StringBuilder();
+    int next = 0;
+    while (verb.find()) {
+      String filled = "%";
+      if (!verb.group(5).equals("%")) {
+        int place = verb.group(4) == null ? next : Integer.parseInt(verb.group(4)) - 1;
+        boolean isGiven = place >= 0 && place < arguments.size();
+        filled = isGiven ? formatted(verb, arguments.get(place)) : verb.group();
+        next = place + 1;
+      }
+      verb.appendReplacement(text, Matcher.quoteReplacement(filled));
+    }
+    return verb.appendTail(text).toString();
   }
 
   static String humanize(double number) {
@@ -124,9 +132,13 @@ final class Formats {
   private static String formatted(MatchResult verb, Object value) {
     String flags = verb.group(1);
     int precision = verb.group(3) == null ? SHORTEST : Integer.parseInt("0" + verb.group(3));
-    char letter = Character.toLowerCase(verb.group(4).charAt(0));
+    char letter = Character.toLowerCase(verb.group(5).charAt(0));
     String text = plain(value);
-    if (value instanceof Number number) {
+    if (value instanceof Long whole && (letter == 'x' || letter == 'o' || letter == 'b')) {
+      text = Long.toString(whole, letter == 'x' ? 16 : letter == 'o' ? 8 : 2);
+    } else if (value instanceof String && letter == 'x') {
+      text = HexFormat.of().formatHex(text.getBytes(UTF_8));
+    } else if (value instanceof Number number) {
       text =
           switch (letter) {
             case 'e', 'f', 'g' -> decimal(number.doubleValue(), letter, precision);
@@ -138,6 +150,10 @@ final class Formats {
       text = '"' + text.replaceAll("[\"\\\\]", "\\\\$0") + '"';
     } else if (precision != SHORTEST && precision < text.length()) {
       text = text.substring(0, precision);
+    }
+    if (letter == 'x') {
+      text = flags.contains("#") ? text.replaceFirst("(?=[^-])", "0x") : text;
+      text = verb.group(5).equals("X") ? text.toUpperCase(Locale.ROOT) : text;
     }
     int padding = Math.max(0, Integer.parseInt("0" + verb.group(2)) - text.length());
     if (flags.contains("-")) {

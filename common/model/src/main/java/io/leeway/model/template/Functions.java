@@ -25,7 +25,7 @@ final class Functions {
 
   private static final int PATTERN_WORK_PER_STEP = 8;
 
-  private static final Pattern GROUP = Pattern.compile("\\$(?:\\{(\\w+)}|(\\w+))");
+  private static final Pattern GROUP = Pattern.compile("\\$(?:\\{(\\w+)}|(\\w+)|\\$)");
 
   private interface Call extends Function<List<Object>, Object> {}
 
@@ -98,6 +98,11 @@ final class Functions {
         throw new IllegalArgumentException("wrong arguments for " + name, e);
       }
     };
+  }
+
+  /** Returns whether an argument settles a call, so that later ones are not evaluated. */
+  static boolean settles(String name, Object argument) {
+    return (name.equals("and") && !isTrue(argument)) || (name.equals("or") && isTrue(argument));
   }
 
   static boolean isTrue(Object value) {
@@ -189,6 +194,9 @@ final class Functions {
         .replaceAll(
             found -> {
               String name = found.group(found.group(1) == null ? 2 : 1);
+              if (name == null) {
+                return "\\$";
+              }
               int number =
                   name.matches("\\d{1,3}")
                       ? Integer.parseInt(name)

@@ -138,7 +138,14 @@ final class TemplateParser {
     }
     arguments.addAll(piped);
     return scope -> {
-      List<Object> values = arguments.stream().map(argument -> argument.apply(scope)).toList();
+      List<Object> values = new ArrayList<>();
+      for (Value argument : arguments) {
+        Object value = argument.apply(scope);
+        values.add(value);
+        if (Functions.settles(name, value)) {
+          break;
+        }
+      }
       scope.chargeCall(values);
       return function.apply(scope, values);
     };

@@ -1,5 +1,8 @@
 package io.leeway.model.template;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.regex.MatchResult;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -14,7 +17,9 @@ final class Tokens {
       Pattern.compile(
           "\\s*+(\"(?:[^\"\\\\]++|\\\\.)*+\"|`[^`]*+`|:=|[=|(),]"
               + "|[-+]?\\.?\\d[\\d.]*+(?:[eE][-+]?\\d++)?|[$.\\w]++)");
-  private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|.)");
+  private static final Pattern BYTE = Pattern.compile("\\\\(?:x(\\p{XDigit}{2})|([0-3][0-7]{2}))");
+  private static final Pattern ESCAPE =
+      Pattern.compile("(?:" + BYTE + ")++|\\\\(?:u\\p{XDigit}{4}|U000\\p{XDigit}{5}|.)");
 
   private final String text;
   private final List<String> action = new ArrayList<>();
@@ -74,19 +79,25 @@ final class Tokens {
         ? inside
         : ESCAPE
             .matcher(inside)
-            .replaceAll(found -> Matcher.quoteReplacement(unescaped(found.group(1))));
+            .replaceAll(found -> Matcher.quoteReplacement(unescaped(found.group())));
   }
 
   private static String unescaped(String escape) {
-    return switch (escape) {
-      case "n" -> "\n";
-      case "r" -> "\r";
-      case "t" -> "\t";
-      default ->
-          escape.length() == 5
-              ? Character.toString(Integer.parseInt(escape.substring(1), 16))
-              : escape;
-    };
+    if (BYTE.matcher(escape).lookingAt()) {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      BYTE.matcher(escape).results().forEach(one -> bytes.write(byteOf(one)));
+      return bytes.toString(UTF_8);
+    } else if (escape.length() > 3) {
+      return Character.toString(Integer.parseInt(escape.substring(2), 16));
+    }
+    int control = "abfnrtv".indexOf(escape.charAt(1));
+    return control < 0 ? escape.substring(1) : "\7\b\f\n\r\t\13".substring(control, control + 1);
+  }
+
+  private static int byteOf(MatchResult escape) {
+    return escape.group(1) == null
+        ? Integer.parseInt(escape.group(2), 8)
+        : Integer.parseInt(escape.group(1), 16);
   }
 
   private void readAction() {

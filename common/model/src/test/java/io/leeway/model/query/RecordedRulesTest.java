@@ -58,6 +58,24 @@ class RecordedRulesTest {
     assertThatThrownBy(() -> writtenOut(reader)).hasMessageContaining(reason);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          sum by (k) (a) ; absent(r{k="x"})        ; label_replace(absent(sum by (k) (a{k="x"})), "k", "x", "k", ".*")
+          sum by (k) (a) ; absent(r)               ; absent(sum by (k) (a))
+          a              ; absent(r{k="x"})        ; absent(a{k="x"})
+          a{j="y"}       ; absent(r)               ; absent(group(a{j="y"}))
+          a{j="y"}       ; absent_over_time(r[1m]) ; absent(present_over_time(a{j="y"}[1m]))
+          """)
+  void anAbsenceHasTheLabelsThatItsReaderNames(String recorded, String reader, String expected) {
+    add("r", recorded, Map.of());
+
+    assertThat(writtenOut(reader)).isEqualTo(Syntax.parse(expected).toString());
+    assertThat(Query.parse(writtenOut(reader) + " for 0s").alert()).isNotNull();
+  }
+
   @Test
   void aReaderGetsEachRuleWhoseLabelsItSelects() {
     add("r", "sum(a)", Map.of("verb", "read"));

@@ -1,5 +1,6 @@
 package io.leeway.protocol.expression;
 
+import org.jspecify.annotations.Nullable;
 import static io.leeway.protocol.expression.Texts.require;
 
 import java.util.List;
@@ -37,6 +38,15 @@ public record Matching(LabelChoice on, Cardinality cardinality, List<String> cop
       case ONE_TO_ONE -> labels;
       case GROUP_LEFT -> labels + " group_left " + Texts.list(copied);
       case GROUP_RIGHT -> labels + " group_right " + Texts.list(copied);
+    };
+  }
+
+  /** Returns the side from which a matched pair's result takes a label, or null if it has none. */
+  public <T> @Nullable T originOf(String label, T left, T right) {
+    return switch (cardinality) {
+      case ONE_TO_ONE -> on.keeps(label) ? left : null;
+      case GROUP_LEFT -> copied.contains(label) ? right : left;
+      case GROUP_RIGHT -> copied.contains(label) ? left : right;
     };
   }
 }

@@ -42,26 +42,28 @@ final class AlertMessages {
   }
 
   /**
-   * The labels that identify the alert win over the query's own. A group's label that has the name
+   * The labels that identify the alert win over the query's own, though a rule's win over the cluster's, as in Prometheus. A group's label that has the name
    * of any of those is renamed, so a server can neither change one nor make two groups one alert.
    */
   Map<String, String> labels(String query, Metadata metadata, Page page) {
     Map<String, String> series = seriesOf(metadata, page);
     Map<String, String> labels = new TreeMap<>(metadata.labels());
+    Map<String, String> ofCluster = new TreeMap<>(clusterLabels);
     if (metadata.isOfRuleFile()) {
       labels.putAll(labelsOfRule(metadata, series));
-      labels.values().removeIf(String::isEmpty);
       series.entrySet().removeAll(labels.entrySet());
+      ofCluster.keySet().removeIf(name -> !labels.getOrDefault(name, "").isEmpty());
     }
     labels.putIfAbsent(AlertmanagerAlert.NAME_LABEL, query);
     labels.put(AlertmanagerAlert.QUERY_LABEL, query);
-    labels.putAll(clusterLabels);
+    labels.putAll(ofCluster);
     labels.put(NUMBER_LABEL, Integer.toString(page.number()));
     labels.putAll(
         page.group().equals(Page.OVERFLOW)
             ? Map.of(AlertmanagerAlert.NAME_LABEL, WITHHELD)
             : ExportedLabels.of(series, labels.keySet()));
     labels.remove(NUMBER_LABEL, "0");
+    labels.values().removeIf(String::isEmpty);
     return labels;
   }
 

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  * so groups that differ stay different.
  */
 public final class ExportedLabels {
-  static final String EXPORTED = "exported_";
+  public static final String EXPORTED = "exported_";
   static final String NO_VALUE = "(none)";
   static final String ESCAPED = "U__";
 

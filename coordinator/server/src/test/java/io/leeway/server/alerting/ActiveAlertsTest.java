@@ -38,6 +38,18 @@ class ActiveAlertsTest {
   private final AlertOnsets onsets = new AlertOnsets();
 
   @Test
+  void aRulesLabelWinsOverTheClustersAndAnEmptyOneRemovesTheSeries() {
+    Metadata rule =
+        Metadata.of(Map.of("env", "staging", "pid", "{{``}}"), Map.of(Metadata.RULE_FILE, "a.yml"));
+    Page page = Page.none(new TreeMap<>(Map.of("pid", "412")));
+    AlertMessages messages = new AlertMessages(Map.of("env", "prod", "monitor", "m"), () -> "");
+
+    assertThat(messages.labels("Hot", rule, page))
+        .containsAllEntriesOf(Map.of("env", "staging", "monitor", "m", "exported_pid", "412"))
+        .doesNotContainKey("pid");
+  }
+
+  @Test
   void eachGroupThatIsNotClearIsListedWithWhenItBegan() {
     see(answer(1, UNKNOWN, CLEAR));
     see(answer(2, UNKNOWN, FIRING));

@@ -31,7 +31,8 @@ final class PrometheusForm {
   private final Map<String, List<String>> values;
 
   PrometheusForm(String encoded) {
-    values = new QueryStringDecoder(encoded, UTF_8, false, MAX_PARAMETERS + 1).parameters();
+    // The decoder is for URLs, which end at a #. A form does not.
+    values = new QueryStringDecoder(encoded.replace("#", "%23"), UTF_8, false, MAX_PARAMETERS + 1).parameters();
     if (values.values().stream().mapToInt(List::size).sum() > MAX_PARAMETERS) {
       throw new IllegalArgumentException("give at most " + MAX_PARAMETERS + " parameters");
     }

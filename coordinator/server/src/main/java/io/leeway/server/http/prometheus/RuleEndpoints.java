@@ -123,10 +123,18 @@ record RuleEndpoints(PrometheusRoutes routes, AlertOnsets onsets) {
     return active.stream().map(RuleEndpoints::alertOf).toList();
   }
 
+  /** A rule's labels already have those of its group that had to make way. */
+  static Map<String, String> labelsOf(String id, Map<String, String> own, Map<String, String> group) {
+    Map<String, String> labels = new TreeMap<>(Map.of("alertname", id));
+    labels.putAll(own);
+    Map<String, String> rest = new TreeMap<>(group);
+    rest.entrySet().removeIf(label -> label.getValue().equals(own.get(ExportedLabels.EXPORTED + label.getKey())));
+    labels.putAll(ExportedLabels.of(rest, labels.keySet()));
+    return labels;
+  }
+
   private static Object alertOf(ActiveAlerts.Item alert) {
-    Map<String, String> labels = new TreeMap<>(Map.of("alertname", alert.query()));
-    labels.putAll(alert.labels());
-    labels.putAll(ExportedLabels.of(alert.group(), labels.keySet()));
+    Map<String, String> labels = labelsOf(alert.query(), alert.labels(), alert.group());
     Long sinceUs =
         alert.state() == AlertState.FIRING ? alert.firingSinceUs() : alert.unknownSinceUs();
     return Map.of(

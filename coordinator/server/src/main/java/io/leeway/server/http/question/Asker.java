@@ -1,5 +1,8 @@
 package io.leeway.server.http.question;
 
+import java.util.function.Consumer;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.question.QuestionResult;
 import io.leeway.coordinator.question.QuestionResult.Answered;
 import io.leeway.model.query.Query;
@@ -27,12 +30,30 @@ public final class Asker {
         .compose(
             query ->
                 gateway.<QuestionResult>visitCostly(
-                    request, (api, reply) -> api.ask(query, willRepeat, reply)))
+                    request, (api, reply) -> askUnlessRecorded(api, query, willRepeat, reply)))
         .map(Asker::requireAnswer);
   }
 
   public Future<Roster> roster() {
     return gateway.ask(api -> api.catalog().rosters().latest());
+  }
+
+  /** A recorded name has no series, so a question of one would seem to find nothing. */
+  private static void askUnlessRecorded(
+      CoordinatorApi api, Query question, boolean willRepeat, Consumer<QuestionResult> reply) {
+    for (String metric : question.expression().metrics()) {
+      // A rule's id is its name, or that and a dash and a number, which sort before a full stop.
+      for (StandingQuery query : api.catalog().queries().subMap(metric, metric + ".").values()) {
+        if (query.metadata().isOfRuleFile() && query.metadata().labels().isEmpty()) {
+          reply.accept(
+              new QuestionResult.Refused(
+                  "%s is recorded by a rule, and only rule files can read its name. Ask its expression instead, or read the answer of the query %s"
+                      .formatted(metric, query.id())));
+          return;
+        }
+      }
+    }
+    api.ask(question, willRepeat, reply);
   }
 
   private static Answered requireAnswer(QuestionResult result) {
