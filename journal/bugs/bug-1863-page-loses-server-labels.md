@@ -8,6 +8,6 @@ Found by an independent test of rule files.
 
 **Fix.** `Root.keyOf` leaves it out only in that case. Deciding it at the coordinator was rejected, since only the agent knows which side of an `or` a series is from.
 
-**Test.** `RelabellingTest.aKeyHasTheServersLabelsThatItsExpressionDoesNotAlwaysKeep`.
+**Test.** `RelabellingTest.aKeyHasTheServersLabelsThatItsExpressionDoesNotAlwaysKeep`. `PromqlFuzzTest` missed it because it took servers' labels off Prometheus's series. It now requires them all.
 
 **Cost.** Longer keys for such expressions. A page of one goes on under its full labels when its agent is upgraded, and lacks them until then.

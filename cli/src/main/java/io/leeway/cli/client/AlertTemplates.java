@@ -24,7 +24,9 @@ final class AlertTemplates {
     String name = readsMetricName(template) ? metricNameOf(expression) : null;
     return name == null
         ? template
-        : ACTION.matcher(template).replaceAll(it -> Matcher.quoteReplacement(named(it.group(), name)));
+        : ACTION
+            .matcher(template)
+            .replaceAll(it -> Matcher.quoteReplacement(named(it.group(), name)));
   }
 
   static boolean readsMetricName(String template) {

@@ -34,7 +34,8 @@ final class GoYaml {
         int end = token.getEndMark().getIndex();
         String scalar = new String(written, start, end - start);
         result.append(new String(between, copied, start - copied));
-        result.append(token.getStyle() == ScalarStyle.DOUBLE_QUOTED ? unescaped(scalar, "") : scalar);
+        result.append(
+            token.getStyle() == ScalarStyle.DOUBLE_QUOTED ? unescaped(scalar, "") : scalar);
         copied = end;
       }
     }

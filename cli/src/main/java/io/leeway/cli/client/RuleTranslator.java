@@ -235,7 +235,10 @@ final class RuleTranslator {
 
   private void checkTemplate(Rule rule, String name, String text) {
     if (AlertTemplates.readsMetricName(text)) {
-      warnings.add(rule.remark("__name__ is empty in the template of %s, since the result is not of one metric".formatted(name)));
+      warnings.add(
+          rule.remark(
+              "__name__ is empty in the template of %s, since the result is not of one metric"
+                  .formatted(name)));
     }
     try {
       if (Template.parse(text).asksQueries()) {

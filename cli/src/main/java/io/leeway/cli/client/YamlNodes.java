@@ -1,14 +1,13 @@
 package io.leeway.cli.client;
 
-import org.yaml.snakeyaml.scanner.ScannerException;
-import java.io.StringWriter;
-import java.io.StringReader;
-import java.io.Reader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
+import java.io.StringWriter;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -27,6 +26,7 @@ import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
 import org.yaml.snakeyaml.reader.UnicodeReader;
+import org.yaml.snakeyaml.scanner.ScannerException;
 
 /**
  * Reads YAML as Prometheus does. Aliases and merges are resolved, and a scalar is the text that was

@@ -537,7 +537,10 @@ class ApplyRulesTest {
   @Test
   void tabsAndEscapesAreReadAsPrometheusReadsThem() throws IOException {
     Path file =
-        Path.of(file("a.yml", "{alert: Hot, expr: t > 9, annotations: {a: \"it's\\ta\", b: \"\\\\'\"}}"));
+        Path.of(
+            file(
+                "a.yml",
+                "{alert: Hot, expr: t > 9, annotations: {a: \"it's\\ta\", b: \"\\\\'\"}}"));
     apply(file.toString());
 
     for (String saved :

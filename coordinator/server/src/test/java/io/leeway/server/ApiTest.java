@@ -82,7 +82,8 @@ class ApiTest {
 
   @Test
   void aQuestionOfARecordedNameIsRefused() throws Exception {
-    client.putQuery("all:load", "sum(load) within 1", Map.of(), Map.of("leeway_rule_file", "a.yml"));
+    client.putQuery(
+        "all:load", "sum(load) within 1", Map.of(), Map.of("leeway_rule_file", "a.yml"));
     Http writer = new Http(first.httpAddress());
     await(() -> writer.get("/v1/queries/all:load").status(), status -> status == 200);
 

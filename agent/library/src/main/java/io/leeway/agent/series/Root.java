@@ -1,11 +1,11 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.LabelJoin;
 import io.leeway.protocol.expression.LabelReplace;
-import io.leeway.protocol.expression.Aggregation;
-import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The top of one expression, which gives each series its key and logs the result. The key of an
  * aggregation with {@code by} is the values of those labels. That of anything else is its labels'
- * names and values in turn, less those of the server's own labels that every series keeps, which the coordinators know.
+ * names and values in turn, less those of the server's own labels that every series keeps, which
+ * the coordinators know.
  */
 final class Root {
   private static final Key[] NO_KEYS = {};
@@ -237,7 +238,8 @@ final class Root {
           ? labels.toKey()
           : new Key(names.stream().map(labels::get).toList());
     }
-    Labels own = labels.keeping(name -> !labels.get(name).equals(server.get(name)) || !isImplied(name));
+    Labels own =
+        labels.keeping(name -> !labels.get(name).equals(server.get(name)) || !isImplied(name));
     return own.size() == 0 ? Key.NONE : new Key(own.namesAndValues());
   }
 
@@ -247,7 +249,9 @@ final class Root {
   }
 
   private static boolean alwaysKeeps(ServerExpression part, String label) {
-    if (part instanceof Binary binary && binary.operator() != Operator.OR && !binary.left().isScalar()) {
+    if (part instanceof Binary binary
+        && binary.operator() != Operator.OR
+        && !binary.left().isScalar()) {
       ServerExpression origin =
           binary.operator().kind() == Operator.Kind.SET
               ? binary.left()

@@ -1,12 +1,12 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.expression.Matching;
-import io.leeway.protocol.expression.Operator;
-import io.leeway.protocol.expression.Binary;
-import io.leeway.protocol.expression.LabelReplace;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.LabelReplace;
+import io.leeway.protocol.expression.Matching;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;

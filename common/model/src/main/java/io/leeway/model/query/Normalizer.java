@@ -1,7 +1,5 @@
 package io.leeway.model.query;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
@@ -13,7 +11,9 @@ import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.PackedLabels;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;

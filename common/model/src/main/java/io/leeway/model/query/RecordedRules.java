@@ -1,16 +1,16 @@
 package io.leeway.model.query;
 
-import io.leeway.protocol.expression.LabelChoice;
-import java.util.IdentityHashMap;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;
 import io.leeway.model.query.Syntax.Series;
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Operator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -80,7 +80,9 @@ public final class RecordedRules {
     return Syntax.parse(expression)
         .rewritten(
             part -> {
-              if (part instanceof Apply call && ABSENCES.contains(call.function()) && call.operands().size() == 1) {
+              if (part instanceof Apply call
+                  && ABSENCES.contains(call.function())
+                  && call.operands().size() == 1) {
                 Syntax operand = call.operands().get(0);
                 return absence(call, asWritten.getOrDefault(operand, operand));
               }

@@ -1,11 +1,12 @@
 package io.leeway.model.template;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.HexFormat;
+
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -51,7 +52,9 @@ final class Formats {
   }
 
   static double numberOf(Object value) {
-    return value instanceof Number number ? number.doubleValue() : Double.parseDouble(INFINITY.matcher(plain(value)).replaceFirst("$1Infinity"));
+    return value instanceof Number number
+        ? number.doubleValue()
+        : Double.parseDouble(INFINITY.matcher(plain(value)).replaceFirst("$1Infinity"));
   }
 
   static String title(String text) {

@@ -1,10 +1,11 @@
 package io.leeway.model.template;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.regex.MatchResult;
+
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

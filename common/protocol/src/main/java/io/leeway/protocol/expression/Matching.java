@@ -1,9 +1,9 @@
 package io.leeway.protocol.expression;
 
-import org.jspecify.annotations.Nullable;
 import static io.leeway.protocol.expression.Texts.require;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How an operator pairs the series on its two sides.

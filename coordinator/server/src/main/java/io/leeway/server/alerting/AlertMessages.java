@@ -42,8 +42,9 @@ final class AlertMessages {
   }
 
   /**
-   * The labels that identify the alert win over the query's own, though a rule's win over the cluster's, as in Prometheus. A group's label that has the name
-   * of any of those is renamed, so a server can neither change one nor make two groups one alert.
+   * The labels that identify the alert win over the query's own, though a rule's win over the
+   * cluster's, as in Prometheus. A group's label that has the name of any of those is renamed, so a
+   * server can neither change one nor make two groups one alert.
    */
   Map<String, String> labels(String query, Metadata metadata, Page page) {
     Map<String, String> series = seriesOf(metadata, page);

@@ -9,11 +9,9 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.ResultForm;
 import io.leeway.model.query.Syntax;
 import io.leeway.model.query.Term;
-import io.leeway.model.reduction.TopK;
-import io.leeway.protocol.expression.Aggregation;
-import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.promql.RandomFleet.Server;
 import java.util.ArrayList;
@@ -62,15 +60,12 @@ final class Comparison {
     if (groups.keySet().stream().anyMatch(this::hasGaugeWithoutMembers)) {
       return;
     } else if (expression.isRanking()) {
-      groups.forEach(
-          (labels, group) -> compareRanking(labels, group, result, eachAsListed(ranked)));
+      groups.forEach((labels, group) -> compareRanking(labels, group, result, ranked));
       return;
     }
-    Map<Map<String, String>, Double> expected = eachAsListed(result);
-    groups.forEach((labels, group) -> compareGroup(labels, group, expected.get(labels)));
+    groups.forEach((labels, group) -> compareGroup(labels, group, result.get(labels)));
     if (answer.status() == Status.BOUNDED || saysThereAreNoSeries()) {
-      require(groups.keySet().containsAll(expected.keySet()), "a group is left out");
-      require(expected.size() == result.size(), "two series have become one");
+      require(groups.keySet().containsAll(result.keySet()), "a group is left out");
     }
     require(!saysThereAreNoSeries() || result.isEmpty(), "there are series");
     if (answer.result().alert() == AlertState.CLEAR) {
@@ -81,17 +76,16 @@ final class Comparison {
   /** Takes Prometheus's result over finer buckets of the same observations. */
   void compareBucketsWith(Map<Map<String, String>, Double> finer) {
     Map<Map<String, String>, Result> groups = groups();
-    eachAsListed(finer)
-        .forEach(
-            (labels, value) -> {
-              Result group = groups.get(labels);
-              if (group != null) {
-                require(holds(group.bucket(), value), labels + " is not in its bucket");
-                require(
-                    group.bucket() != null || group.status() != Status.BOUNDED,
-                    labels + " has no bucket");
-              }
-            });
+    finer.forEach(
+        (labels, value) -> {
+          Result group = groups.get(labels);
+          if (group != null) {
+            require(holds(group.bucket(), value), labels + " is not in its bucket");
+            require(
+                group.bucket() != null || group.status() != Status.BOUNDED,
+                labels + " has no bucket");
+          }
+        });
   }
 
   private void compareGroup(Map<String, String> labels, Result group, @Nullable Double value) {
@@ -120,7 +114,7 @@ final class Comparison {
       Map<String, String> name = new TreeMap<>(leader.labels());
       boolean isGauge = ranksAGauge() && Set.of("instance").containsAll(name.keySet());
       name.putAll(labels);
-      Double value = isGauge ? valueOfServer(leader.source(), ranked) : ranked.get(asListed(name));
+      Double value = isGauge ? valueOfServer(leader.source(), ranked) : ranked.get(inFull(name));
       require(
           value == null ? leader.range().isOpen() : holds(leader.range(), value),
           name + " is ranked with another value");
@@ -176,8 +170,7 @@ final class Comparison {
     }
     Map<Map<String, String>, Result> groups = new HashMap<>();
     for (Answer.Group group : answer.groups()) {
-      Map<String, String> labels = new TreeMap<>(group.labels());
-      labels.values().removeIf(String::isEmpty);
+      Map<String, String> labels = inFull(group.labels());
       require(groups.put(labels, group.result()) == null, labels + " is listed twice");
     }
     return groups;
@@ -189,24 +182,16 @@ final class Comparison {
         && answer.groups().isEmpty();
   }
 
-  private Map<Map<String, String>, Double> eachAsListed(Map<Map<String, String>, Double> vector) {
-    Map<Map<String, String>, Double> listed = new HashMap<>();
-    vector.forEach((labels, value) -> listed.put(asListed(labels), value));
-    return listed;
-  }
-
-  /** The row "the labels of a series that is listed or ranked". */
-  private Map<String, String> asListed(Map<String, String> labels) {
-    Map<String, String> listed = new TreeMap<>(labels);
-    Term first = expression.terms().get(0);
-    if (first.reduction() instanceof TopK
-        && (!(first.expression() instanceof Aggregation root)
-            || root.by().equals(LabelChoice.ALL))) {
-      fleet.servers().stream()
-          .filter(server -> server.id().equals(labels.get("instance")))
-          .forEach(server -> listed.entrySet().removeAll(server.labels().entrySet()));
-    }
-    return listed;
+  /** Adds the server's labels as a page and Prometheus's API do, so that all must be there. */
+  private Map<String, String> inFull(Map<String, String> listed) {
+    Map<String, String> labels = new TreeMap<>();
+    fleet.servers().stream()
+        .filter(server -> server.id().equals(listed.get("instance")))
+        .forEach(server -> labels.putAll(server.labels()));
+    labels.keySet().removeIf(label -> !ResultForm.keepsServerLabel(expression, label));
+    labels.putAll(listed);
+    labels.values().removeIf(String::isEmpty);
+    return labels;
   }
 
   /** The row "a count of series that all fail their test". */

@@ -32,7 +32,9 @@ final class PrometheusForm {
 
   PrometheusForm(String encoded) {
     // The decoder is for URLs, which end at a #. A form does not.
-    values = new QueryStringDecoder(encoded.replace("#", "%23"), UTF_8, false, MAX_PARAMETERS + 1).parameters();
+    values =
+        new QueryStringDecoder(encoded.replace("#", "%23"), UTF_8, false, MAX_PARAMETERS + 1)
+            .parameters();
     if (values.values().stream().mapToInt(List::size).sum() > MAX_PARAMETERS) {
       throw new IllegalArgumentException("give at most " + MAX_PARAMETERS + " parameters");
     }

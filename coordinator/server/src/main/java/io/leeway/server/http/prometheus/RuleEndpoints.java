@@ -124,11 +124,14 @@ record RuleEndpoints(PrometheusRoutes routes, AlertOnsets onsets) {
   }
 
   /** A rule's labels already have those of its group that had to make way. */
-  static Map<String, String> labelsOf(String id, Map<String, String> own, Map<String, String> group) {
+  static Map<String, String> labelsOf(
+      String id, Map<String, String> own, Map<String, String> group) {
     Map<String, String> labels = new TreeMap<>(Map.of("alertname", id));
     labels.putAll(own);
     Map<String, String> rest = new TreeMap<>(group);
-    rest.entrySet().removeIf(label -> label.getValue().equals(own.get(ExportedLabels.EXPORTED + label.getKey())));
+    rest.entrySet()
+        .removeIf(
+            label -> label.getValue().equals(own.get(ExportedLabels.EXPORTED + label.getKey())));
     labels.putAll(ExportedLabels.of(rest, labels.keySet()));
     return labels;
   }

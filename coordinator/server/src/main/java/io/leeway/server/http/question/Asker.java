@@ -1,6 +1,5 @@
 package io.leeway.server.http.question;
 
-import java.util.function.Consumer;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.question.QuestionResult;
@@ -12,6 +11,7 @@ import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.vertx.core.Future;
+import java.util.function.Consumer;
 
 /** Puts clients' questions to the coordinator. Use it on the API's loop. */
 public final class Asker {
