@@ -254,7 +254,11 @@ final class Checkpoints {
     return timesUs.length / 2;
   }
 
-  int size() {
+  int cellsOfTimes() {
+ return timesUs.length;
+}
+
+ int size() {
     return size;
   }
 

@@ -51,7 +51,12 @@ final class Delay implements Stage {
   }
 
   @Override
-  public int cellsPerSeries() {
+  public int cellsOfTimes() {
+ return past.cellsOfTimes();
+}
+
+ @Override
+ public int cellsPerSeries() {
     return past.capacity() * past.cells().cellsPerValue() + presence.cellsPerSeries();
   }
 }

@@ -32,6 +32,9 @@ final class Evaluator {
   /** A suspended expression repays its work as if there were at least this many. */
   private static final int FEWEST_SHARES = 256;
 
+  /** Once so many have been suspended in one evaluation, no new one of their metric is tried. */
+  private static final int MOST_SUSPENSIONS = 32;
+
   /** The expressions to evaluate from the next scrape on, and the metrics that they name. */
   private static final class Request {
     final List<Demand> demands;
@@ -85,6 +88,9 @@ final class Evaluator {
 
   /** The cells that the graph's nodes are charged, or more if some have been freed since. */
   private long cells;
+
+  /** How many expressions of each metric the present evaluation has suspended for memory. */
+  private final Map<String, Integer> suspensions = new HashMap<>(0);
 
   Evaluator(Clock clock, Labels server) {
     this.clock = clock;
@@ -186,6 +192,7 @@ final class Evaluator {
             if (!feed.keepsItsMetricsIn(scrape)) {
               wakeAll();
               feed.noteMetricsOf(scrape);
+ graph.onMoreMetricsOf(feed);
             }
             if (scrape.mayHaveLostMetrics() != (feed.loss() != null)) {
               wakeAll();
@@ -258,7 +265,8 @@ final class Evaluator {
         () -> {
           Arrays.stream(blocks).forEach(block -> block.onFailure(feed));
           if (feed.onFailure()) {
-            wakeAll();
+ wakeAll();
+ graph.onMoreMetricsOf(feed);
           }
           adoptRequest();
           evaluate(feed, leaf -> leaf.onFailure(feed));
@@ -310,7 +318,13 @@ final class Evaluator {
   private void evaluate(List<Root> due, Feed feed, Consumer<SelectorNode> change) {
     budget.beginEvaluation(feed.isOfGauges());
     long nowUs = clock.monotonicUs();
+    suspensions.clear();
+    boolean hasPutOffSome = false;
     for (Root root : due) {
+      if (hasNoHopeOfRoom(root)) {
+        root.suspend(Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
+        hasPutOffSome = true;
+      }
       root.resumeIfDue(graph, nowUs, feed.isOfGauges());
       budget.beginTurn(root.hasHadAValue(), root.isQuestion(), nowUs);
       try {
@@ -329,6 +343,17 @@ final class Evaluator {
         node.endEvaluation();
       }
     }
+    if (hasPutOffSome) {
+      graph.keepOnly(roots);
+      Arrays.stream(blocks).filter(Block::isAwake).forEach(graph::offerLoans);
+    }
+  }
+
+  private boolean hasNoHopeOfRoom(Root root) {
+    return !suspensions.isEmpty()
+        && !root.hasHadAValue()
+        && cellsOf(root) == 0
+        && root.metrics().stream().anyMatch(it -> suspensions.getOrDefault(it, 0) >= MOST_SUSPENSIONS);
   }
 
   private void update(Root root, Node node, Consumer<SelectorNode> change, long nowUs) {
@@ -336,7 +361,8 @@ final class Evaluator {
       return;
     }
     if (node instanceof SelectorNode leaf) {
-      change.accept(leaf);
+      graph.bringUpToDate(leaf);
+ change.accept(leaf);
       leaf.catchUp(nowUs);
       leaf.forgetClosedFeeds(nowUs);
       leaf.allowFor(lost, nowUs);
@@ -367,6 +393,7 @@ final class Evaluator {
               : Collections.max(
                   roots, Comparator.comparingLong(ownCells).thenComparingLong(Root::rank));
       suspend(next, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
+ next.metrics().forEach(metric -> suspensions.merge(metric, 1, Integer::sum));
       cells = Node.cellsOf(graph.nodes());
     }
   }

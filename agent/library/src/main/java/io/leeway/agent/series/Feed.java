@@ -24,7 +24,7 @@ public final class Feed implements AutoCloseable {
   private volatile long maxAgeUs;
   private volatile long intervalUs = Long.MAX_VALUE;
   private volatile long memoryUs = Long.MAX_VALUE;
-  private final boolean isOfGauges;
+ private final boolean isOfGauges;
 
   /** The series whose samples the input is now missing, with no record of that. */
   private volatile @Nullable Loss loss;
@@ -33,6 +33,7 @@ public final class Feed implements AutoCloseable {
   private boolean failed;
   private boolean closed;
   private long scrapes;
+ private long edition;
   private volatile boolean listsAllItsMetrics;
   private volatile boolean hasHadTooManyMetrics;
   private long readAtUs;
@@ -201,10 +202,19 @@ public final class Feed implements AutoCloseable {
   }
 
   boolean mayHaveForgotten(long absenceUs) {
-    return absenceUs >= memoryUs;
-  }
+ return absenceUs >= memoryUs;
+}
 
-  long intervalUs() {
+ /** Returns the graph's edition in which it last may have gained a metric. */
+ long edition() {
+ return edition;
+}
+
+ void setEdition(long latest) {
+ edition = latest;
+}
+
+ long intervalUs() {
     return intervalUs;
   }
 

@@ -14,7 +14,9 @@ final class FeedPart {
   /** A copy costs as much as the whole window, which may have so many series for each of these. */
   private static final int LARGEST_RATIO = 32;
 
-  private final Feed feed;
+  private static final int CELLS_OF_A_LOAN = 20;
+
+ private final Feed feed;
   private Selection selection;
   private boolean keepsSpans;
 
@@ -103,6 +105,14 @@ final class FeedPart {
     }
   }
 
+  /** Goes on from a copy if there is room for one, and otherwise as a new window would. */
+  void stopBorrowing(Room room) {
+    if (isBorrowing && !room.tryToTake(window.cellsFor(places.length))) {
+      goOnWith(new SelectedSeries(selection, feed));
+    }
+    stopBorrowing();
+  }
+
   /** Takes the selection on a relabelled server. It must have stopped borrowing. */
   void relabel(Selection next) {
     selection = next;
@@ -114,8 +124,9 @@ final class FeedPart {
     window.keepSpans();
   }
 
-  void saveIfLong(List<SavedWindow> windows) {
-    if (window.isLong()) {
+  /** A borrower for whose copy there is no room borrows again in the next run. */
+ void saveIfLong(List<SavedWindow> windows, Room room) {
+ if (window.isLong() && (!isBorrowing || room.tryToTake(window.cellsFor(places.length)))) {
       windows.add((isBorrowing ? copyOf(window) : window).save());
     }
   }
@@ -149,7 +160,7 @@ final class FeedPart {
   }
 
   long cells() {
-    return isBorrowing ? places.length : window.cells();
+    return isBorrowing ? places.length + (window.isRelevant() ? CELLS_OF_A_LOAN : 0) : window.cells();
   }
 
   private boolean isWorthTaking(SelectedSeries whole, Scrape samples, ScrapeContext scrape) {
@@ -173,7 +184,14 @@ final class FeedPart {
   }
 
   private void goOnFrom(SelectedSeries whole) {
-    window = copyOf(whole);
+ goOnWith(copyOf(whole));
+}
+
+ private void goOnWith(SelectedSeries own) {
+ window = own;
+ if (keepsSpans) {
+ window.keepSpans();
+}
     isBorrowing = false;
     lent = Node.NO_SERIES;
   }
@@ -181,9 +199,7 @@ final class FeedPart {
   private SelectedSeries copyOf(SelectedSeries whole) {
     SelectedSeries copy = new SelectedSeries(selection, feed);
     copy.copyFrom(whole, places);
-    if (keepsSpans) {
-      copy.keepSpans();
-    }
+    
     return copy;
   }
 }

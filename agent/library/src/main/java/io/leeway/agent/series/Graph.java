@@ -35,6 +35,9 @@ import java.util.stream.Stream;
 final class Graph {
   private static final int MOST_CLOSED_METRICS = 100_000;
 
+  /** Beyond so many windows, a leaf gets one for a feed only once that may have its metric. */
+  private static final int MOST_READY_WINDOWS = 12_000;
+
   private final Clock clock;
   private Labels server;
   private final WorkBudget budget;
@@ -45,6 +48,11 @@ final class Graph {
   private final Map<Feed, Long> closed = new LinkedHashMap<>();
 
   private final Losses losses = new Losses();
+
+  /** This rises whenever a feed comes, or may have gained a metric. */
+  private long edition;
+
+  private int windowCount;
 
   Graph(Clock clock, Labels server, WorkBudget budget) {
     this.clock = clock;
@@ -67,8 +75,37 @@ final class Graph {
 
   void add(Feed feed) {
     feeds.add(feed);
-    leaves().forEach(leaf -> leaf.follow(feed));
-    leaves().forEach(this::offerLoan);
+    onMoreMetricsOf(feed);
+  }
+
+  void onMoreMetricsOf(Feed feed) {
+    feed.setEdition(++edition);
+    countWindows();
+  }
+
+  /**
+   * Gives a leaf its windows for the feeds that have changed. Each leaf gets them just before it is
+   * evaluated, so that they are charged before the next leaf's are made.
+   */
+  void bringUpToDate(SelectorNode leaf) {
+    long known = leaf.takeEdition(edition);
+    if (known == edition) {
+      return;
+    } else if (nodes.get(leaf.withoutMatchers()) instanceof SelectorNode whole) {
+      bringUpToDate(whole);
+    }
+    for (Collection<Feed> some : List.of(feeds, closed.keySet())) {
+      for (Feed feed : some) {
+        if (feed.edition() > known && leaf.follow(feed, windowCount < MOST_READY_WINDOWS)) {
+          windowCount++;
+        }
+      }
+    }
+    offerLoan(leaf);
+  }
+
+  private void countWindows() {
+    windowCount = leaves().mapToInt(SelectorNode::windowCount).sum();
   }
 
   /** Takes a feed out of use. A window that lacks its samples is unknown, even a later one. */
@@ -138,10 +175,11 @@ final class Graph {
    * Writes the feeds and the losses to a checkpoint's index, and adds their samples to its parts.
    */
   void save(WireWriter index, List<byte[]> parts) {
+ Room room = new Room(nodes());
     Map<Feed, List<SavedWindow>> windows = new LinkedHashMap<>();
     feeds.forEach(feed -> windows.put(feed, new ArrayList<>()));
     closed.keySet().forEach(feed -> windows.put(feed, new ArrayList<>()));
-    leaves().forEach(leaf -> leaf.saveLongWindows(windows));
+    leaves().forEach(leaf -> leaf.saveLongWindows(windows, room));
     long oldestUs = nowUs() - MICROSECONDS.convert(SeriesSelector.LONGEST_HISTORY);
     windows.keySet().removeIf(feed -> feed.readAtUs() < oldestUs);
     windows.keySet().removeIf(feed -> feed.metrics().isEmpty() && feed.recording() == null);
@@ -160,7 +198,8 @@ final class Graph {
   /** Takes new labels of the server. Only leaves have history, so no other node is kept. */
   void relabel(Labels next) {
     server = next;
-    leaves().forEach(SelectorNode::stopBorrowing);
+    Room room = new Room(nodes());
+ leaves().forEach(leaf -> leaf.stopBorrowing(room));
     nodes
         .values()
         .removeIf(node -> !(node instanceof SelectorNode leaf && leaf.tryToRelabel(next)));
@@ -171,6 +210,7 @@ final class Graph {
     Set<Node> used = new HashSet<>();
     roots.forEach(root -> Collections.addAll(used, root.nodes()));
     nodes.values().retainAll(used);
+ countWindows();
   }
 
   /** Lets the leaves of a block, whose nodes have changed, borrow from each other. */
@@ -261,8 +301,6 @@ final class Graph {
         feeds.stream().anyMatch(feed -> feed.isOfGauges() && feed.mayHave(selector.metric()));
     SelectorNode leaf =
         new SelectorNode(new Selection(expression, selector, isGauge, server, budget));
-    feeds.forEach(leaf::follow);
-    closed.keySet().forEach(leaf::follow);
     losses.tell(leaf);
     return leaf;
   }

@@ -93,7 +93,12 @@ final class PartialWindow implements Stage {
   }
 
   @Override
-  public int cellsPerSeries() {
+  public int cellsOfTimes() {
+ return whole.cellsOfTimes();
+}
+
+ @Override
+ public int cellsPerSeries() {
     return whole.cellsPerSeries() + (soFar == null ? 0 : summary.fields() * Values.CELLS);
   }
 

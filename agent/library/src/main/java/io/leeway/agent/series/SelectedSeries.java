@@ -32,6 +32,7 @@ final class SelectedSeries {
   private static final int SPARE_ROOM = 100;
 
   private static final long[] NO_TIMES = {};
+ private static final int CELLS_OF_ITS_OBJECTS = 100;
 
   /** Playing a scrape takes about as long as so many of its samples do. */
   private static final int SAMPLES_PER_SCRAPE = 10;
@@ -511,11 +512,16 @@ final class SelectedSeries {
     return values;
   }
 
-  /** Counts the numbers that it holds. */
+  /** Counts the numbers that it holds. The graph limits the windows of feeds that lack the metric. */
   long cells() {
-    long cells = offered == null ? 0 : offered.size();
+    return series.length > 0 || isRelevant() ? cellsFor(series.length) : 0;
+  }
+
+  /** Counts the numbers that it would hold with so many series. */
+  long cellsFor(int count) {
+    long cells = CELLS_OF_ITS_OBJECTS + (offered == null ? 0L : offered.size());
     for (Stage stage : stages) {
-      cells += (long) stage.cellsPerSeries() * series.length;
+      cells += stage.cellsOfTimes() + (long) stage.cellsPerSeries() * count;
     }
     return cells;
   }

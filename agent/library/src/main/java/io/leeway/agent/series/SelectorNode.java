@@ -22,6 +22,11 @@ final class SelectorNode extends Node {
   /** If one input has all the series, the node shows its arrays and copies nothing. */
   private @Nullable FeedPart sole;
 
+  private long feedsEdition;
+
+  /** A feed for which it has no window cannot show that a restart hid nothing. */
+  private boolean hasPassedOverAFeed;
+
   private boolean keepsSpans;
   private boolean mayLackSamples;
 
@@ -38,16 +43,50 @@ final class SelectorNode extends Node {
     this.mayNeedAnEarlierRun = Loss.OF_AN_EARLIER_RUN.mayAffect(selection);
   }
 
-  void follow(Feed feed) {
-    if (selection.mayFindAnyIn(feed.config())) {
-      byFeed = Arrays.copyOf(byFeed, byFeed.length + 1);
-      byFeed[byFeed.length - 1] = new FeedPart(selection, feed);
-      if (keepsSpans) {
-        keepSpans();
-      }
+  /** Notes the edition of the graph's feeds, and returns the one that it knew before. */
+  long takeEdition(long latest) {
+    long known = feedsEdition;
+    feedsEdition = latest;
+    return known;
+  }
 
-      changed = true;
+  int windowCount() {
+    return byFeed.length;
+  }
+
+  /**
+   * Makes a window for a feed, and returns whether it did.
+   *
+   * @param evenIfEmpty whether to do so before the feed has the metric. A window that is made later
+   *     is filled only as far as the feed's recording goes.
+   */
+  boolean follow(Feed feed, boolean evenIfEmpty) {
+    String metric = selection.metric();
+    if ((feed.isClosed() && !feed.hasHad(metric))
+        || !selection.mayFindAnyIn(feed.config())
+        || follows(feed)) {
+      return false;
+    } else if (!(evenIfEmpty || feed.mayHave(metric) || feed.config().gainsMetricsUnread())) {
+      hasPassedOverAFeed = true;
+      return false;
     }
+    FeedPart part = new FeedPart(selection, feed);
+    if (keepsSpans) {
+      part.keepSpans();
+    }
+    byFeed = Arrays.copyOf(byFeed, byFeed.length + 1);
+    byFeed[byFeed.length - 1] = part;
+    changed = true;
+    return true;
+  }
+
+  private boolean follows(Feed feed) {
+    for (FeedPart part : byFeed) {
+      if (part.feed() == feed) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Gives the series new labels of their server, unless those would select other series. */
@@ -82,9 +121,9 @@ final class SelectorNode extends Node {
   }
 
   /** Adds each feed that it follows, with its window if a recording could not fill that again. */
-  void saveLongWindows(Map<Feed, List<SavedWindow>> windows) {
+  void saveLongWindows(Map<Feed, List<SavedWindow>> windows, Room room) {
     for (FeedPart selected : byFeed) {
-      selected.saveIfLong(windows.computeIfAbsent(selected.feed(), feed -> new ArrayList<>()));
+      selected.saveIfLong(windows.computeIfAbsent(selected.feed(), feed -> new ArrayList<>()), room);
     }
   }
 
@@ -99,13 +138,13 @@ final class SelectorNode extends Node {
     }
   }
 
-  void stopBorrowing() {
-    Arrays.stream(byFeed).forEach(FeedPart::stopBorrowing);
+  void stopBorrowing(Room room) {
+ Arrays.stream(byFeed).forEach(part -> part.stopBorrowing(room));
     changed = true;
   }
 
   void onFailure(Feed feed) {
-    changed |= Arrays.stream(byFeed).anyMatch(selected -> selected.feed() == feed);
+    changed |= follows(feed);
   }
 
   void forgetClosedFeeds(long nowUs) {
@@ -254,7 +293,7 @@ final class SelectorNode extends Node {
     long reachUs = selection.reachUs();
     boolean reachesUnheard =
         nowUs - reachUs < unheardUntilUs
-            || (mayNeedAnEarlierRun && lost.mayHideAnyMetric() && lost.isReachedBy(reachUs, nowUs));
+            || (mayNeedAnEarlierRun && (lost.mayHideAnyMetric() || (hasPassedOverAFeed && !lost.isOfNewServer())) && lost.isReachedBy(reachUs, nowUs));
     if (reachesUnheard && !isMetricHeard()) {
       return true;
     } else if (lostUntilUs == Long.MIN_VALUE) {

@@ -82,7 +82,12 @@ final class SlidingWindow implements Stage {
   }
 
   @Override
-  public int cellsPerSeries() {
+  public int cellsOfTimes() {
+ return panes.cellsOfTimes();
+}
+
+ @Override
+ public int cellsPerSeries() {
     return (panes.capacity() + 2) * fields * Values.CELLS;
   }
 

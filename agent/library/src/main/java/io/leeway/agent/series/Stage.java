@@ -42,6 +42,11 @@ interface Stage {
   /** Saves all that it has gathered, or restores that once it has as many series as it had. */
   void transfer(Transfer state);
 
-  /** Counts the numbers that it holds for each series now. */
+  /** Counts the numbers that it holds whatever its series are. */
+ default int cellsOfTimes() {
+ return 0;
+}
+
+ /** Counts the numbers that it holds for each series now. */
   int cellsPerSeries();
 }

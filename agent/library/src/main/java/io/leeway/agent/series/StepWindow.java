@@ -254,7 +254,12 @@ final class StepWindow implements Stage {
   }
 
   @Override
-  public int cellsPerSeries() {
+  public int cellsOfTimes() {
+ return past.cellsOfTimes();
+}
+
+ @Override
+ public int cellsPerSeries() {
     return (past.capacity() + 3) * Values.CELLS + (leads == null ? 0 : leads.cellsPerSeries());
   }
 
