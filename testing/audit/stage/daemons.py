@@ -161,8 +161,6 @@ class Trouble(Drill):
             with self._told("mess", everyone):
                 self._hide_the_culprit()
                 self._storm()
-            splitters = [id for id in everyone if id.startswith(senders.SPLITTING_ZONES)]
-            self.kill(splitters, seconds=senders.LATE_BY + 2)
             calm_s = time.monotonic() + self._CLEARS_S
             self.settle()
             self.journal.note("trouble", from_us=from_us)

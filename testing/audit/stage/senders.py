@@ -35,10 +35,7 @@ _SPELLS_S = {
     "repeated": (4, 7),
     "late": (1, 9),
 }
-# A sender that has split a collection is refused until its daemon restarts. Only these zones'
-# senders split, so that the others' messes still meet daemons that believe them.
-SPLITTING_ZONES = ("z1", "z3")
-LATE_BY = 12  # Collections, of which there is one a second.
+_LATE_BY = 12  # Collections.
 _DELTA, _CUMULATIVE = 1, 2
 
 
@@ -80,6 +77,7 @@ class _Senders:
         self._actor, self._daemon = actor, daemon
         self._offsets_s = {mess: actor.dice.uniform(0, 100) for mess in _SPELLS_S}
         self._began_ms = _now_ms()
+        self._resource = 0
 
     def _is_told(self, order):
         return self._actor.cluster.order_file(self._daemon, order).exists()
@@ -158,21 +156,23 @@ class _Senders:
                 sender.sendto("\n".join(lines).encode("latin-1"), address)
 
     def send_otlp(self):
-        """A sender that splits sends a late collection's deltas on time too."""
-        splits = self._daemon.startswith(SPLITTING_ZONES)
-        late, last_ms = defaultdict(list), _now_ms()
+        """A late collection's deltas are sent on time too, since a missing delta is zero."""
+        late, last_ms, was_messy = defaultdict(list), _now_ms(), False
         for n in itertools.count():
             time.sleep(max(0, last_ms + 1000 - _now_ms()) / 1000)
             earlier_ms, last_ms = last_ms, _now_ms()
+            is_messy = self._is_told("mess")
+            if was_messy and not is_messy:
+                # A sender that has split is refused until it has a new resource.
+                self._resource += 1
+                late.clear()
+            was_messy = is_messy
             parts = self._actor.dice.sample("ab", 2)
             halves = [self._half(part, earlier_ms, last_ms) for part in parts]
             if self._makes("late"):
-                if not splits:
-                    late[n + LATE_BY] = [sum(halves, [])]
-                    continue
-                late[n + LATE_BY] = [self._actor.dice.choice([halves[0], sum(halves, [])])]
+                late[n + _LATE_BY] = [self._actor.dice.choice([halves[0], sum(halves, [])])]
                 halves = [[m for m in half if m["name"] == "deltas"] for half in halves]
-            requests = halves if splits and self._makes("split") else [sum(halves, [])]
+            requests = halves if self._makes("split") else [sum(halves, [])]
             requests = requests + requests[:1] * self._makes("repeated") + late.pop(n, [])
             for metrics in requests:
                 self._post(metrics)
@@ -197,7 +197,9 @@ class _Senders:
         ]
 
     def _post(self, metrics):
-        sender = {"resource": _attribute("service.name", "otlp")}
+        resource = _attribute("service.name", "otlp")
+        resource["attributes"] += _attribute("service.version", str(self._resource))["attributes"]
+        sender = {"resource": resource}
         body = {"resourceMetrics": [sender | {"scopeMetrics": [{"metrics": metrics}]}]}
         url = f"http://127.0.0.1:{port_of(self._daemon, 'otlp')}/v1/metrics"
         headers = {"Content-Type": "application/json"}
