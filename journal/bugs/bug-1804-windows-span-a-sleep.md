@@ -1,5 +1,7 @@
 # Bug 1804: windows knew nothing of a sleep, a pause or a slew
 
+**Partly open.** A pause or a slew of a host that is under 20 ms, or under 0.1% of a rate's window or an offset, is not allowed for. Do not rely on a rate's interval to better than that.
+
 Found by an independent test of membership and clocks.
 
 **How it showed.** After a sleep of 60 s, a rate of 100 was bounded at 300. Under a slew it was 9% off.

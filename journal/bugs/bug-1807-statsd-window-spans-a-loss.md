@@ -1,5 +1,7 @@
 # Bug 1807: a StatsD window went on over a restart or a known loss
 
+**Partly open.** A lost StatsD datagram or OTLP request can leave a window bounded, if it had the first pushed sample of a metric that another input also has. Give each input its own `job`, and name that in the query.
+
 Found by an independent test of the agent's inputs.
 
 **How it showed.** An increase of 51 was bounded at 1 if the agent did not know the counter's name.

@@ -151,6 +151,11 @@ public final class Daemon implements AutoCloseable {
     for (Input input : inputs) {
       collectors.add(Collector.start(input, () -> agent, config.sampling(), stalls));
     }
+    config.inputs().stream()
+        .filter(input -> !input.metrics().isEmpty())
+        .map(input -> input.interval().orElse(config.sampling().interval()))
+        .min(Duration::compareTo)
+        .ifPresent(agent.series()::expectGaugesEvery);
     LOG.info(
         "{} reports {} to {}",
         config.source().id(),

@@ -79,7 +79,8 @@ final class GaugeSeries {
       // This thread renews the lease, so it must not wait for an input's evaluation.
       dueUs =
           feed.tryToPublish(sample(nowUs), nowUs)
-              ? phase.sampleAfter(nowUs - LAG_US, INTERVAL_US) + LAG_US
+              ? phase.sampleAfter(nowUs - LAG_US, Math.min(INTERVAL_US, store.gaugeIntervalUs()))
+                  + LAG_US
               : nowUs + RETRY_US;
     }
     return dueUs;

@@ -28,20 +28,20 @@ record InstrumentSampler(Instrument instrument, Feed feed, SamplingScheduler sch
         });
   }
 
-  private void sample() throws InterruptedException {
+  void sample() throws InterruptedException {
     long startUs = Clock.SYSTEM.monotonicUs();
     Scrape.Builder scrape = feed.newScrape();
     try {
       instrument.collect(scrape);
     } catch (RuntimeException e) {
       LOG.log(Level.DEBUG, "some series are unknown, since collecting them failed", e);
-      feed.fail();
+      feed.discard(scrape.build(), startUs);
       return;
     }
     long tookUs = Clock.SYSTEM.monotonicUs() - startUs;
     scheduler.awaitClearOfBeat();
     if (Clock.SYSTEM.monotonicUs() - startUs > MICROSECONDS.convert(INTERVAL)) {
-      feed.fail();
+      feed.discard(scrape.build(), startUs);
     } else {
       feed.publishRead(scrape.build(), startUs, tookUs);
     }

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a whole source reports of its series, while its host and its cluster make trouble. */
 class ReportedSeriesTest {
@@ -197,6 +198,33 @@ class ReportedSeriesTest {
                     .series()
                     .read(standing, clock.monotonicUs + 1, clock.monotonicUs + 1)))
         .isEqualTo("400.0");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1804: a slip of under 0.1% of a window does not widen its rate")
+  void aRateHoldsTheTruthAfterAVeryShortPause() {
+    order(RATE, 0);
+    passBeats(30);
+    clock.trueUs += 15 * MS;
+    clock.wallErrorUs -= 15 * MS;
+    passBeats(5);
+
+    assertThat(reportOf(RATE)).matches("100.0|99\\..*\\.\\.100\\..*|WINDOW_FILLING");
+  }
+
+  @Test
+  void aWindowOverAGaugeThatIsReadOftenSeesAShortSpike() {
+    ServerExpression peak = over(WindowCall.Function.MAX_OVER_TIME, "load", 10);
+    fixture.source.series().expectGaugesEvery(Duration.ofMillis(100));
+    fixture.load.set(1);
+    order(peak, 0);
+    passBeats(10);
+    fixture.load.set(1_000);
+    fixture.pass(200 * MS);
+    fixture.load.set(1);
+    passBeats(2);
+
+    assertThat(reportOf(peak)).isEqualTo("1000.0");
   }
 
   private static ServerExpression matching(String pattern) {

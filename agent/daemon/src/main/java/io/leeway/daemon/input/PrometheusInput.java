@@ -290,6 +290,8 @@ public final class PrometheusInput implements Input {
         }
       } else if (wasRead) {
         scrape.add(UP, labels, pagesUp.values()[i]);
+        Optional.ofNullable(pagesUp.stampsUs().get(i))
+            .ifPresent(atUs -> scrape.stampLast(UP, atUs));
       } else {
         scrape.unknown(UP, Unknown.INPUT_FAILED);
       }

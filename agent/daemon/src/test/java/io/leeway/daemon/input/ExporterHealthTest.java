@@ -393,6 +393,20 @@ class ExporterHealthTest {
     assertThat(valuesOf("orders")).containsExactly("");
   }
 
+  @Test
+  void aFederatedVerdictCountsOnceHoweverOftenItIsShown() {
+    SeriesSelector up =
+        SeriesSelector.of("up", new LabelMatcher("job", LabelMatcher.Kind.EQUAL, "db"));
+    WindowCall count =
+        WindowCall.of(WindowCall.Function.COUNT_OVER_TIME, up, Duration.ofSeconds(20));
+    reader.series.want(count);
+    for (int second = 0; second < 30; second++) {
+      read("up{job='db'} 1 " + reader.series.wallUs() / 5_000_000 * 5_000);
+    }
+
+    assertThat(reader.series.read(count)).isEqualTo("[job, db]=4.0");
+  }
+
   private Reader readerExpecting(String... patterns) {
     return new Reader(inputExpecting(patterns));
   }

@@ -132,7 +132,7 @@ final class Checkpoints {
 
   private boolean isFilledAt(long endUs) {
     long slackUs =
-        start == Start.NEAREST_STRETCH ? Math.min(usualStepUs, spanUs / STEPS) : spacingUs();
+        start == Start.NEAREST_STRETCH ? Math.min(usualStepUs / 2, spanUs / STEPS) : spacingUs();
     return filled || endUs - timeUs(0) >= spanUs - slackUs;
   }
 
@@ -255,10 +255,10 @@ final class Checkpoints {
   }
 
   int cellsOfTimes() {
- return timesUs.length;
-}
+    return timesUs.length;
+  }
 
- int size() {
+  int size() {
     return size;
   }
 

@@ -24,10 +24,13 @@ import org.jspecify.annotations.Nullable;
 public final class ClockSlips {
   private static final int MOST_SLIPS = 64;
 
-  /** A result that is divided by its window's length may be off by one part in so many. */
+  /**
+   * An offset, or a result that is divided by its window's length, may be off by one part in so
+   * many.
+   */
   private static final int PARTS_OF_A_RATE = 1_000;
 
-  /** The ends of a long window or offset are known only to about one part in so many. */
+  /** The ends of a long window are known only to about one part in so many. */
   private static final int PARTS_OF_A_WINDOW = 100;
 
   /** Two relays may differ by this much about the time, so a smaller slip proves nothing. */
@@ -119,7 +122,10 @@ public final class ClockSlips {
     }
     Lag atEnd = lagOfSample(atUs, offsetUs, maxAgeUs);
     Lag atStart = lagOfSample(atUs, offsetUs + windowUs, maxAgeUs);
-    long allowedShiftUs = Math.max(LEAST_US, Math.max(maxAgeUs / 2, offsetUs / PARTS_OF_A_WINDOW));
+    long allowedShiftUs =
+        Math.max(
+            LEAST_US,
+            offsetUs == 0 ? maxAgeUs / 2 : Math.max(maxAgeUs / 4, offsetUs / PARTS_OF_A_RATE));
     return atEnd.furthestFromUs(lagNow()) <= allowedShiftUs
         && atEnd.furthestFromUs(atStart) <= toleranceUs;
   }

@@ -52,11 +52,11 @@ final class Delay implements Stage {
 
   @Override
   public int cellsOfTimes() {
- return past.cellsOfTimes();
-}
+    return past.cellsOfTimes();
+  }
 
- @Override
- public int cellsPerSeries() {
+  @Override
+  public int cellsPerSeries() {
     return past.capacity() * past.cells().cellsPerValue() + presence.cellsPerSeries();
   }
 }

@@ -192,7 +192,7 @@ final class Evaluator {
             if (!feed.keepsItsMetricsIn(scrape)) {
               wakeAll();
               feed.noteMetricsOf(scrape);
- graph.onMoreMetricsOf(feed);
+              graph.onMoreMetricsOf(feed);
             }
             if (scrape.mayHaveLostMetrics() != (feed.loss() != null)) {
               wakeAll();
@@ -265,8 +265,8 @@ final class Evaluator {
         () -> {
           Arrays.stream(blocks).forEach(block -> block.onFailure(feed));
           if (feed.onFailure()) {
- wakeAll();
- graph.onMoreMetricsOf(feed);
+            wakeAll();
+            graph.onMoreMetricsOf(feed);
           }
           adoptRequest();
           evaluate(feed, leaf -> leaf.onFailure(feed));
@@ -353,7 +353,8 @@ final class Evaluator {
     return !suspensions.isEmpty()
         && !root.hasHadAValue()
         && cellsOf(root) == 0
-        && root.metrics().stream().anyMatch(it -> suspensions.getOrDefault(it, 0) >= MOST_SUSPENSIONS);
+        && root.metrics().stream()
+            .anyMatch(it -> suspensions.getOrDefault(it, 0) >= MOST_SUSPENSIONS);
   }
 
   private void update(Root root, Node node, Consumer<SelectorNode> change, long nowUs) {
@@ -362,7 +363,7 @@ final class Evaluator {
     }
     if (node instanceof SelectorNode leaf) {
       graph.bringUpToDate(leaf);
- change.accept(leaf);
+      change.accept(leaf);
       leaf.catchUp(nowUs);
       leaf.forgetClosedFeeds(nowUs);
       leaf.allowFor(lost, nowUs);
@@ -393,7 +394,7 @@ final class Evaluator {
               : Collections.max(
                   roots, Comparator.comparingLong(ownCells).thenComparingLong(Root::rank));
       suspend(next, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
- next.metrics().forEach(metric -> suspensions.merge(metric, 1, Integer::sum));
+      next.metrics().forEach(metric -> suspensions.merge(metric, 1, Integer::sum));
       cells = Node.cellsOf(graph.nodes());
     }
   }

@@ -6,9 +6,11 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ public final class Feed implements AutoCloseable {
   private volatile long maxAgeUs;
   private volatile long intervalUs = Long.MAX_VALUE;
   private volatile long memoryUs = Long.MAX_VALUE;
- private final boolean isOfGauges;
+  private final boolean isOfGauges;
 
   /** The series whose samples the input is now missing, with no record of that. */
   private volatile @Nullable Loss loss;
@@ -33,7 +35,7 @@ public final class Feed implements AutoCloseable {
   private boolean failed;
   private boolean closed;
   private long scrapes;
- private long edition;
+  private long edition;
   private volatile boolean listsAllItsMetrics;
   private volatile boolean hasHadTooManyMetrics;
   private long readAtUs;
@@ -150,6 +152,29 @@ public final class Feed implements AutoCloseable {
     evaluator.fail(this);
   }
 
+  /**
+   * Fails with a scrape that is too late or incomplete. A total that it found broken starts its
+   * windows again, since no later scrape will tell of that.
+   */
+  public void discard(Scrape scrape, long sampledAtUs) {
+    Map<String, Scrape.Family> verdicts = new HashMap<>();
+    scrape
+        .metrics()
+        .forEach(
+            (metric, family) -> {
+              if (family.problem() == Unknown.MALFORMED || !family.falls().isEmpty()) {
+                verdicts.put(metric, Scrape.Family.unknown(Unknown.MALFORMED));
+              }
+            });
+    if (!verdicts.isEmpty()) {
+      metrics.forEach(metric -> verdicts.putIfAbsent(metric, Scrape.Family.WITHHELD));
+      publish(
+          new Scrape(verdicts, Scrape.Family.unknown(Unknown.NOT_EVALUATED), Set.of()),
+          sampledAtUs);
+    }
+    fail();
+  }
+
   /** Says that the input is gone for good. Windows that still hold its samples are unknown. */
   @Override
   public void close() {
@@ -202,19 +227,19 @@ public final class Feed implements AutoCloseable {
   }
 
   boolean mayHaveForgotten(long absenceUs) {
- return absenceUs >= memoryUs;
-}
+    return absenceUs >= memoryUs;
+  }
 
- /** Returns the graph's edition in which it last may have gained a metric. */
- long edition() {
- return edition;
-}
+  /** Returns the graph's edition in which it last may have gained a metric. */
+  long edition() {
+    return edition;
+  }
 
- void setEdition(long latest) {
- edition = latest;
-}
+  void setEdition(long latest) {
+    edition = latest;
+  }
 
- long intervalUs() {
+  long intervalUs() {
     return intervalUs;
   }
 

@@ -16,7 +16,7 @@ final class FeedPart {
 
   private static final int CELLS_OF_A_LOAN = 20;
 
- private final Feed feed;
+  private final Feed feed;
   private Selection selection;
   private boolean keepsSpans;
 
@@ -125,8 +125,8 @@ final class FeedPart {
   }
 
   /** A borrower for whose copy there is no room borrows again in the next run. */
- void saveIfLong(List<SavedWindow> windows, Room room) {
- if (window.isLong() && (!isBorrowing || room.tryToTake(window.cellsFor(places.length)))) {
+  void saveIfLong(List<SavedWindow> windows, Room room) {
+    if (window.isLong() && (!isBorrowing || room.tryToTake(window.cellsFor(places.length)))) {
       windows.add((isBorrowing ? copyOf(window) : window).save());
     }
   }
@@ -160,7 +160,9 @@ final class FeedPart {
   }
 
   long cells() {
-    return isBorrowing ? places.length + (window.isRelevant() ? CELLS_OF_A_LOAN : 0) : window.cells();
+    return isBorrowing
+        ? places.length + (window.isRelevant() ? CELLS_OF_A_LOAN : 0)
+        : window.cells();
   }
 
   private boolean isWorthTaking(SelectedSeries whole, Scrape samples, ScrapeContext scrape) {
@@ -184,14 +186,14 @@ final class FeedPart {
   }
 
   private void goOnFrom(SelectedSeries whole) {
- goOnWith(copyOf(whole));
-}
+    goOnWith(copyOf(whole));
+  }
 
- private void goOnWith(SelectedSeries own) {
- window = own;
- if (keepsSpans) {
- window.keepSpans();
-}
+  private void goOnWith(SelectedSeries own) {
+    window = own;
+    if (keepsSpans) {
+      window.keepSpans();
+    }
     isBorrowing = false;
     lent = Node.NO_SERIES;
   }
@@ -199,7 +201,7 @@ final class FeedPart {
   private SelectedSeries copyOf(SelectedSeries whole) {
     SelectedSeries copy = new SelectedSeries(selection, feed);
     copy.copyFrom(whole, places);
-    
+
     return copy;
   }
 }

@@ -175,7 +175,7 @@ final class Graph {
    * Writes the feeds and the losses to a checkpoint's index, and adds their samples to its parts.
    */
   void save(WireWriter index, List<byte[]> parts) {
- Room room = new Room(nodes());
+    Room room = new Room(nodes());
     Map<Feed, List<SavedWindow>> windows = new LinkedHashMap<>();
     feeds.forEach(feed -> windows.put(feed, new ArrayList<>()));
     closed.keySet().forEach(feed -> windows.put(feed, new ArrayList<>()));
@@ -199,7 +199,7 @@ final class Graph {
   void relabel(Labels next) {
     server = next;
     Room room = new Room(nodes());
- leaves().forEach(leaf -> leaf.stopBorrowing(room));
+    leaves().forEach(leaf -> leaf.stopBorrowing(room));
     nodes
         .values()
         .removeIf(node -> !(node instanceof SelectorNode leaf && leaf.tryToRelabel(next)));
@@ -210,7 +210,7 @@ final class Graph {
     Set<Node> used = new HashSet<>();
     roots.forEach(root -> Collections.addAll(used, root.nodes()));
     nodes.values().retainAll(used);
- countWindows();
+    countWindows();
   }
 
   /** Lets the leaves of a block, whose nodes have changed, borrow from each other. */

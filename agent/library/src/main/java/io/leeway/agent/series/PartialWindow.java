@@ -85,7 +85,7 @@ final class PartialWindow implements Stage {
     }
   }
 
-  /** Only a window that has filled is ever saved or copied. */
+  /** A window that is saved before it has filled gives no partial results in the next run. */
   @Override
   public void transfer(Transfer state) {
     whole.transfer(state);
@@ -94,11 +94,11 @@ final class PartialWindow implements Stage {
 
   @Override
   public int cellsOfTimes() {
- return whole.cellsOfTimes();
-}
+    return whole.cellsOfTimes();
+  }
 
- @Override
- public int cellsPerSeries() {
+  @Override
+  public int cellsPerSeries() {
     return whole.cellsPerSeries() + (soFar == null ? 0 : summary.fields() * Values.CELLS);
   }
 

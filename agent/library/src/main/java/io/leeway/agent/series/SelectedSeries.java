@@ -32,7 +32,7 @@ final class SelectedSeries {
   private static final int SPARE_ROOM = 100;
 
   private static final long[] NO_TIMES = {};
- private static final int CELLS_OF_ITS_OBJECTS = 100;
+  private static final int CELLS_OF_ITS_OBJECTS = 100;
 
   /** Playing a scrape takes about as long as so many of its samples do. */
   private static final int SAMPLES_PER_SCRAPE = 10;
@@ -301,7 +301,7 @@ final class SelectedSeries {
     Recording recording = feed.outlastsRestarts() && sampled ? feed.recording() : null;
     return recording != null
         && reachUs > 0
-        && !isPartial()
+        && (!isPartial() || reachUs == selection.windowUs())
         && !stages[0].needsEverySample()
         && !recording.reaches(metric, lookBackUs(), feed);
   }
@@ -512,7 +512,9 @@ final class SelectedSeries {
     return values;
   }
 
-  /** Counts the numbers that it holds. The graph limits the windows of feeds that lack the metric. */
+  /**
+   * Counts the numbers that it holds. The graph limits the windows of feeds that lack the metric.
+   */
   long cells() {
     return series.length > 0 || isRelevant() ? cellsFor(series.length) : 0;
   }

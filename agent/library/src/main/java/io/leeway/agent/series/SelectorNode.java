@@ -123,7 +123,8 @@ final class SelectorNode extends Node {
   /** Adds each feed that it follows, with its window if a recording could not fill that again. */
   void saveLongWindows(Map<Feed, List<SavedWindow>> windows, Room room) {
     for (FeedPart selected : byFeed) {
-      selected.saveIfLong(windows.computeIfAbsent(selected.feed(), feed -> new ArrayList<>()), room);
+      selected.saveIfLong(
+          windows.computeIfAbsent(selected.feed(), feed -> new ArrayList<>()), room);
     }
   }
 
@@ -139,7 +140,7 @@ final class SelectorNode extends Node {
   }
 
   void stopBorrowing(Room room) {
- Arrays.stream(byFeed).forEach(part -> part.stopBorrowing(room));
+    Arrays.stream(byFeed).forEach(part -> part.stopBorrowing(room));
     changed = true;
   }
 
@@ -293,7 +294,9 @@ final class SelectorNode extends Node {
     long reachUs = selection.reachUs();
     boolean reachesUnheard =
         nowUs - reachUs < unheardUntilUs
-            || (mayNeedAnEarlierRun && (lost.mayHideAnyMetric() || (hasPassedOverAFeed && !lost.isOfNewServer())) && lost.isReachedBy(reachUs, nowUs));
+            || (mayNeedAnEarlierRun
+                && (lost.mayHideAnyMetric() || (hasPassedOverAFeed && !lost.isOfNewServer()))
+                && lost.isReachedBy(reachUs, nowUs));
     if (reachesUnheard && !isMetricHeard()) {
       return true;
     } else if (lostUntilUs == Long.MIN_VALUE) {

@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -9,6 +11,7 @@ import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -61,6 +64,7 @@ public final class SeriesStore {
 
   private volatile boolean hasInputs;
   private volatile boolean recordsGauges;
+  private volatile long gaugeIntervalUs = Long.MAX_VALUE;
   private volatile Runnable inputListener = () -> {};
 
   /** The server's labels, and its id as {@code instance}, are labels of every series. */
@@ -193,6 +197,15 @@ public final class SeriesStore {
 
   public boolean recordsGauges() {
     return recordsGauges;
+  }
+
+  /** Says how often the gauges get new values, so that their windows can see each. */
+  public void expectGaugesEvery(Duration interval) {
+    gaugeIntervalUs = MICROSECONDS.convert(interval);
+  }
+
+  public long gaugeIntervalUs() {
+    return gaugeIntervalUs;
   }
 
   public int feedCount() {

@@ -83,11 +83,11 @@ final class SlidingWindow implements Stage {
 
   @Override
   public int cellsOfTimes() {
- return panes.cellsOfTimes();
-}
+    return panes.cellsOfTimes();
+  }
 
- @Override
- public int cellsPerSeries() {
+  @Override
+  public int cellsPerSeries() {
     return (panes.capacity() + 2) * fields * Values.CELLS;
   }
 

@@ -43,10 +43,10 @@ interface Stage {
   void transfer(Transfer state);
 
   /** Counts the numbers that it holds whatever its series are. */
- default int cellsOfTimes() {
- return 0;
-}
+  default int cellsOfTimes() {
+    return 0;
+  }
 
- /** Counts the numbers that it holds for each series now. */
+  /** Counts the numbers that it holds for each series now. */
   int cellsPerSeries();
 }

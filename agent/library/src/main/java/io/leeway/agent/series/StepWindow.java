@@ -255,11 +255,11 @@ final class StepWindow implements Stage {
 
   @Override
   public int cellsOfTimes() {
- return past.cellsOfTimes();
-}
+    return past.cellsOfTimes();
+  }
 
- @Override
- public int cellsPerSeries() {
+  @Override
+  public int cellsPerSeries() {
     return (past.capacity() + 3) * Values.CELLS + (leads == null ? 0 : leads.cellsPerSeries());
   }
 

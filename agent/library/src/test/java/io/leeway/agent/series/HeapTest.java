@@ -65,7 +65,12 @@ class HeapTest {
 
     private void shareAWindow() {
       feed.outlastRestartsAs("page");
-      wantEach(111, n -> n == 0 ? rateOf("x", 120) : rateOf("x", 120, new LabelMatcher("k", LabelMatcher.Kind.NOT_EQUAL, "" + n)));
+      wantEach(
+          111,
+          n ->
+              n == 0
+                  ? rateOf("x", 120)
+                  : rateOf("x", 120, new LabelMatcher("k", LabelMatcher.Kind.NOT_EQUAL, "" + n)));
       readLargePages(110);
     }
 
@@ -82,7 +87,10 @@ class HeapTest {
     }
 
     private void keepOffsets() {
-      wantEach(1_500, n -> n == 0 ? sum(Y) : new SeriesSelector("x", List.of(), Duration.ofMillis(400_000 + n)));
+      wantEach(
+          1_500,
+          n ->
+              n == 0 ? sum(Y) : new SeriesSelector("x", List.of(), Duration.ofMillis(400_000 + n)));
       IntStream.range(0, 420).forEach(second -> scrape("x k a 1", "x k b 2", "y 1"));
       assertThat(read(sum(Y))).isEqualTo("1.0");
       assertThat(read(all.get(1))).isEqualTo("[k, a]=1.0 [k, b]=2.0");
@@ -94,7 +102,8 @@ class HeapTest {
     }
 
     private void readLargePages(int count) {
-      List<Labels> series = IntStream.range(0, 2_000).mapToObj(k -> Labels.of("k", "" + k)).toList();
+      List<Labels> series =
+          IntStream.range(0, 2_000).mapToObj(k -> Labels.of("k", "" + k)).toList();
       for (int page = 0; page < count; page++) {
         nowUs += 1_000_000;
         double[] values = IntStream.range(0, 2_000).mapToDouble(k -> nowUs / 97e6 * k).toArray();
@@ -107,7 +116,11 @@ class HeapTest {
     }
 
     private static ServerExpression rateOf(String metric, int seconds, LabelMatcher... matchers) {
-      return sum(WindowCall.of(WindowCall.Function.RATE, SeriesSelector.of(metric, matchers), Duration.ofSeconds(seconds)));
+      return sum(
+          WindowCall.of(
+              WindowCall.Function.RATE,
+              SeriesSelector.of(metric, matchers),
+              Duration.ofSeconds(seconds)));
     }
   }
 

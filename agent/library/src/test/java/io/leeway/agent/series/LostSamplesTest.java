@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Windows that reach back to a time which the agent did not see. */
 class LostSamplesTest {
@@ -141,6 +142,43 @@ class LostSamplesTest {
       assertThat(run.read(rate)).isIn("1000.0", "WINDOW_FILLING", "INPUT_FAILED");
     }
     assertThat(run.read(rate)).isEqualTo("1000.0");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1807: a metric that only a page has had is taken to be that page's alone")
+  void aPagesMetricMayAlsoHaveBeenInDroppedDatagrams() {
+    run.want(over(INCREASE, 100));
+    run.pass(200, "x 1");
+    run.pushed.forgetHistory();
+    run.pass(20, "x 1");
+
+    assertThat(run.read(over(INCREASE, 100))).isEqualTo("WINDOW_FILLING");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1822: only rates and offsets bridge a clean restart")
+  void aServerIsSoonBackInAMeanAfterACleanRestart() {
+    ServerExpression mean = ofJob("page", WindowCall.Function.AVG_OVER_TIME, 100);
+    run.pass(200, "x 1");
+    Run next = run.restart();
+    next.want(mean);
+    next.pass(40, "x 1");
+
+    assertThat(next.read(mean)).isEqualTo("1.0");
+  }
+
+  @Test
+  void aRateThatIsStillPartialKeepsItsSamplesThroughARestart() {
+    ServerExpression rate =
+        sum(WindowCall.of(RATE, StoreFixture.X.allowingPartial(), Duration.ofSeconds(1_500)));
+    run.store.onNewId();
+    run.want(rate);
+    run.pass(1_400, "x 1");
+    Run next = run.restart();
+    next.want(rate);
+    next.pass(110, "x 1");
+
+    assertThat(next.read(rate)).isEqualTo("0.0");
   }
 
   private static ServerExpression ofJob(String job, WindowCall.Function function, int seconds) {
