@@ -78,6 +78,26 @@ async function putForNow(t, id, query, more) {
   t.after(() => cluster.delete(path));
 }
 
+const read = async (path) => (await fetch(`${cluster.url}/v1/${path}`)).json();
+const draft = () => page.locator("#editor [name=query]");
+
+async function beginQuery(id, text) {
+  await press("New query");
+  await page.locator("#editor [name=queryId]").fill(id);
+  await draft().fill(text);
+}
+
+/** Holds back the saves of a query. Resolves to a function that lets them go. */
+async function holdSaves(id) {
+  let release;
+  const released = new Promise((resolve) => (release = resolve));
+  await page.route(`**/v1/queries/${id}`, async (route) => {
+    await (route.request().method() === "PUT" && released);
+    await route.continue();
+  });
+  return release;
+}
+
 /** Changes an agent's value until the test ends, and then gives it that of the first tick. */
 function keepSetting(t, agent, valueAt) {
   let tick = 0;
@@ -551,10 +571,127 @@ test("a new query does not keep the labels of the alert whose id it takes", asyn
   await page.locator("#editor [name=queryId]").fill("taken");
   await page.locator("#editor [name=query]").fill("min(load) > 901");
   await press("Replace the query of that id");
+  await press("Replace");
 
   await see("#detail-head", "901");
   const saved = await (await fetch(`${cluster.url}/v1/queries/taken`)).json();
   assert.deepEqual(saved.labels ?? {}, {});
+});
+
+test("a change of bound keeps the allow clause", async (t) => {
+  await putForNow(t, "allowing", "sum(sessions) > 9000 within 5% allow no series");
+  await visit("queries/allowing");
+  await see("h1", "allowing");
+  await press("Change bound");
+  await page.keyboard.type("2%\n");
+
+  await see("#detail-head code", "within 2%");
+  assert.match((await read("queries/allowing")).query, /within 2% allow no series$/);
+});
+
+test("a new query asks before it replaces another, and spares a later version", async (t) => {
+  await putForNow(t, "owned", "max(load) > 900", { labels: { team: "edge" } });
+  await visit("queries/owned");
+  await see("h1", "owned");
+  await beginQuery("owned", "min(load) > 901");
+  await draft().press("Enter");
+  await see("#confirmation", /max\(load\) > 900.*labels and annotations \(team\)/);
+
+  await cluster.put("queries/owned", { query: "max(load) > 902", labels: { team: "core" } });
+  await see("#detail-head code", "902");
+  await press("Replace");
+  await see("#editor-problem", "someone else has changed it");
+  assert.deepEqual((await read("queries/owned")).labels, { team: "core" });
+});
+
+test("ending a window spares one that has since replaced it", async (t) => {
+  await cluster.put("maintenance/work", { sources: ["s1"], duration_ms: HOUR_MS });
+  t.after(() => cluster.delete("maintenance/work"));
+  await visit("cluster");
+  await press("End");
+  await cluster.put("maintenance/work", { sources: ["s2"], duration_ms: HOUR_MS });
+  await see("#cluster-page tr", /^work.*s2/);
+  await page.locator("#confirmation .danger").click();
+
+  await see("#confirmation .problem", "Someone else has just changed this");
+  assert.equal((await read("maintenance")).windows.length, 1);
+});
+
+test("a late reply to a save leaves the next draft alone", async (t) => {
+  t.after(() => cluster.delete("queries/slow"));
+  const release = await holdSaves("slow");
+  await visit("queries");
+  await beginQuery("slow", "sum(load) within 3");
+  await press("Save");
+  await press("Cancel");
+  await page.locator("#search").fill("slow");
+  await beginQuery("next", "max(load)");
+  release();
+
+  await see(".query", "slow");
+  assert.ok(await draft().isVisible());
+  assert.equal(await draft().inputValue(), "max(load)");
+});
+
+test("what is typed during a save stays, and can be saved", async (t) => {
+  t.after(() => cluster.delete("queries/typed"));
+  const release = await holdSaves("typed");
+  await visit("queries");
+  await page.locator("#search").fill("typed");
+  await beginQuery("typed", "sum(load) within 3");
+  await press("Save");
+  await draft().fill("sum(load) within 4");
+  release();
+
+  await see(".query", "typed");
+  assert.ok(await draft().isVisible());
+  await press("Save");
+  await see("#detail-head code", "sum(load) within 4");
+});
+
+test("a conflict after a lost reply may be with the user's own save", async (t) => {
+  t.after(() => cluster.delete("queries/lost"));
+  await page.route("**/v1/queries/lost", (route) =>
+    route.request().method() === "PUT" ? route.fetch().then(() => route.abort()) : route.continue(),
+  );
+  await cluster.put("queries/lost", { query: "sum(load) within 1" });
+  await visit("queries/lost");
+  await press("Change bound");
+  await page.keyboard.type("2\n");
+  await see("#editor-problem", "may still take effect");
+  await press("Save");
+
+  await see("#editor-problem", "your save that got no reply");
+});
+
+test("a conflict over labels alone says so", async (t) => {
+  await putForNow(t, "relabelled", "max(load) > 900");
+  await visit("queries/relabelled");
+  await press("Change bound");
+  await cluster.put("queries/relabelled", { query: "max(load) > 900", labels: { team: "edge" } });
+  await press("Save");
+
+  await see("#editor-problem", "labels or annotations");
+});
+
+test("a confirmation closes when the browser goes back", async () => {
+  await visit("cluster");
+  await visit("queries/total");
+  await press("Delete");
+  await page.goBack();
+
+  await see(".health", "Health");
+  assert.equal(await page.locator("#confirmation").isVisible(), false);
+});
+
+test("choosing an example can be undone", async () => {
+  await visit("queries");
+  await beginQuery("drafted", "sum(load");
+  await page.locator("#editor .example").first().click();
+  assert.equal(await draft().inputValue(), "sum(load) within 1%");
+  await draft().press("ControlOrMeta+z");
+
+  assert.equal(await draft().inputValue(), "sum(load");
 });
 
 test("a unit and a threshold are read only from a query that surely has one", async () => {

@@ -30,10 +30,15 @@ export const token = {
 export class Conflict extends Error {}
 
 /** A write got no reply. */
-class Unconfirmed extends Error {}
+export class Unconfirmed extends Error {}
 
-/** The sequence of the catalog's writes that the last reply gave. */
-let lastSequence = "0";
+/** For each reply, the sequence of the catalog's writes that came with it. */
+const sequences = new WeakMap();
+
+/** What a write names if the user decided on it by looking at this reply. */
+export function sequenceOf(reply) {
+  return sequences.get(reply);
+}
 
 export function queryPath(id, part = "") {
   return `v1/queries/${encodeURIComponent(id)}${part}`;
@@ -52,7 +57,6 @@ export async function open(method, path, body, signal, headers = {}) {
     noteTime(Number(response.headers.get("Leeway-Now-Us")), askedAt);
   }
   const sequence = response.headers.get("Leeway-Sequence");
-  lastSequence = sequence ?? lastSequence;
   token.refused ||= response.status === 401;
   if (!response.ok) {
     const reply = await response.json().catch(() => ({}));
@@ -64,7 +68,9 @@ export async function open(method, path, body, signal, headers = {}) {
 
 export async function call(method, path, body, headers) {
   const response = await open(method, path, body, AbortSignal.timeout(TIMEOUT_MS), headers);
-  return parse(await response.text());
+  const reply = parse(await response.text());
+  sequences.set(reply, response.headers.get("Leeway-Sequence"));
+  return reply;
 }
 
 /** For a request that waits for the fleet's servers. */
@@ -80,8 +86,8 @@ export function get(path) {
 /** Resolves to a thing, or undefined if there is none, and the sequence that a write of it names. */
 export async function getForWrite(path) {
   try {
-    const response = await open("GET", path, undefined, AbortSignal.timeout(TIMEOUT_MS));
-    return [parse(await response.text()), response.headers.get("Leeway-Sequence")];
+    const thing = await get(path);
+    return [thing, sequenceOf(thing)];
   } catch (failure) {
     if (failure.status === 404) {
       return [undefined, failure.sequence];
@@ -91,7 +97,7 @@ export async function getForWrite(path) {
 }
 
 /** Makes a write, or rejects with a {@link Conflict} if its thing was written after `sequence`. */
-export async function write(method, path, body, sequence = lastSequence) {
+export async function write(method, path, body, sequence) {
   try {
     return await call(method, path, body, { "Leeway-After-Sequence": sequence });
   } catch (failure) {

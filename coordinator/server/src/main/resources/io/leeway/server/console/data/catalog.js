@@ -2,7 +2,7 @@
 // it, so that the console still works while the catalog has no quorum.
 
 import { compareNames } from "../ui/format.js";
-import { Conflict, describe, get, getForWrite, queryPath, write } from "./api.js";
+import { Conflict, describe, get, getForWrite, queryPath, Unconfirmed, write } from "./api.js";
 import { elapsedMs, moment } from "./clock.js";
 import { measuredMetric } from "./language.js";
 
@@ -23,6 +23,9 @@ export class Catalog {
   #behind = true;
   #writes = 0;
 
+  /** The ids of the queries whose last save got no reply. */
+  #unconfirmed = new Set();
+
   query(id) {
     return this.#byId.get(id);
   }
@@ -42,9 +45,17 @@ export class Catalog {
 
   /** Saves a query in place of `seen`, which is the version that the user had, if any. */
   async put(id, fields, seen) {
-    const saved = await write("PUT", queryPath(id), fields, await this.#confirm(id, seen));
+    const sequence = await this.#confirm(id, seen);
+    const saved = await write("PUT", queryPath(id), fields, sequence).catch((failure) => {
+      if (failure instanceof Unconfirmed || failure.code === "uncertain") {
+        this.#unconfirmed.add(id);
+      }
+      throw failure;
+    });
+    this.#unconfirmed.delete(id);
     this.#writes++;
     this.#replace([...this.#without(id), saved]);
+    return saved;
   }
 
   async delete(seen) {
@@ -69,10 +80,21 @@ export class Catalog {
     }
     this.#writes++;
     this.#replace([...this.#without(id), ...(current ? [current] : [])]);
-    const news = current
-      ? `${current.changed_by ?? "someone else"} has changed it to ${current.query}`
-      : "someone else has deleted it";
+    const news = current ? this.#changeTo(current, seen) : "someone else has deleted it";
     throw new Conflict(`Nothing was changed, since ${news}. Cancel, and begin again.`);
+  }
+
+  #changeTo(current, seen) {
+    const other = current.changed_by ?? "someone else";
+    const who = this.#unconfirmed.has(current.id)
+      ? `your save that got no reply, or ${other},`
+      : other;
+    if (!seen) {
+      return `${who} has created it as ${current.query}`;
+    }
+    return current.query === seen.query
+      ? `${who} has saved it with the same text, and its labels or annotations may differ`
+      : `${who} has changed it to ${current.query}`;
   }
 
   async #refresh() {

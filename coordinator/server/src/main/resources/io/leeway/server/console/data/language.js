@@ -28,7 +28,7 @@ function outsideBrackets(text) {
 
 /** Where the amounts after "within" begin and end. */
 export function boundPosition(text) {
-  const found = /(?<= within )[\d.].*?(?= tolerate | every | without |$)/.exec(
+  const found = /(?<= within )[\d.].*?(?= tolerate | allow | every | without |$)/.exec(
     withoutSelectors(text),
   );
   return found ? [found.index, found.index + found[0].length] : [text.length, text.length];

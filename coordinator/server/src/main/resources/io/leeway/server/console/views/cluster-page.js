@@ -1,6 +1,6 @@
 // The cluster's health, and its zones and sources.
 
-import { write } from "../data/api.js";
+import { sequenceOf, write } from "../data/api.js";
 import { Poll } from "../data/poll.js";
 import { byId, html, show } from "../ui/dom.js";
 import { compareNames, fixed, labelsText } from "../ui/format.js";
@@ -47,8 +47,7 @@ export class ClusterPage {
   }
 
   #windows(status) {
-    const reply = status.sources_in_maintenance > 0 && this.#maintenance.read("v1/maintenance");
-    return reply?.windows ?? [];
+    return status.sources_in_maintenance > 0 ? this.#maintenance.read("v1/maintenance") : null;
   }
 
   #sourcesCard(zone) {
@@ -69,12 +68,13 @@ export class ClusterPage {
           zone && html("a", { href: linkTo("cluster") }, "Show the silent"),
         ),
       ),
-      page ? sources(page.sources, zone) : html("p.note", this.#sources.problem ?? "Loading"),
+      page ? sources(page, zone) : html("p.note", this.#sources.problem ?? "Loading"),
     );
   }
 }
 
-function sources(list, zone) {
+function sources(page, zone) {
+  const list = page.sources;
   if (list.length === 0) {
     return zone
       ? empty("No sources", "None is enrolled in this zone.")
@@ -86,7 +86,11 @@ function sources(list, zone) {
     html("span.note", zone ? "" : `${source.zone}: `, labelsText(source)),
     source.silent &&
       source.enrolled &&
-      html("button", { type: "button", onclick: () => retire(source.id) }, "Retire"),
+      html(
+        "button",
+        { type: "button", onclick: () => retire(source.id, sequenceOf(page)) },
+        "Retire",
+      ),
   ];
   return html("div.scrolling", table(["Id", "State", "Labels", "#"], list.map(row)));
 }
@@ -100,13 +104,13 @@ function sourceState({ silent, enrolled, maintenance_until_us: untilUs }) {
   return badge("widened", enrolled ? "silent" : "not enrolled");
 }
 
-function retire(id) {
+function retire(id, sequence) {
   confirm(
     `Retire ${id}?`,
     "It will count in no query. Do this only if the server is gone: while it runs, answers " +
       "would be bounded without it.",
     "Retire",
-    () => write("DELETE", `v1/sources/${encodeURIComponent(id)}`),
+    () => write("DELETE", `v1/sources/${encodeURIComponent(id)}`, undefined, sequence),
   );
 }
 

@@ -3,10 +3,28 @@
 import { describe } from "../data/api.js";
 import { byId, html, show } from "../ui/dom.js";
 
-export function confirm(question, consequence, verb, change) {
-  const dialog = byId("confirmation");
-  const close = () => dialog.close();
-  const proceed = () => change().then(close, (failure) => draw(describe(failure)));
+const dialog = byId("confirmation");
+const close = () => dialog.close();
+
+/** The change that was last asked about. A late reply to another leaves the page alone. */
+let asked;
+
+window.addEventListener("hashchange", close);
+
+/** `onDone` is called only if the user is still waiting for the change. */
+export function confirm(question, consequence, verb, change, onDone) {
+  asked = change;
+  const proceed = async () => {
+    const problem = await change().then(() => null, describe);
+    if (asked !== change || !dialog.open) {
+      return;
+    } else if (problem) {
+      draw(problem);
+    } else {
+      close();
+      onDone?.();
+    }
+  };
   const draw = (problem) =>
     show(
       dialog,

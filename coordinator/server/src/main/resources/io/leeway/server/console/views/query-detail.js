@@ -76,7 +76,8 @@ export class QueryDetail {
         `Delete ${query.id}?`,
         "Clients that watch it will get no more answers.",
         "Delete",
-        () => this.#data.catalog.delete(query).then(() => location.assign(linkTo("queries"))),
+        () => this.#data.catalog.delete(query),
+        () => location.assign(linkTo("queries")),
       );
     const pin = () => location.assign(board.linkWith(query.id));
     const edit = () => this.#editor.openExisting(query);

@@ -6,6 +6,7 @@ import { boundPosition, withBound } from "../data/language.js";
 import { byId, html, show } from "../ui/dom.js";
 import { expression } from "../ui/parts.js";
 import { linkTo } from "../ui/route.js";
+import { confirm } from "./confirmation.js";
 import { cost } from "./cost.js";
 
 export class QueryEditor {
@@ -21,6 +22,9 @@ export class QueryEditor {
   /** Why the text as it stands could not be saved, or null. */
   #failure = null;
 
+  /** Tells the dialog that a save began in from any later one. */
+  #openings = 0;
+
   constructor({ catalog }) {
     this.#catalog = catalog;
     this.#fields.cancel.addEventListener("click", () => this.#dialog.close());
@@ -28,7 +32,7 @@ export class QueryEditor {
     this.#form.addEventListener("input", () => (this.#failure = null));
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
-      this.#save();
+      this.#submit();
     });
     this.#fields.query.addEventListener("keydown", (event) => {
       if (event.key === "Enter" && !event.shiftKey) {
@@ -67,7 +71,7 @@ export class QueryEditor {
     const { query } = this.#fields;
     const { explanation } = this.#estimate;
     if (explanation) {
-      return cost(explanation, (bound) => (query.value = withBound(explanation.query, bound)));
+      return cost(explanation, (bound) => this.#type(withBound(explanation.query, bound)));
     }
     return failure || query.value.trim() === ""
       ? this.#examples()
@@ -80,28 +84,58 @@ export class QueryEditor {
     this.#fields.queryId.readOnly = id !== "";
     this.#fields.query.value = query;
     this.#failure = null;
+    this.#fields.save.disabled = false;
+    this.#openings++;
     this.#dialog.showModal();
   }
 
-  async #save() {
+  /** Replaces the text as typing would, so that it can be undone. */
+  #type(text) {
+    this.#fields.query.focus();
+    this.#fields.query.select();
+    document.execCommand("insertText", false, text);
+  }
+
+  #submit() {
+    const taken = !this.#opened && this.#catalog.query(this.#fields.queryId.value.trim());
+    if (taken) {
+      // The editor shows how the save went, so the question does not wait for it.
+      const replace = async () => void this.#save(taken);
+      confirm(`Replace ${taken.id}?`, lossOf(taken), "Replace", replace);
+    } else {
+      this.#save(this.#opened);
+    }
+  }
+
+  /** `seen` is the version that the user means to replace, if any. */
+  async #save(seen) {
     const { queryId, query, save } = this.#fields;
-    const id = queryId.value.trim();
+    const [id, text, opening] = [queryId.value.trim(), query.value, this.#openings];
+    // An alert that is changed keeps its labels and annotations, which the console does not edit.
+    const { labels, annotations } = this.#opened ?? {};
     save.disabled = true;
-    try {
-      // An alert that is changed keeps its labels and annotations, which the console does not edit.
-      const { labels, annotations } = this.#opened ?? {};
-      const seen = this.#opened ?? this.#catalog.query(id);
-      await this.#catalog.put(id, { query: query.value, labels, annotations }, seen);
+    const { saved, failure } = await this.#catalog
+      .put(id, { query: text, labels, annotations }, seen)
+      .then(
+        (saved) => ({ saved }),
+        (failure) => ({ failure }),
+      );
+    if (opening !== this.#openings || !this.#dialog.open) {
+      return;
+    }
+    save.disabled = false;
+    this.#failure = failure ?? null;
+    const [isSameId, isSameText] = [queryId.value.trim() === id, query.value === text];
+    if (saved && isSameId && isSameText) {
       this.#dialog.close();
       location.assign(linkTo("queries", id));
-    } catch (failure) {
-      this.#failure = failure;
-      if (failure.column) {
-        query.focus();
-        query.setSelectionRange(failure.column - 1, failure.column - 1);
-      }
-    } finally {
-      save.disabled = false;
+    } else if (saved && isSameId) {
+      this.#opened = saved;
+      queryId.readOnly = true;
+      show(byId("editor-title"), `Change ${id} again`);
+    } else if (failure?.column && isSameText) {
+      query.focus();
+      query.setSelectionRange(failure.column - 1, failure.column - 1);
     }
   }
 
@@ -111,11 +145,7 @@ export class QueryEditor {
       return html("p.note", "No metric is declared yet. Declare one with: leeway metric --help");
     }
     const example = (text) =>
-      html(
-        "button.example",
-        { type: "button", onclick: () => (this.#fields.query.value = text) },
-        expression(text),
-      );
+      html("button.example", { type: "button", onclick: () => this.#type(text) }, expression(text));
     return [
       html("p.note", `Metrics: ${names.join(", ")}. Examples:`),
       [
@@ -126,6 +156,12 @@ export class QueryEditor {
       ].map(example),
     ];
   }
+}
+
+function lossOf({ query, labels, annotations }) {
+  const names = Object.keys({ ...labels, ...annotations });
+  const more = names.length > 0 ? `, and its labels and annotations (${names.join(", ")})` : "";
+  return `A query has that id already. You would lose ${query}${more}.`;
 }
 
 /** Columns count from 1, and can be one past the end. */
