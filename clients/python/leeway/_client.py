@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import ssl
 import time
+import unicodedata
 import uuid
 from collections.abc import Iterable, Sequence
 from urllib.parse import quote
@@ -24,6 +25,7 @@ from ._watch import Watch
 
 # A paused coordinator accepts a connection and says nothing, so each attempt has its own limit. It
 # grows by this much with each round, in case the coordinators are only slow.
+_MAX_ID_BYTES = 100
 _ATTEMPT_S = 1.0
 # A new question is usually answered at the next beat or the one after.
 _QUESTION_ATTEMPT_S = 7.0
@@ -154,6 +156,9 @@ class Client:
         wanted = None if ids is None else sorted(set(ids))
         if isinstance(ids, str) or wanted == []:
             raise ValueError("give a list of one or more ids, or None to watch every query")
+        for id in wanted or []:
+            if not 0 < len(id.encode()) <= _MAX_ID_BYTES or any(unicodedata.category(c) == "Cc" for c in id):
+                raise ValueError(f"a query id must be 1 to {_MAX_ID_BYTES} bytes of printable text")
         return Watch(self._coordinators, self._latest, wanted or [])
 
     def _request(

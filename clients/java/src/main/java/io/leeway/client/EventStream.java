@@ -1,5 +1,7 @@
 package io.leeway.client;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -49,6 +51,11 @@ final class EventStream {
   private final ArrayList<Event> heldBack = new ArrayList<>();
   private final Deque<Long> uncertaintiesUs = new ArrayDeque<>();
 
+  /** The queries that have been answered while the stream was catching up. */
+  private final Set<String> answered = new HashSet<>();
+
+  private int answeredByLastHeartbeat = -1;
+  private boolean caughtUp;
   private @Nullable CompletableFuture<?> exchange;
   private Flow.@Nullable Subscription bytes;
   private @Nullable ServerTime time;
@@ -146,6 +153,11 @@ final class EventStream {
     return lastHeartbeatUs >= other.time().serverUs();
   }
 
+  /** Whether it has brought the answers that were current when it opened. */
+  boolean hasCaughtUp() {
+    return caughtUp || answered.size() >= selection.ids().size();
+  }
+
   boolean healthy() {
     return healthy;
   }
@@ -194,6 +206,9 @@ final class EventStream {
     if (event == null) {
       return;
     }
+    if (event instanceof Event.Answered news && !hasCaughtUp()) {
+      answered.add(news.answer().query());
+    }
     if (event instanceof Event.Heartbeat heartbeat) {
       handleHeartbeat(heartbeat);
     } else if (time != null) {
@@ -215,6 +230,8 @@ final class EventStream {
       uncertaintiesUs.removeFirst();
     }
     uncertaintiesUs.addLast(time.latestAt(heardUs) - heartbeat.nowUs());
+    caughtUp |= answered.size() == answeredByLastHeartbeat;
+    answeredByLastHeartbeat = answered.size();
     lastHeartbeatUs = heartbeat.nowUs();
     healthy = heartbeat.healthy();
     limiter.onHeartbeat(healthy);

@@ -139,7 +139,7 @@ public final class LeewayClient implements AutoCloseable {
 
   /** Watches these queries, which need not exist yet. The set may be empty, and changed later. */
   public Watch watch(Collection<String> ids, WatchListener listener) {
-    return start(new Selection(false, Set.copyOf(ids)), listener);
+    return start(Selection.of(ids), listener);
   }
 
   /** Watches every query, including those that are registered later. */

@@ -145,17 +145,26 @@ final class Requests {
     return send(transport.newRequest().GET(), path, type, QUESTION_ATTEMPT_US).body();
   }
 
-  /** A document that grows with the cluster, so each attempt may take all the time that is left. */
+  /** Reads a document that grows with the cluster, so another coordinator is not tried soon. */
   String download(String path) {
-    return send(transport.newRequest().GET(), path, JsonNode.class, timeoutUs).body().toString();
+    findResponsiveCoordinator();
+    return send(transport.newRequest().GET(), path, JsonNode.class, timeoutUs / ATTEMPTS_AT_LEAST).body().toString();
   }
 
-  /** Like {@link #download}, each attempt may take all the time that is left. */
+  /** Each attempt may take all the time that is left, since two at once would race. */
   <T> T upload(String path, String json, Class<T> type) {
+    findResponsiveCoordinator();
     return send(withJson(write(), "PUT", json), path, type, timeoutUs).body();
   }
 
-  <T> T delete(String path, Class<T> type) {
+  /** A short request puts the coordinators that do not reply last, before a long one waits on them. */
+  private void findResponsiveCoordinator() {
+    if (coordinators.count() > 1) {
+      get("/v1/settings", JsonNode.class);
+    }
+  }
+
+<T> T delete(String path, Class<T> type) {
     return delete(write(), path, type);
   }
 

@@ -1,5 +1,7 @@
 package io.leeway.client;
 
+import java.util.Collection;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -8,11 +10,19 @@ record Selection(boolean all, Set<String> ids) {
   static final Selection ALL = new Selection(true, Set.of());
   static final Selection NONE = new Selection(false, Set.of());
 
+  private static final int MAX_ID_BYTES = 100;
+
+  static Selection of(Collection<String> ids) {
+    ids.forEach(Selection::check);
+    return new Selection(false, Set.copyOf(ids));
+  }
+
   boolean includes(String id) {
     return all || ids.contains(id);
   }
 
   Selection with(String id) {
+ check(id);
     Set<String> changed = copyOfIds();
     changed.add(id);
     return new Selection(false, changed);
@@ -29,5 +39,16 @@ record Selection(boolean all, Set<String> ids) {
       throw new IllegalStateException("a watch of all queries cannot be changed");
     }
     return new HashSet<>(ids);
+  }
+
+  /** A coordinator refuses a whole stream for one id that no query can have. */
+  private static void check(String id) {
+    if (id.isEmpty()
+        || id.getBytes(UTF_8).length > MAX_ID_BYTES
+        || id.chars().anyMatch(Character::isISOControl)
+        || !UTF_8.newEncoder().canEncode(id)) {
+      throw new IllegalArgumentException(
+          "a query id must be 1 to " + MAX_ID_BYTES + " bytes of printable text");
+    }
   }
 }

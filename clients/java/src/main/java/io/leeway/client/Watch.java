@@ -46,7 +46,11 @@ public final class Watch implements AutoCloseable {
         new Subscription(coordinators, clock, transport, this::runThenPoll, dispatcher, this::end);
   }
 
-  /** Starts watching a query, which need not exist yet. The others go on without a gap. */
+  /**
+   * Starts watching a query, which need not exist yet. The others go on without a gap.
+   *
+   * @throws IllegalArgumentException if no query can have the id
+   */
   public synchronized void add(String query) {
     if (!closed && !wanted.includes(query)) {
       wanted = wanted.with(query);

@@ -153,4 +153,21 @@ class RequestsTest {
 
     assertThat(first.requests.get(0).target()).isEqualTo("/v1/queries/a%2Fb%20c%3F");
   }
+
+  @Test
+  void aBackupMovesPastAPausedCoordinator() {
+    first.paused = true;
+    second.replyWith(200, "{\"queries\":[]}");
+
+    assertThat(client.backup()).isEqualTo("{\"queries\":[]}");
+  }
+
+  @Test
+  void anUploadMovesPastAPausedCoordinator() {
+    first.paused = true;
+
+    client.restore("{}");
+
+    assertThat(second.requests).extracting(FakeCoordinator.Request::target).contains("/v1/backup");
+  }
 }

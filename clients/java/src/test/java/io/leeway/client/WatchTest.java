@@ -1,5 +1,9 @@
 package io.leeway.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CountDownLatch;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static io.leeway.client.FakeCoordinator.answer;
 import static io.leeway.client.FakeCoordinator.event;
 import static io.leeway.client.FakeCoordinator.nowUs;
@@ -367,5 +371,59 @@ class WatchTest {
     while (!condition.getAsBoolean()) {
       Thread.sleep(10);
     }
+  }
+
+  @Test
+  void anIdThatNoQueryCanHaveIsRefusedAndHarmsNoOther() throws InterruptedException {
+    first.opening.add(answered("a", "bounded", 100));
+    Watch watch = client.watch(List.of("a"), listener);
+    expect("a bounded 100");
+
+    for (String id : List.of("", "x".repeat(101), "é".repeat(51), "a\nb", "\ud800")) {
+      assertThatIllegalArgumentException().isThrownBy(() -> watch.add(id));
+      assertThatIllegalArgumentException().isThrownBy(() -> client.watch(List.of(id), listener));
+    }
+    watch.add("x".repeat(100));
+
+    second.opening.add(answered("a", "bounded", 200));
+    first.close();
+    expect("a bounded 200");
+  }
+
+  @Test
+  void frequentChangesLetEachStreamDeliverItsFirstAnswers() throws InterruptedException {
+    first.opening.add(answered("a", "bounded", 100));
+    Watch watch = client.watch(List.of("a", "yet-to-come"), listener);
+    expect("a bounded 100");
+
+    long startUs = FakeCoordinator.nowUs();
+    for (int n = 0; n < 400; n++) {
+      watch.add("q" + n);
+      first.send(answered("q" + n, "bounded", 100));
+      Thread.sleep(2);
+    }
+
+    long heartbeats = (FakeCoordinator.nowUs() - startUs) / 50_000;
+    assertThat((long) first.requests.size()).isLessThan(heartbeats / 2);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2002: answers queue for a slow listener, and expire before it sees them")
+  void aSlowListenerSkipsToTheNewestAnswer() throws InterruptedException {
+    for (int timestampUs = 1; timestampUs <= 100; timestampUs++) {
+      first.opening.add(answered("a", "bounded", timestampUs));
+    }
+    CountDownLatch sawNewest = new CountDownLatch(1);
+
+    client.watch(
+        List.of("a"),
+        answer -> {
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+          if (answer.timestampUs() == 100) {
+            sawNewest.countDown();
+          }
+        });
+
+    assertThat(sawNewest.await(3, TimeUnit.SECONDS)).isTrue();
   }
 }

@@ -214,6 +214,37 @@ class QuestionsTest {
     assertThat(words("label/instance/values")).containsExactly("dead", "web.1", "web.2");
   }
 
+  @Test
+  void aListThatIsCutSaysSoThoughAServerIsMissing() throws Exception {
+    JsonNode reply = succeed("query", "query", "many");
+
+    assertThat(reply.at("/data/result").size()).isLessThan(160);
+    assertThat(reply.get("warnings").toString()).contains("too_many_groups", "dead");
+  }
+
+  @Test
+  void aSelectorThatNamesNoMetricIsNoEmptySuccess() throws Exception {
+    String selector = "{__name__=~'free|used'}";
+
+    assertThat(get("query", "query", selector).path("error").asText()).contains("names no metric");
+    for (String path : List.of("series", "labels", "label/instance/values")) {
+      assertThat(get(path, "match[]", selector).path("warnings").toString()).contains("names no metric");
+    }
+    assertThat(get("query_range", "query", selector, "start", "1", "end", "2", "step", "1").path("warnings").toString())
+        .contains("names no metric");
+  }
+
+  @Test
+  void aServerThatLacksAPartialWindowIsListedOnceUnderWhatWasWritten() throws Exception {
+    client.putQuery("partial", "sum(avg_over_time(free[1m])) within 1% allow partial windows");
+    await(() -> client.answer("partial").missingSources(), List.of("dead")::equals);
+
+    assertThat(client.listMissing("partial").sources())
+        .filteredOn(source -> source.id().equals("dead"))
+        .extracting(source -> source.metric())
+        .containsExactly("sum(avg_over_time(free[1m]))");
+  }
+
   private List<String> words(String path, String... parameters) throws Exception {
     return get(path, parameters).path("data").valueStream().map(JsonNode::asText).toList();
   }
@@ -242,7 +273,8 @@ class QuestionsTest {
     page.add("free", Labels.of("disk", "a"), 10 * size)
         .add("free", Labels.of("disk", "b"), 100 * size);
     MANY_METRICS.forEach(metric -> page.add(metric, Labels.NONE, 1));
-    Scrape scrape = page.build();
+    IntStream.range(0, 80).forEach(n -> page.add("many", Labels.of("n", "" + n), n));
+ Scrape scrape = page.build();
     var unused =
         exporters.scheduleAtFixedRate(
             () -> feed.publish(scrape, System.nanoTime() / 1_000), 0, 300, TimeUnit.MILLISECONDS);

@@ -193,7 +193,8 @@ public final class AnswerAssembler {
     List<Result> rests = others.stream().map(UnlistedAlerts.Others::result).toList();
     Result whole = rests.isEmpty() ? Result.ofGroups(listed) : sumUp(parts, listed, rests);
     if (standing.query().alert() == null) {
-      return answer(whole, groups, UnlistedAlerts.NONE);
+      others.removeIf(some -> some.result().actOn() != null);
+      return answer(whole, groups, new UnlistedAlerts(List.of(), others));
     } else if (whole.status() == Status.UNAVAILABLE) {
       return answer(whole.withAlert(AlertDecision.UNKNOWN), groups, UnlistedAlerts.NONE);
     }

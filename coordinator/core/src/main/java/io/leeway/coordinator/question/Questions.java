@@ -1,5 +1,6 @@
 package io.leeway.coordinator.question;
 
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.catalog.state.CatalogReplica;
@@ -39,7 +40,8 @@ public final class Questions {
 
   private static final int MAX_WAITING = 1_000;
   private static final int MAX_REMEMBERED = 10_000;
-  private static final int BYTES_OF_ASKER = 4;
+  private static final int BEATS_PER_TURN = 3;
+ private static final int BYTES_OF_ASKER = 4;
   private static final int BYTES_OF_TEXT = 12;
 
   private final String ownPrefix;
@@ -54,6 +56,7 @@ public final class Questions {
   private final Map<String, Long> lastAskedAtUs = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<String> deleting = new HashSet<>();
   private int waiting;
+ private long latestTimeUs;
   private long sweepAtUs = Long.MIN_VALUE;
 
   public Questions(
@@ -102,11 +105,12 @@ public final class Questions {
 
   /** Returns when to be called again, unless there are new answers before. */
   public long poll(TimeFix now) {
+ latestTimeUs = now.time().latestUs();
     if (byId.isEmpty() && replica.catalog().questions().isEmpty()) {
       return Long.MAX_VALUE;
     }
     if (waiting > 0) {
-      byId.values().forEach(question -> offerAnswer(question, now.time().latestUs()));
+      byId.values().forEach(question -> offerAnswer(question, latestTimeUs));
     }
     if (now.monotonicUs() >= sweepAtUs) {
       sweep(now.monotonicUs());
@@ -119,7 +123,9 @@ public final class Questions {
     StandingQuery placed =
         question.isAwaited() ? replica.catalog().questions().get(question.id) : null;
     Answer answer = placed == null ? null : answers.current(placed, nowUs);
-    if (placed != null && answer != null) {
+    // Another coordinator may already have answered the present beat.
+    long beatUs = replica.catalog().settings().timetable().beatAtOrBefore(nowUs);
+    if (placed != null && answer != null && answer.timestampUs() >= beatUs) {
       question.offer(placed, answer, nowUs);
     }
   }
@@ -181,12 +187,32 @@ public final class Questions {
         .skip(deleting.size())
         .forEach(one -> dropIdlest());
     boolean mayFitLater =
-        !deleting.isEmpty()
-            || byId.values().stream().anyMatch(other -> other.phase != Phase.QUEUED);
+        claimRoomFromPeers(queued) || !deleting.isEmpty() || byId.values().stream().anyMatch(other -> other.phase != Phase.QUEUED);
     if (!mayFitLater) {
       question.finish(new QuestionResult.Failed(question.obstacle));
     }
     return mayFitLater;
+  }
+
+  /**
+   * Drops a question of another coordinator for each that still lacks room, the oldest first, once
+   * it has had time to be answered. Its coordinator puts it again if a client is waiting for it.
+   *
+   * @return whether there are any such questions, which will give way in time
+   */
+  private boolean claimRoomFromPeers(List<Question> queued) {
+    List<StandingQuery> ofPeers =
+        replica.catalog().questions().values().stream()
+            .filter(one -> !one.id().startsWith(ownPrefix) && !deleting.contains(one.id()))
+            .sorted(Comparator.comparingLong(StandingQuery::revision))
+            .toList();
+    long lacking = queued.stream().filter(one -> one.phase == Phase.QUEUED).count();
+    long turnUs = BEATS_PER_TURN * replica.catalog().settings().timetable().beatUs();
+    ofPeers.stream()
+        .filter(one -> one.sinceUs() + turnUs <= latestTimeUs)
+        .limit(Math.max(0, lacking - deleting.size()))
+        .forEach(one -> delete(one.id()));
+    return !ofPeers.isEmpty();
   }
 
   private void onPut(Question question, Outcome outcome) {

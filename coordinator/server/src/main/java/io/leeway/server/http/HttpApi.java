@@ -1,5 +1,9 @@
 package io.leeway.server.http;
 
+import io.leeway.server.http.gateway.HistoryFeed;
+import io.leeway.server.http.question.QuestionFeed;
+import io.leeway.model.roster.Roster;
+import java.util.function.LongFunction;
 import io.leeway.catalog.zookeeper.MemberHealth;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -21,7 +25,7 @@ import io.leeway.server.http.cluster.ClusterEndpoints;
 import io.leeway.server.http.console.ConsoleEndpoints;
 import io.leeway.server.http.console.ConsoleFiles;
 import io.leeway.server.http.gateway.AnswerFeed;
-import io.leeway.server.http.gateway.AnswersOnly;
+
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.prometheus.Meters;
@@ -119,6 +123,7 @@ public final class HttpApi implements AutoCloseable {
   private final Meters meters;
   private final AnswerFeed feed;
   private volatile @Nullable Routes routes;
+ private volatile LongFunction<Roster> rosterAt = beforeServing -> Roster.EMPTY;
   private @Nullable Authorizer authorizer;
   private @Nullable LoopbackSites sites;
 
@@ -131,7 +136,7 @@ public final class HttpApi implements AutoCloseable {
     meters = new Meters(clock, moreMetrics);
     // On the loop, writing one batch into the history would hold up sending the next.
     AnswerListener toHistory =
-        new AnswersOnly(new AnswerFeed(historian, List.of(history), () -> {}));
+        new HistoryFeed(historian, history);
     feed =
         new AnswerFeed(
             loop, List.of(streams, freshReads, toHistory, onsets, meters), streams::closeAll);
@@ -179,7 +184,7 @@ public final class HttpApi implements AutoCloseable {
   /** Receives the answers and notices of the coordinator. */
   public AnswerListener answerListener() {
     return new QuestionsApart(
-        feed, new AnswersOnly(new AnswerFeed(historian, List.of(questionHistory), () -> {})));
+        feed, new QuestionFeed(historian, questionHistory, instantUs -> rosterAt.apply(instantUs)));
   }
 
   /**
@@ -194,7 +199,8 @@ public final class HttpApi implements AutoCloseable {
       TrafficMeter traffic) {
     CoordinatorGateway gateway =
         new CoordinatorGateway(coordinatorApi, coordinatorThread, vertx, loop, clock);
-    RedundancyChecks redundancy = new RedundancyChecks(gateway, catalogCheck, vertx);
+    rosterAt = instantUs -> Asker.rosterAt(coordinatorApi, instantUs);
+ RedundancyChecks redundancy = new RedundancyChecks(gateway, catalogCheck, vertx);
     Routes table =
         new Routes(
             vertx,

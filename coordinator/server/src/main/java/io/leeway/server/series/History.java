@@ -38,7 +38,9 @@ public final class History implements AnswerListener {
   /** By query, the time until which some of its tracks have been evicted. */
   private final Map<String, Long> incompleteUntilUs = new HashMap<>();
 
-  /** Points are numbered as they come, and the ring holds the last of them. */
+  private final UnlistedSpans unlisted = new UnlistedSpans();
+
+ /** Points are numbered as they come, and the ring holds the last of them. */
   private long count;
 
   /** The number of the oldest point that is held. */
@@ -56,6 +58,7 @@ public final class History implements AnswerListener {
     for (Answer answer : answers) {
       add(answer);
       rankings.add(answer);
+ unlisted.add(answer);
     }
   }
 
@@ -65,6 +68,7 @@ public final class History implements AnswerListener {
   @Override
   public synchronized void onDeleted(String query) {
     rankings.remove(query);
+ unlisted.remove(query);
     incompleteUntilUs.remove(query);
     Track track = index.find(Series.trackOf(query));
     if (track != null) {
@@ -103,6 +107,16 @@ public final class History implements AnswerListener {
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
+  }
+
+  /** Says that an answer comes without its groups, so that reads of them are warned. */
+  public synchronized void noteIncomplete(Answer answer) {
+    incompleteUntilUs.merge(answer.query(), answer.expiresUs(), Math::max);
+  }
+
+  /** Returns what is known of the labels of the groups that a query's answer may have lacked. */
+  synchronized List<Map<String, String>> unlistedAt(String query, long instantUs) {
+    return unlisted.at(query, instantUs);
   }
 
   private void onEvicted(String query, Track track) {

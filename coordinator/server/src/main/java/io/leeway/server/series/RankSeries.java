@@ -19,8 +19,14 @@ enum RankSeries implements MetricFamily {
 
   private static final String SOURCE_LABEL = "source";
 
-  /** An entry, and the labels of its series. */
-  record Entry(Map<String, String> track, Ranked ranked) {}
+  /** An entry, the labels of its series, and those of the group whose ranking it is in. */
+  record Entry(Map<String, String> track, Map<String, String> group, Ranked ranked) {
+    boolean isUsableIn(Answer answer) {
+      return answer.mayBeActedOn()
+          || answer.groups().stream()
+              .anyMatch(one -> one.result().actOn() != null && one.labels().equals(group));
+    }
+  }
 
   private final String metricName = "leeway_query_rank_" + name().toLowerCase(Locale.ROOT);
   private final String help;
@@ -75,6 +81,6 @@ enum RankSeries implements MetricFamily {
       }
       track.put(name, ranked.source().isEmpty() ? ExportedLabels.NO_VALUE : ranked.source());
     }
-    return new Entry(track, ranked);
+    return new Entry(track, groupLabels, ranked);
   }
 }

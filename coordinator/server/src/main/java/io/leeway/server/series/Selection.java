@@ -1,5 +1,6 @@
 package io.leeway.server.series;
 
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.model.work.WorkMeter;
@@ -121,7 +122,7 @@ public final class Selection {
     Set<Match> matches = new LinkedHashSet<>();
     forEachTracked(history, (series, match) -> matches.add(match));
     for (Shown shown : history.rankings()) {
-      forEachRanked(shown, (match, value) -> matches.add(match));
+      forEachRanked(shown, (match, entry, value) -> matches.add(match));
     }
     return List.copyOf(matches);
   }
@@ -131,6 +132,13 @@ public final class Selection {
    * this throws {@link NoUsableInterval} instead if an end of one query's interval is asked for.
    */
   public List<Result> evaluateAt(History history, long instantUs) {
+    // An answer that came in between would end some series, and its new ones would go unseen.
+    synchronized (history) {
+      return evaluateUnchanging(history, instantUs);
+    }
+  }
+
+  private List<Result> evaluateUnchanging(History history, long instantUs) {
     List<Result> results = evaluate(history, Steps.only(instantUs));
     String query = requiredValueOf(Series.QUERY_LABEL);
     String name = requiredValueOf(Series.NAME_LABEL);
@@ -145,7 +153,9 @@ public final class Selection {
     if (results.isEmpty()
         || (asksForAllGroups && !warningsFrom(history, instantUs).isEmpty())
         || results.stream().anyMatch(result -> !Double.isFinite(result.values().get(0).value()))
-        || (!isOfReported && selectsUnusable(history, instantUs))) {
+        || selectsUnusableRanking(history, instantUs, asksForAllGroups)
+ || (!isOfReported && selectsUnusable(history, instantUs))
+ || (!isOfReported && !isOfOneGroup(results) && history.unlistedAt(query, instantUs).stream().anyMatch(this::maySelect))) {
       throw new NoUsableInterval(query);
     }
     return results;
@@ -154,17 +164,21 @@ public final class Selection {
   /** Returns what the selected series lack at an instant, or after it. */
   public List<String> warningsFrom(History history, long instantUs) {
     return history.incompleteFrom(instantUs).stream()
-        .filter(
-            query ->
-                matchers.stream()
-                    .allMatch(
-                        test ->
-                            !test.label().equals(Series.QUERY_LABEL) || test.accepts(query, meter)))
-        .limit(MAX_WARNINGS)
+        .filter(query -> maySelect(Series.trackOf(query))).limit(MAX_WARNINGS)
         .map(
             "the history had no room for some series of the query %s; its answer has them all"
                 ::formatted)
         .toList();
+  }
+
+  /** Whether the selector gives every label of a result its value, so that no other can pass. */
+  private boolean isOfOneGroup(List<Result> results) {
+    return results.size() == 1 && results.get(0).match().track().keySet().stream().allMatch(label -> requiredValueOf(label) != null);
+  }
+
+  /** Whether it may select a series of which only these labels are known. */
+  private boolean maySelect(Map<String, String> known) {
+    return matchers.stream().allMatch(test -> !known.containsKey(test.label()) || test.accepts(known.get(test.label()), meter));
   }
 
   private @Nullable String requiredValueOf(String label) {
@@ -206,8 +220,7 @@ public final class Selection {
       long[] instantsUs = steps.between(shown.answer().timestampUs(), shown.untilUs());
       forEachRanked(
           shown,
-          (match, value) ->
-              LongStream.of(instantsUs)
+          (match, entry, value) -> LongStream.of(instantsUs)
                   .forEach(atUs -> results.add(match, new Value(atUs, value))));
     }
     return results.sorted();
@@ -224,12 +237,33 @@ public final class Selection {
     }
   }
 
-  private void forEachRanked(Shown shown, ObjDoubleConsumer<Match> action) {
+  private boolean selectsUnusableRanking(History history, long instantUs, boolean ofAllGroups) {
+    List<RankSeries.Entry> unusable = new ArrayList<>();
+    for (Shown shown : history.rankings()) {
+      Answer answer = shown.answer();
+      if (answer.timestampUs() <= instantUs && instantUs < shown.untilUs() && !answer.mayBeActedOn()) {
+        forEachRanked(
+            shown,
+            (match, entry, value) -> {
+              if (ofAllGroups || !entry.isUsableIn(answer)) {
+                unusable.add(entry);
+              }
+            });
+      }
+    }
+    return !unusable.isEmpty();
+  }
+
+  private interface RankVisitor {
+    void accept(Match match, RankSeries.Entry entry, double value);
+  }
+
+  private void forEachRanked(Shown shown, RankVisitor action) {
     for (RankSeries.Entry entry : RankSeries.entriesOf(shown.answer())) {
       for (RankSeries series : RankSeries.values()) {
         Match match = new Match(series, entry.track());
         if (selects(match)) {
-          action.accept(match, series.read(entry));
+          action.accept(match, entry, series.read(entry));
         }
       }
     }

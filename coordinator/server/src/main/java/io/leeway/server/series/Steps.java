@@ -27,7 +27,7 @@ public record Steps(long startUs, long endUs, long stepUs) {
   }
 
   /** Its instants from one time, and before another. */
-  long[] between(long fromUs, long untilUs) {
+  public long[] between(long fromUs, long untilUs) {
     long stepsBefore = -Math.floorDiv(-Math.max(0, fromUs - startUs), stepUs);
     long lastUs = Math.min(lastUs(), untilUs - 1);
     return LongStream.iterate(

@@ -1,5 +1,13 @@
 package io.leeway.server.series;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
+import io.leeway.coordinator.answer.UnlistedAlerts;
+import io.leeway.server.http.gateway.HistoryFeed;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import io.leeway.coordinator.answer.Reason;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -136,5 +144,68 @@ class AlertsAndRankingsTest {
         null,
         ranking,
         null);
+  }
+
+  @Test
+  void anEndOfAnEntryIsRefusedWhileItsRankingIsNotUsable() {
+    Result usable = ranking(10, "a", "b").result();
+    Result unusable =
+        new Result(Status.WIDENED, Range.ALL, 1, usable.coverage(), Reason.SOURCE_SILENT, null, false, null, null, null, usable.ranking(), null);
+    history.onAnswers(List.of(answer(10, usable), answer(12, unusable)));
+    Selection highEnds = Selection.parse("leeway_query_rank_hi{query='q'}", WorkMeter.unlimited());
+
+    assertThat(highEnds.evaluateAt(history, 11 * SECOND)).hasSize(2);
+    assertThatThrownBy(() -> highEnds.evaluateAt(history, 13 * SECOND))
+        .isInstanceOf(Selection.NoUsableInterval.class);
+  }
+
+  @Test
+  void aHistoryThatIsBehindGivesUpTheGroupsOfTheWidestAnswersAndSaysSo() {
+    List<Runnable> waiting = new ArrayList<>();
+    History roomy = new History(200 << 20);
+    HistoryFeed feed = new HistoryFeed(waiting::add, roomy);
+    Answer wide = grouped(10, IntStream.range(0, 1_000).mapToObj(n -> "d" + n).toArray(String[]::new));
+    for (int n = 0; n < 1_000; n++) {
+      feed.onAnswers(List.of(new Answer("wide", 1, n * SECOND, (n + 3) * SECOND, wide.result(), wide.groups())));
+    }
+    feed.onAnswers(List.of(grouped(999, "a", "b")));
+    waiting.forEach(Runnable::run);
+
+    assertThat(roomy.between(Series.trackOf("wide", Map.of("disk", "d0")), 0, Long.MAX_VALUE, 1_000)).hasSizeBetween(1, 200);
+    assertThat(roomy.between(Series.trackOf("wide"), 0, Long.MAX_VALUE, 1_000)).hasSize(1_000);
+    assertThat(roomy.between(Series.trackOf("q", Map.of("disk", "b")), 0, Long.MAX_VALUE, 9)).hasSize(1);
+    assertThat(roomy.incompleteFrom(999 * SECOND)).containsExactly("wide");
+  }
+
+  @Test
+  void anEndIsRefusedIfAGroupThatTheAnswerLacksCouldBeSelected() {
+    Answer.Group heard = new Answer.Group(new TreeMap<>(Map.of("site", "a", "name", "mail")), result(List.of()));
+    Result silent = Result.unavailable(Reason.ZONE_SILENT);
+    UnlistedAlerts.Others ofB = new UnlistedAlerts.Others(new TreeMap<>(Map.of("site", "b")), silent);
+    history.onAnswers(List.of(
+        new Answer("q", 1, 10 * SECOND, 13 * SECOND, silent, List.of(heard), new UnlistedAlerts(List.of(), List.of(ofB))),
+        new Answer("q", 1, 12 * SECOND, 15 * SECOND, heard.result(), List.of(heard))));
+
+    assertThatThrownBy(() -> highEnds("name='mail'", 11)).isInstanceOf(Selection.NoUsableInterval.class);
+    assertThat(highEnds("site='a'", 11)).hasSize(1);
+    assertThat(highEnds("name='mail'", 12)).hasSize(1);
+  }
+
+  @Test
+  void anInstantIsReadFromOneAnswerWhileOthersArrive() {
+    history.onAnswers(List.of(grouped(10, "a", "first")));
+    CompletableFuture<Void> writer = CompletableFuture.runAsync(
+        () -> IntStream.range(0, 200).forEach(n -> {
+          history.onAnswers(List.of(grouped(10, "a", "d" + n)));
+          LockSupport.parkNanos(1_000_000);
+        }));
+
+    do {
+      assertThat(highEnds("disk!=''", 11)).hasSize(2);
+    } while (!writer.isDone());
+  }
+
+  private List<Selection.Result> highEnds(String test, long atS) {
+    return Selection.parse("leeway_query_usable_hi{query='q', %s}".formatted(test), WorkMeter.unlimited()).evaluateAt(history, atS * SECOND);
   }
 }

@@ -132,4 +132,35 @@ class QuestionLifeTest {
     assertThat(answer.status()).as("%s", answer).isEqualTo(Status.BOUNDED);
     assertThat(requireNonNull(answer.range()).contains(Range.exactly(truth))).isTrue();
   }
+
+  @Test
+  void idleQuestionsAtOneCoordinatorGiveWayToANewOneAtAnother() {
+    IntStream.rangeClosed(2, 131).forEach(n -> send("sum(bytes * %d)".formatted(n), true));
+    fleet.runBeats(8);
+    assertThat(placed()).hasSize(128);
+
+    List<QuestionResult> results = new ArrayList<>();
+    fleet.world.coordinators().get(2)
+        .request(api -> api.ask(Query.parseQuestion("max(bytes)"), false, results::add));
+    fleet.runBeats(4);
+
+    assertHolds(results, 4);
+    assertThat(placed()).hasSize(127);
+  }
+
+  @Test
+  void aKeptQuestionNeverGoesBackFromOneCoordinatorToTheNext() {
+    List<Long> timestamps = new ArrayList<>();
+    long untilUs = fleet.world.timeline().nowUs() + 10 * Timetable.DEFAULT.beatUs();
+    for (int turn = 0; fleet.world.timeline().nowUs() < untilUs; turn++) {
+      List<QuestionResult> results = new ArrayList<>();
+      fleet.world.coordinators().get(turn % 3).request(api -> api.ask(Query.parseQuestion("max(bytes)"), true, results::add));
+      do {
+        fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 100);
+      } while (results.isEmpty());
+      timestamps.add(((QuestionResult.Answered) results.get(0)).answer().timestampUs());
+    }
+
+    assertThat(IntStream.range(1, timestamps.size()).filter(n -> timestamps.get(n) < timestamps.get(n - 1))).isEmpty();
+  }
 }

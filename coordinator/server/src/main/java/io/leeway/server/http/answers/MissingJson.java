@@ -1,5 +1,10 @@
 package io.leeway.server.http.answers;
 
+import io.leeway.protocol.expression.SeriesSelector;
+import java.util.regex.Pattern;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
@@ -11,6 +16,10 @@ import java.util.stream.Stream;
 
 /** Every member that is missing from one answer. The list is made as it is written. */
 record MissingJson(String query, long timestampUs, Iterable<SourceJson> sources) {
+  private static final String COUNTS_PARTIAL_WINDOWS = SeriesSelector.PARTIAL + "=";
+  private static final Pattern MARK_OF_PARTIAL_WINDOWS =
+      Pattern.compile("\\{%1$s}|, ?%1$s".formatted(SeriesSelector.PARTIAL + "!?=\"\\w+\""));
+
   /** From lo to hi is where the answer takes its value to be. */
   record SourceJson(
       String id,
@@ -25,7 +34,7 @@ record MissingJson(String query, long timestampUs, Iterable<SourceJson> sources)
       return new SourceJson(
           part.id(member),
           part.zone().name(),
-          part.assumed().name(),
+          MARK_OF_PARTIAL_WINDOWS.matcher(part.assumed().name()).replaceAll(""),
           part.reason(),
           assumed.lo(),
           assumed.hi(),
@@ -35,14 +44,21 @@ record MissingJson(String query, long timestampUs, Iterable<SourceJson> sources)
 
   static MissingJson of(Answer answer, Map<String, List<String>> failingInputs) {
     List<Part> parts = answer.result().coverage().missing().parts();
-    return new MissingJson(
-        answer.query(),
-        answer.timestampUs(),
-        () -> parts.stream().flatMap(part -> sourcesOf(part, failingInputs)).iterator());
+    return new MissingJson(answer.query(), answer.timestampUs(), () -> sourcesOf(parts, failingInputs).iterator());
   }
 
-  private static Stream<SourceJson> sourcesOf(Part part, Map<String, List<String>> failingInputs) {
-    return IntStream.range(0, part.sources().size())
-        .mapToObj(member -> SourceJson.of(part, member, failingInputs));
+  /** The count of partial windows is no part of what was written, so it repeats no member. */
+  private static Stream<SourceJson> sourcesOf(List<Part> parts, Map<String, List<String>> failingInputs) {
+    Set<String> listed = new HashSet<>();
+    List<Part> countsLast = parts.stream().sorted(Comparator.comparing(MissingJson::countsPartialWindows)).toList();
+    return countsLast.stream()
+        
+        .flatMap(part -> IntStream.range(0, part.sources().size())
+            .filter(member -> listed.add(part.id(member)) || !countsPartialWindows(part))
+            .mapToObj(member -> SourceJson.of(part, member, failingInputs)));
+  }
+
+  private static boolean countsPartialWindows(Part part) {
+    return part.assumed().name().contains(COUNTS_PARTIAL_WINDOWS);
   }
 }

@@ -12,10 +12,14 @@ import java.util.stream.Stream;
 
 /** Hands the coordinator's answers, notices and deletions to listeners on another thread. */
 public final class AnswerFeed implements AnswerListener {
-  /** Four beats of 50,000 answers, by when the first of them have long expired. */
-  public static final int MAX_BACKLOG = 200_000;
+  /** About what an answer, or one of its groups, takes of the heap. */
+  private static final int BYTES_PER_RESULT = 300;
 
-  private final Executor loop;
+  /** In results: four beats of 50,000 plain answers, or an eighth of the heap if that is more. */
+  public static final int MAX_BACKLOG =
+      (int) Math.max(200_000, Runtime.getRuntime().maxMemory() / 8 / BYTES_PER_RESULT);
+
+private final Executor loop;
   private final List<AnswerListener> followers;
   private final Runnable onGap;
   private final AtomicInteger backlog = new AtomicInteger();
@@ -35,7 +39,7 @@ public final class AnswerFeed implements AnswerListener {
   @Override
   public void onAnswers(List<Answer> answers) {
     List<Answer> batch = List.copyOf(answers);
-    pass(batch.size(), follower -> follower.onAnswers(batch));
+    pass(batch.stream().mapToInt(AnswerFeed::weightOf).sum(), follower -> follower.onAnswers(batch));
   }
 
   @Override
@@ -72,6 +76,19 @@ public final class AnswerFeed implements AnswerListener {
   @Override
   public void onDeleted(String query) {
     pass(1, follower -> follower.onDeleted(query));
+  }
+
+  /** Returns the weight of what has yet to reach the followers. */
+  int backlog() {
+    return backlog.get();
+  }
+
+  static int weightOf(Answer answer) {
+    int weight = 1 + answer.result().ranking().size();
+    for (Answer.Group group : answer.groups()) {
+      weight += 1 + group.result().ranking().size();
+    }
+    return weight;
   }
 
   private void pass(int items, Consumer<AnswerListener> news) {

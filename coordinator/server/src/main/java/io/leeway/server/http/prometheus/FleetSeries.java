@@ -1,5 +1,8 @@
 package io.leeway.server.http.prometheus;
 
+import java.util.stream.LongStream;
+import io.leeway.server.http.question.ServerLabels;
+import java.util.IdentityHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Answer;
@@ -37,14 +40,15 @@ final class FleetSeries {
   private final Answer latest;
   private final Expression expression;
   private final @Nullable String metric;
-  private final Roster roster;
-  private final Map<String, Map<String, String>> serverLabels = new HashMap<>();
+  private final ServerLabels servers;
+ private final IdentityHashMap<Map<String, String>, Map<String, String>> keptLabels = new IdentityHashMap<>();
 
-  FleetSeries(Answered answered, Roster roster) {
+ /** Takes the roster of the answer's instant. */
+FleetSeries(Answered answered, Roster roster) {
     this.latest = answered.answer();
     this.expression = answered.query().expression();
     this.metric = ResultForm.nameOf(expression.syntax());
-    this.roster = roster;
+    this.servers = new ServerLabels(roster);
   }
 
   Answer latest() {
@@ -90,6 +94,8 @@ final class FleetSeries {
       }
       warnings.add(
           "a question has values from when it was first asked, and this one has none for those times");
+    } else if (LongStream.of(steps.between(steps.startUs(), latest.timestampUs())).anyMatch(atUs -> !answers.containsKey(atUs))) {
+      warnings.add("some steps have no answer: the question was not yet asked, or this coordinator was not serving");
     }
     warnings.addAll(
         warningsOfEarlier(
@@ -101,7 +107,7 @@ final class FleetSeries {
 
   /** Returns the labels of every series that the latest answer lists, usable or not. */
   Stream<Map<String, String>> listed() {
-    return latest.groups().stream().map(group -> inFull(group.labels()));
+    return latest.groups().stream().map(group -> inFull(new Named(group.labels(), keptOf(servers.of(serverOf(group.labels()))))));
   }
 
   private List<Line> linesOf(SortedMap<Long, Midpoints> answers) {
@@ -109,13 +115,13 @@ final class FleetSeries {
       throw new IllegalArgumentException(
           "that is over " + MAX_VALUES + " values; select fewer series, or give a longer step");
     }
-    Map<Map<String, String>, List<Value>> bySeries = new LinkedHashMap<>();
+    Map<Named, List<Value>> bySeries = new LinkedHashMap<>();
     answers.forEach(
         (atUs, answer) ->
             answer.forEach(
                 (labels, value) ->
                     bySeries
-                        .computeIfAbsent(labels, first -> new ArrayList<>())
+                        .computeIfAbsent(nameAt(answer, labels), first -> new ArrayList<>())
                         .add(new Value(atUs, value))));
     int order = ResultForm.sortOrderOf(expression.syntax());
     return bySeries.entrySet().stream()
@@ -126,33 +132,37 @@ final class FleetSeries {
         .toList();
   }
 
-  private Map<String, String> inFull(Map<String, String> answered) {
-    Map<String, String> labels =
-        new TreeMap<>(
-            serverLabels.computeIfAbsent(
-                answered.getOrDefault("instance", ""), this::keptLabelsOf));
-    labels.putAll(answered);
-    labels.values().removeIf(String::isEmpty);
+  /** A series' labels in an answer, and those that its server had then. */
+  private record Named(Map<String, String> answered, Map<String, String> ofServer) {}
+
+  private Named nameAt(Midpoints answer, Map<String, String> answered) {
+    String server = serverOf(answered);
+    return new Named(answered, keptOf(answer.labelsOf(server).orElseGet(() -> servers.of(server))));
+  }
+
+  private static String serverOf(Map<String, String> answered) {
+    return answered.getOrDefault("instance", "");
+  }
+
+  private Map<String, String> inFull(Named series) {
+    Map<String, String> labels = new TreeMap<>(series.ofServer());
+    labels.putAll(series.answered());
+labels.values().removeIf(String::isEmpty);
     if (metric != null) {
       labels.put(FleetNames.NAME_LABEL, metric);
     }
     return labels;
   }
 
-  private Map<String, String> keptLabelsOf(String server) {
-    Map<String, String> labels = new TreeMap<>();
-    for (Zone zone : roster.zones()) {
-      int position = zone.positionOf(server);
-      if (position >= 0) {
-        labels.putAll(zone.member(position).labels());
-        break;
-      }
-    }
-    labels.keySet().removeIf(label -> !ResultForm.keepsServerLabel(expression, label));
-    return labels;
+  private Map<String, String> keptOf(Map<String, String> ofServer) {
+    return keptLabels.computeIfAbsent(ofServer, all -> {
+      Map<String, String> kept = new TreeMap<>(all);
+      kept.keySet().removeIf(label -> !ResultForm.keepsServerLabel(expression, label));
+      return kept;
+    });
   }
 
-  private static Reply unusable(List<String> reasons) {
+private static Reply unusable(List<String> reasons) {
     return Envelope.refusal(
         422, "execution", "there is no usable answer: " + String.join("; ", reasons));
   }

@@ -43,10 +43,7 @@ record NameEndpoints(
     Stream<Map<String, String>> ofFleet = found.stream().flatMap(FleetSeries::listed).distinct();
     return Envelope.of(
         Stream.concat(matches.stream().map(Match::labels), ofFleet).limit(form.limit()).iterator(),
-        found.stream()
-            .flatMap(series -> Stream.of(FleetNames.doubtsOf(series.latest())))
-            .distinct()
-            .toList());
+        withWarningsOf(form, found.stream().flatMap(series -> Stream.of(FleetNames.doubtsOf(series.latest())))));
   }
 
   private Future<Reply> labelNames(ApiRequest request, PrometheusForm form) {
@@ -90,7 +87,7 @@ record NameEndpoints(
                   Words all =
                       found.stream().reduce(Words.of(matching(form).flatMap(ofMatch)), Words::and);
                   return Envelope.of(
-                      all.names().stream().limit(form.limit()).toList(), all.warnings());
+                      all.names().stream().limit(form.limit()).toList(), withWarningsOf(form, all.warnings().stream()));
                 }));
   }
 
@@ -116,6 +113,11 @@ record NameEndpoints(
             .map(question)
             .toList();
     return Future.all(asked).map(all -> all.<T>list());
+  }
+
+  private static List<String> withWarningsOf(PrometheusForm form, Stream<String> others) {
+    Stream<String> ofSelectors = form.all("match[]").stream().flatMap(selector -> Topic.warningsOf(selector).stream());
+    return Stream.concat(others, ofSelectors).distinct().toList();
   }
 
   private static List<String> selectorsOf(PrometheusForm form) {

@@ -91,13 +91,8 @@ public final class PrometheusEndpoints {
           .confirmUnlessAny(query -> true)
           .compose(ready -> constant(Envelope.scalar(new Selection.Value(steps.startUs(), 2))));
     } else if (Topic.isAnswers(text)) {
-      return routes.fromHistory(
-          request,
-          () ->
-              Envelope.of(
-                  Envelope.vector(linesOf(selectionOf(text).evaluateAt(history, steps.startUs()))),
-                  selectionOf(text).warningsFrom(history, steps.startUs())));
-    }
+      return routes.fromHistory(request, () -> answersAt(text, steps.startUs()));
+}
     return ask(request, text, false)
         .compose(series -> routes.offLoop(request, () -> series.instant(steps, nowUs, questions)));
   }
@@ -111,16 +106,28 @@ public final class PrometheusEndpoints {
           () ->
               Envelope.of(
                   Envelope.matrix(linesOf(selectionOf(text).evaluate(history, steps))),
-                  selectionOf(text).warningsFrom(history, steps.startUs())));
+                  warningsOf(text, steps.startUs())));
     }
     return ask(request, text, true)
         .compose(series -> routes.offLoop(request, () -> series.range(steps, questions)));
   }
 
+  private Reply answersAt(String selector, long instantUs) {
+    List<Selection.Result> results = selectionOf(selector).evaluateAt(history, instantUs);
+    List<String> doubts = Topic.warningsOf(selector);
+    return results.isEmpty() && !doubts.isEmpty()
+        ? Envelope.refusal(422, "execution", doubts.get(0))
+        : Envelope.of(Envelope.vector(linesOf(results)), warningsOf(selector, instantUs));
+  }
+
+  private List<String> warningsOf(String selector, long fromUs) {
+    return Stream.concat(Topic.warningsOf(selector).stream(), selectionOf(selector).warningsFrom(history, fromUs).stream()).toList();
+  }
+
   private Future<FleetSeries> ask(ApiRequest request, String text, boolean willRepeat) {
     return asker
         .ask(request, text, willRepeat)
-        .compose(answered -> asker.roster().map(roster -> new FleetSeries(answered, roster)));
+        .compose(answered -> asker.rosterAt(answered.answer().timestampUs()).map(roster -> new FleetSeries(answered, roster)));
   }
 
   private static Future<Reply> constant(Object data) {

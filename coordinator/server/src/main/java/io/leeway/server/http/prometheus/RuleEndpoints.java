@@ -1,5 +1,7 @@
 package io.leeway.server.http.prometheus;
 
+import io.leeway.coordinator.answer.Answer;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -62,12 +64,24 @@ record RuleEndpoints(PrometheusRoutes routes, AlertOnsets onsets) {
       AlertSnapshot snapshot, BiFunction<AlertSnapshot, List<ActiveAlerts.Item>, Object> data) {
     ActiveAlerts active = ActiveAlerts.of(snapshot, onsets, "", MAX_ALERTS_OF_A_STATE);
     int unlisted = active.firing() + active.unknown() - active.alerts().size();
-    return Envelope.of(
-        data.apply(snapshot, active.alerts()),
-        unlisted == 0 ? List.of() : List.of(unlisted + " more alerts are not listed"));
+    List<String> warnings = new ArrayList<>();
+    if (unlisted > 0) {
+      warnings.add(unlisted + " more alerts are not listed");
+    }
+    snapshot.alerts().values().stream()
+        .map(AlertSnapshot.Entry::answer)
+        .filter(answer -> Shortcomings.isCut(answer) && !areUnlistedClear(answer))
+        .map(answer -> answer.query() + " may hold for more series than are listed")
+        .sorted()
+        .forEach(warnings::add);
+    return Envelope.of(data.apply(snapshot, active.alerts()), warnings);
   }
 
-  private static List<Object> groupsOf(AlertSnapshot snapshot, List<ActiveAlerts.Item> active) {
+  private static boolean areUnlistedClear(Answer answer) {
+    return answer.unlisted().others().stream().allMatch(some -> some.result().alert() == AlertState.CLEAR);
+  }
+
+private static List<Object> groupsOf(AlertSnapshot snapshot, List<ActiveAlerts.Item> active) {
     Map<String, List<ActiveAlerts.Item>> byQuery =
         active.stream().collect(Collectors.groupingBy(ActiveAlerts.Item::query));
     List<Object> rules =

@@ -2,6 +2,9 @@ package io.leeway.server.http.question;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.catalog.state.RosterHistory;
+import java.util.Objects;
 import io.leeway.coordinator.question.QuestionResult;
 import io.leeway.coordinator.question.QuestionResult.Answered;
 import io.leeway.model.query.Query;
@@ -54,6 +57,16 @@ public final class Asker {
       }
     }
     api.ask(question, willRepeat, reply);
+  }
+
+  public Future<Roster> rosterAt(long instantUs) {
+    return gateway.ask(api -> rosterAt(api, instantUs));
+  }
+
+  /** For a recent instant. Use it on the coordinator's thread. */
+  public static Roster rosterAt(CoordinatorApi api, long instantUs) {
+    RosterHistory rosters = api.catalog().rosters();
+    return Objects.requireNonNullElse(rosters.at(instantUs), rosters.latest());
   }
 
   private static Answered requireAnswer(QuestionResult result) {

@@ -1,5 +1,8 @@
 package io.leeway.server.http.question;
 
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.HashMap;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
@@ -25,6 +28,9 @@ public final class Midpoints {
   private final int missing;
   private final double[] values;
   private List<Map<String, String>> series = new ArrayList<>();
+
+  /** By server, its own labels at the time. Only an answer that is kept has them. */
+  private @Nullable Map<String, Map<String, String>> serverLabels;
 
   /** As in PromQL, a condition has only the series of which it holds. */
   public Midpoints(Answer answer) {
@@ -68,13 +74,26 @@ public final class Midpoints {
     }
   }
 
+  /** Returns the labels that a server had at this answer's instant, if they were kept. */
+  public Optional<Map<String, String>> labelsOf(String server) {
+    return Optional.ofNullable(serverLabels).map(all -> all.get(server));
+  }
+
   long expiresUs() {
     return expiresUs;
   }
 
   /** Takes an earlier answer's labels if they are equal, and returns the heap that it then adds. */
-  long keepAfter(@Nullable Midpoints earlier) {
+  long keepAfter(@Nullable Midpoints earlier, ServerLabels servers) {
     long bytes = BYTES_OF_ITS_OWN + (long) Double.BYTES * values.length;
+    Map<String, Map<String, String>> present = new HashMap<>();
+    series.stream().flatMap(labels -> Stream.ofNullable(labels.get("instance"))).forEach(server -> present.computeIfAbsent(server, servers::of));
+    if (earlier != null && present.equals(earlier.serverLabels)) {
+      serverLabels = earlier.serverLabels;
+    } else {
+      serverLabels = present;
+      bytes += (long) BYTES_PER_LABEL * present.size();
+    }
     if (earlier != null && earlier.series.equals(series)) {
       series = earlier.series;
       return bytes;

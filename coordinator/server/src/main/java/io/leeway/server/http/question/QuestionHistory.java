@@ -1,5 +1,6 @@
 package io.leeway.server.http.question;
 
+import io.leeway.model.roster.Roster;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
@@ -26,19 +27,24 @@ public final class QuestionHistory implements AnswerListener {
 
   private final Map<String, Track> byQuestion = new HashMap<>();
   private long freeBytes;
+ private ServerLabels servers = new ServerLabels(Roster.EMPTY);
 
   /** Once the memory is used up, the question that has most of it loses its oldest answers. */
   public QuestionHistory(long maxBytes) {
     this.freeBytes = maxBytes;
   }
 
-  @Override
-  public synchronized void onAnswers(List<Answer> answers) {
+  /** Gives the roster of the answers that follow. */
+  synchronized void onRoster(Roster roster) {
+    servers = new ServerLabels(roster);
+  }
+
+  @Override public synchronized void onAnswers(List<Answer> answers) {
     for (Answer answer : answers) {
       Track track = byQuestion.computeIfAbsent(answer.query(), first -> new Track());
       Midpoints next = new Midpoints(answer);
       Kept last = track.answers.peekLast();
-      long bytes = next.keepAfter(last == null ? null : last.answer());
+      long bytes = next.keepAfter(last == null ? null : last.answer(), servers);
       track.answers.add(new Kept(next, bytes));
       charge(track, bytes);
     }

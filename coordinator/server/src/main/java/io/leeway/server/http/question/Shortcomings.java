@@ -1,5 +1,6 @@
 package io.leeway.server.http.question;
 
+import io.leeway.model.reduction.TopK;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Answer;
@@ -32,6 +33,9 @@ public final class Shortcomings {
                     .formatted(spell(requireNonNull(answer.reason())));
           });
     }
+    if (answer.reason() != Reason.TOO_MANY_GROUPS && isCut(answer)) {
+      sentences.add("there may be more series than an answer lists (too_many_groups): select fewer, or aggregate them");
+    }
     if (answer.missing() > 0) {
       sentences.add(
           "%d of %d servers are missing (%s): %s%s"
@@ -47,7 +51,14 @@ public final class Shortcomings {
     return sentences;
   }
 
-  private static String spell(Reason reason) {
+  /** Whether its list is full and lacks series, even if its one reason is a missing member's. */
+  public static boolean isCut(Answer answer) {
+    return answer.reason() == Reason.TOO_MANY_GROUPS
+        || (answer.groups().size() >= TopK.MAX_K
+            && answer.unlisted().others().stream().anyMatch(some -> some.result().actOn() == null));
+  }
+
+private static String spell(Reason reason) {
     return reason.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -56,6 +56,12 @@ class RoutesTest {
     assertThat(response.body()).contains("expired before it could be sent");
   }
 
+  @Test
+  void endsTheConnectionOfARequestThatItCannotServeSoThatABalancerChoosesAnew() throws Exception {
+    assertThat(readReplyThatExpiresAt(1_001).headers().firstValue("Connection")).contains("close");
+    assertThat(readReplyThatExpiresAt(1_002).headers().firstValue("Connection")).isEmpty();
+  }
+
   /** Reads a reply that is made at 1,000 us. */
   private HttpResponse<String> readReplyThatExpiresAt(long expiresUs) throws Exception {
     Routes routes =
