@@ -278,8 +278,52 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1361](bug-1361-relabelled-spike-fires-the-old-alert.md) | A relabelled server's spike fired the alert of its old labels. |
 | [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. |
 | [1370](bug-1370-full-code-cache.md) | A test of a flood failed now and then, because its JVM had stopped compiling. |
+| [1522](bug-1522-heard-by-another-query.md) | An alert cleared though another query had heard its dead server at fault. |
+| [1621](bug-1621-crash-takes-back-a-rise.md) | A crash took back a rise that had been reported. |
 | [1721](bug-1721-question-stops-coordinators.md) | One question stopped every coordinator, at every start. |
+| [1722](bug-1722-questions-blind-an-alert.md) | Graphs of other metrics blinded a standing alert. |
+| [1723](bug-1723-history-backlog.md) | The history's backlog filled the heap. |
 | [1724](bug-1724-explain-breaks-links.md) | Explaining a long query broke the links between coordinators. |
+| [1725](bug-1725-secrets-in-urls.md) | Secrets in URLs were shown. |
+| [1726](bug-1726-idle-questions.md) | Idle questions at one coordinator made the others refuse new ones. |
+| [1741](bug-1741-or-loses-a-group.md) | `a or b` of declared metrics dropped a group in which `a` fired. |
+| [1742](bug-1742-clear-over-its-threshold.md) | An alert with `by` was clear while its own value was over the threshold. |
+| [1746](bug-1746-histogram-beside-no-label.md) | One server without a label made a histogram's quantile unavailable for every group. |
+| [1747](bug-1747-or-without-members.md) | `a or b` did not fire while `b` had no members. |
+| [1748](bug-1748-or-absent-is-never-clear.md) | `up == 0 or absent(up)` was never clear. |
+| [1750](bug-1750-false-ties.md) | Rates were taken for an exact tie when they were not. |
+| [1752](bug-1752-mean-of-nothing.md) | The `avg by` of a group with no series existed. |
+| [1753](bug-1753-count-of-none-fires.md) | A count of none fired an alert that was multiplied by it. |
+| [1761](bug-1761-mistaken-annotation.md) | One mistaken annotation stopped every page. |
+| [1762](bug-1762-slow-template.md) | One slow template stopped everyone's pages. |
+| [1763](bug-1763-page-resolves-itself.md) | After an edit, a page was resolved each time it was posted. |
+| [1764](bug-1764-lent-series-end-a-page.md) | A culprit's death resolved the page of a group that borrowed its series. |
+| [1765](bug-1765-silence-ends-a-kept-page.md) | Silence after a dip resolved a page that was kept firing. |
+| [1766](bug-1766-page-of-an-outage.md) | A page from an outage of Alertmanager was lost. |
+| [1767](bug-1767-excused-after-being-heard.md) | An excused server stayed excused after it was heard at fault. |
+| [1768](bug-1768-stall-ends-a-dead-hosts-page.md) | A relay's stall resolved the page for a dead host. |
+| [1769](bug-1769-new-question-forgets-a-culprit.md) | A healthy server's joining resolved a dead culprit's page. |
+| [1770](bug-1770-stale-last-value.md) | A relay recalled a healthy value from before the page. |
+| [1772](bug-1772-cut-list-keeps-pages-open.md) | While over 100 series held an alert, none of its pages could end. |
+| [1773](bug-1773-large-post.md) | One wide alert stopped every page behind a proxy. |
+| [1774](bug-1774-restart-skips-a-wait.md) | With `keep_firing_for`, a restarted coordinator skipped the `for`. |
+| [1775](bug-1775-endless-pause.md) | A wait could be paused without limit, so a spike paged. |
+| [1780](bug-1780-slow-alertmanager-clock.md) | An ended page fired for a day if Alertmanager's clock was slow. |
+| [1783](bug-1783-silent-target-without-room.md) | With no room for pages, a dead host got no page of any kind. |
+| [1801](bug-1801-page-held-back.md) | A daemon that was unsure of the time held back pages that it had read. |
+| [1802](bug-1802-peak-bridges-a-restart.md) | `max_over_time` of a gauge bridged a restart. |
+| [1803](bug-1803-hang-counts-once.md) | A target that hung for half of the time was 92% available. |
+| [1804](bug-1804-windows-span-a-sleep.md) | Windows knew nothing of a sleep, a pause or a slew. |
+| [1805](bug-1805-labels-fill-the-heap.md) | A large page that failed now and then killed the daemon. |
+| [1806](bug-1806-failure-remembered-as-no-series.md) | An exporter's failure at the start was remembered as a time with no series. |
+| [1807](bug-1807-statsd-window-spans-a-loss.md) | A StatsD window went on over a restart or a known loss. |
+| [1808](bug-1808-restart-during-a-failure.md) | A restart during an exporter's failure turned a widened sum into a bounded half. |
+| [1810](bug-1810-offset-stretches-a-gap.md) | An offset or a hung read stretched the gap that a window bridged. |
+| [1811](bug-1811-window-with-no-input.md) | A window was bounded over lost time if no present input could have its series. |
+| [1812](bug-1812-hole-in-a-gauges-record.md) | A new window bridged a hole in the record of a library's gauge. |
+| [1815](bug-1815-paused-agent-blames-exporter.md) | A paused agent said that a healthy exporter was down. |
+| [1820](bug-1820-one-failure-erases-the-record.md) | One page with `nginx_up 0` erased the record of metrics that no query named. |
+| [1821](bug-1821-one-failure-empties-a-gauge.md) | One failed read emptied every window over a gauge. |
 | [1851](bug-1851-two-applies.md) | Two runs of apply undid each other. |
 | [1852](bug-1852-refused-rule-lost.md) | A rule that could not run lost its earlier version. |
 | [1853](bug-1853-held-apply.md) | An apply that failed undid the rollback after it. |
@@ -299,3 +343,18 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1874](bug-1874-reads-go-back.md) | Plain reads went back in time after a put. |
 | [1875](bug-1875-range-hides-an-outage.md) | A range showed an outage as a condition that did not hold. |
 | [1876](bug-1876-watch-behind-a-balancer.md) | A Java watch behind a load balancer never left an unhealthy coordinator. |
+| [1877](bug-1877-cut-list.md) | A list that was cut did not say so while a server was dead. |
+| [1879](bug-1879-selector-without-a-name.md) | A selector with no metric's name was an empty success. |
+| [1880](bug-1880-todays-labels.md) | A range put today's labels on past values. |
+| [1881](bug-1881-rank-series.md) | An end of a ranked entry succeeded while its ranking was not usable. |
+| [1882](bug-1882-bad-id.md) | One bad id ended a whole watch. |
+| [1883](bug-1883-backup-failover.md) | Backups and loads did not fail over from a paused coordinator. |
+| [1884](bug-1884-missing-twice.md) | Each missing server was listed twice. |
+| [2001](bug-2001-frequent-adds.md) | Frequent changes of a Java watch starved its other queries. |
+| [2002](bug-2002-slow-listener.md) | A slow Java listener gets only expired answers. |
+| [2060](bug-2060-poll-lacks-a-site.md) | An autoscaler's poll left out a silent site. |
+| [2061](bug-2061-steps-with-no-answer.md) | A range showed a time with no answers as a condition that did not hold. |
+| [2062](bug-2062-alerts-cut.md) | `/api/v1/alerts` listed 100 of 150 firing series without a word. |
+| [2063](bug-2063-torn-instant.md) | An instant query was torn across two beats. |
+| [2064](bug-2064-requests-behind-a-balancer.md) | Behind a load balancer, Java's requests stayed on a drained coordinator. |
+| [2065](bug-2065-question-goes-back.md) | A kept question went back a beat between coordinators. |

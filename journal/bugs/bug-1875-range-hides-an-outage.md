@@ -8,6 +8,6 @@ Found by an independent test of the clients.
 
 **Fix.** All earlier answers count towards the warnings.
 
-**Test.** It has none in the repository yet.
+**Test.** `PastRangesTest.anOutageIsNotShownAsATimeWhenAConditionDidNotHold`.
 
 **Cost.** None.

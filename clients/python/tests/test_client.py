@@ -131,6 +131,11 @@ class RequestsTest(WithTwoCoordinators):
 
 
 class WatchTest(WithTwoCoordinators):
+    def test_an_id_that_no_query_can_have_is_refused(self) -> None:
+        for bad in ("", "x" * 101, "a\nb"):
+            with self.assertRaises(ValueError):
+                self.client.watch(["a", bad])
+
     def test_moves_off_a_paused_coordinator_without_repeating_or_going_back(self) -> None:
         self.first.events += [("answer", answer("a", 200)), ("answer", answer("b", 200))]
         watch = self.watch()

@@ -21,7 +21,7 @@ final class AlertingFlags {
       split = ",",
       paramLabel = "URL",
       description = "Send alerts to each of these Alertmanagers. Give every coordinator the same.")
-  List<URI> alertmanagers = new ArrayList<>();
+  List<String> alertmanagers = new ArrayList<>();
 
   @Option(
       names = "--alert-labels",
@@ -47,6 +47,6 @@ final class AlertingFlags {
   URI externalUrl = URI.create("");
 
   AlertingOptions toOptions() {
-    return new AlertingOptions(alertmanagers, labels, unknownAfter, externalUrl.toString());
+    return new AlertingOptions(alertmanagers.stream().map(AlertingOptions::parseUrl).toList(), labels, unknownAfter, externalUrl.toString());
   }
 }

@@ -245,6 +245,18 @@ class QuestionsTest {
         .containsExactly("sum(avg_over_time(free[1m]))");
   }
 
+  @Test
+  void anAlertThatHoldsForMoreSeriesThanAreListedSaysSo() throws Exception {
+    client.putQuery("wide", "many >= 0 tolerate 1 missing");
+    try {
+      await(() -> client.answer("wide").groups().size(), listed -> listed >= 100);
+
+      assertThat(get("alerts").path("warnings").toString()).contains("wide may hold for more");
+    } finally {
+      client.deleteQuery("wide");
+    }
+  }
+
   private List<String> words(String path, String... parameters) throws Exception {
     return get(path, parameters).path("data").valueStream().map(JsonNode::asText).toList();
   }

@@ -1,5 +1,8 @@
 package io.leeway.daemon.input;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -22,7 +25,9 @@ public record Endpoint(
   /** Prometheus, too, waits ten seconds. */
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Makes sockets that trust certain certificate authorities. */
+  private static final Pattern PLAIN_PARAMETER = Pattern.compile("(module|target)=[\\w.:/-]*");
+
+ /** Makes sockets that trust certain certificate authorities. */
   public interface Authorities {
     SSLSocketFactory sockets() throws IOException;
   }
@@ -53,6 +58,16 @@ public record Endpoint(
 
   public static Endpoint of(URI url) {
     return new Endpoint(url, DEFAULT_TIMEOUT, null, null);
+  }
+
+  /** Returns the URL without the values of its parameters, which may be secret, but for a probe's plain target and module. */
+  String publicUrl() {
+    String[] parts = url.toString().split("\\?", 2);
+    return parts.length == 1
+        ? parts[0]
+        : Stream.of(parts[1].split("&", -1))
+            .map(one -> PLAIN_PARAMETER.matcher(one).matches() ? one : one.substring(0, one.indexOf('=') + 1) + "...")
+            .collect(Collectors.joining("&", parts[0] + "?", ""));
   }
 
   Endpoint at(URI other) {

@@ -72,7 +72,7 @@ final class Page {
       }
     } catch (IOException | IllegalArgumentException e) {
       tls = null;
-      throw new IOException("cannot read " + endpoint.url() + ": " + e.getMessage(), e);
+      throw new IOException("cannot read " + endpoint.publicUrl() + ": " + e.getMessage(), e);
     }
   }
 

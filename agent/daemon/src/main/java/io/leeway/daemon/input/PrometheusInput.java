@@ -112,7 +112,7 @@ public final class PrometheusInput implements Input {
 
   @Override
   public String name() {
-    return "prometheus " + endpoint.url();
+    return "prometheus " + endpoint.publicUrl();
   }
 
   @Override
@@ -257,7 +257,7 @@ public final class PrometheusInput implements Input {
       throw new IOException(
           "cannot read %s: it is %s"
               .formatted(
-                  endpoint.url(), parser.isBlank() ? "blank" : "not in Prometheus's text format"));
+                  endpoint.publicUrl(), parser.isBlank() ? "blank" : "not in Prometheus's text format"));
     }
   }
 

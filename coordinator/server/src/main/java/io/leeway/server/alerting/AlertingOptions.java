@@ -28,9 +28,9 @@ public record AlertingOptions(
       throw new IllegalArgumentException("give the console's URL, such as https://leeway:7400");
     }
     for (URI url : alertmanagers) {
-      if (url.getRawAuthority() == null
+      if (url.getRawAuthority() == null || url.toString().replace(url.getRawAuthority(), "").contains("@")
           || !Set.of("http", "https").contains("" + url.getScheme())) {
-        throw new IllegalArgumentException("give an Alertmanager's URL, such as http://am:9093");
+        throw badUrl();
       }
     }
   }
@@ -38,5 +38,18 @@ public record AlertingOptions(
   public AlertingOptions(
       List<URI> alertmanagers, Map<String, String> labels, Duration unknownAfter) {
     this(alertmanagers, labels, unknownAfter, "");
+  }
+
+  /** Reads an Alertmanager's URL. A refusal does not quote it, since it may hold a password. */
+  public static URI parseUrl(String text) {
+    try {
+      return new URI(text);
+    } catch (URISyntaxException quotesTheText) {
+      throw badUrl();
+    }
+  }
+
+  private static IllegalArgumentException badUrl() {
+    return new IllegalArgumentException("give an Alertmanager's URL, such as http://am:9093, and percent-encode its password if it has one");
   }
 }
