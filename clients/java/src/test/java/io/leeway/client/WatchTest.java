@@ -1,5 +1,7 @@
 package io.leeway.client;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.CountDownLatch;
@@ -393,13 +395,14 @@ class WatchTest {
   @Test
   void frequentChangesLetEachStreamDeliverItsFirstAnswers() throws InterruptedException {
     first.opening.add(answered("a", "bounded", 100));
-    Watch watch = client.watch(List.of("a", "yet-to-come"), listener);
+    Stream<String> yetToCome = IntStream.range(0, 1_000).mapToObj(n -> "q" + n);
+    Watch watch = client.watch(Stream.concat(Stream.of("a"), yetToCome).toList(), listener);
     expect("a bounded 100");
 
     long startUs = FakeCoordinator.nowUs();
     for (int n = 0; n < 400; n++) {
-      watch.add("q" + n);
-      first.send(answered("q" + n, "bounded", 100));
+      watch.add("added" + n);
+ first.send(answered("q" + n, "bounded", 100));
       Thread.sleep(2);
     }
 

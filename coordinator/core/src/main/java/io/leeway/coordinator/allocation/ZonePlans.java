@@ -201,18 +201,10 @@ public final class ZonePlans implements SubjectNumbers {
     ZonePlan zone = new ZonePlan(session, ofTerms);
     Zone next = session.zone();
     ZonePlan last = byZone.put(next.number(), zone);
-    // The terms' members are known already. Finding them anew would take seconds for each zone, and
-    // the silence would cost this coordinator the zones that it has just been given.
-    for (LiveTerm term : registry.index().addedSince(0)) {
-      if (isPlanned(term, roster)) {
-        Positions sources = membersOf(term, next, roster);
-        if (sources.size() > 0) {
-          zone.add(term, sources, last == null ? null : last.subjectOf(term));
-        }
-        context.progress().onStep();
-      }
-    }
-if (last == null) {
+    membersChangedBetween(Zone.empty(next.number(), next.name()), next, roster)
+        .forEach(
+            (term, sources) -> zone.add(term, sources, last == null ? null : last.subjectOf(term)));
+    if (last == null) {
       zonesGained++;
     } else {
       last.end();
@@ -239,16 +231,12 @@ if (last == null) {
     changed.sort(Comparator.comparingLong(LiveTerm::serial));
     Map<LiveTerm, Positions> members = new LinkedHashMap<>();
     for (LiveTerm term : changed) {
-      if (isPlanned(term, roster)) {
+      if (term.serial() <= addedSerial && term.existsIn(roster)) {
         members.put(term, membersOf(term, next, roster));
         context.progress().onStep();
       }
     }
     return members;
-  }
-
-  private boolean isPlanned(LiveTerm term, Roster roster) {
-    return term.serial() <= addedSerial && term.existsIn(roster);
   }
 
   private void reassign(ZonePlan zone, Roster roster) {

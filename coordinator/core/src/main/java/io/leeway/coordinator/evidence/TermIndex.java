@@ -78,6 +78,11 @@ public final class TermIndex<T extends ResolvedTerm> {
     // The scanner follows a selector only once it has been resolved.
     addedSince(resolvedSerial).forEach(term -> term.resolveMembers(roster));
     resolvedSerial = lastSerial;
+    if (before.occupied().isEmpty() && roster.zone(after.number()) == after) {
+      // Routing a whole zone through every selector takes seconds, for which a coordinator would
+      // lose the zone that it has just been given.
+      return new ArrayList<>(bySerial.values());
+    }
     List<T> changed = new ArrayList<>();
     for (MemberSetCache membership : scanner.touchedBetween(before, after)) {
       changed.addAll(byMembership.getOrDefault(membership, List.of()));

@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import java.net.URISyntaxException;
 import io.leeway.model.query.Metadata;
 import java.net.URI;
 import java.time.Duration;

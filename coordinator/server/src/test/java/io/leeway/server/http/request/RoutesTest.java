@@ -87,7 +87,7 @@ class RoutesTest {
             .await()
             .actualPort();
     URI uri = URI.create("http://127.0.0.1:" + port + "/answer");
-    return HttpClient.newHttpClient()
+    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()
         .send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString());
   }
 }
