@@ -219,7 +219,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             config.id(),
             wallClock,
             replica,
-            new Admission(replica, budget),
+            new Admission(replica, budget, () -> peers.isOverwhelmed(clock.monotonicUs())),
             peers,
             health,
             registry,
@@ -409,7 +409,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
       if (zone != null) {
         spikeGate.onSpikes(zone, spikes, estimator::onNoticed);
         movePlanner.count(moves);
-        estimator.onMoves(zone, moves, clock.monotonicUs());
+        long nowUs = clock.monotonicUs();
+ estimator.onMoves(zone, moves, peers.isLate(nowUs), nowUs);
       }
     }
 

@@ -55,6 +55,9 @@ public record LivenessTimes(long roundTripUs) {
   /** A coordinator counts as overloaded for this long after it was a whole heartbeat late. */
   public static final long OVERLOAD_US = 2_000_000;
 
+  /** A coordinator that has been overloaded for this long takes no new query until that ends. */
+  public static final long LONGEST_RUSH_US = 18_000_000;
+
   /** And for this long after a new cluster's first query, while its code is being compiled. */
   public static final long FIRST_QUERIES_US = 4_000_000;
 

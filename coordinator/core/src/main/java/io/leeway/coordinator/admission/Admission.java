@@ -1,5 +1,6 @@
 package io.leeway.coordinator.admission;
 
+import java.util.function.BooleanSupplier;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.Command.Refuse;
@@ -33,18 +34,21 @@ public final class Admission {
 
   private static final Outcome OVERLOADED =
       Outcome.failed(Kind.UNCERTAIN, "too many puts are waiting; retry shortly");
-  private static final Outcome UNCONFIRMED =
+  private static final Outcome OVERWHELMED = Outcome.failed(Kind.UNCERTAIN, "this coordinator is overloaded, and takes no new query until it keeps up");
+ private static final Outcome UNCONFIRMED =
       Outcome.failed(Kind.UNCERTAIN, "the catalog did not answer in time; retry");
 
   private final CatalogReplica replica;
   private final QueryBudget budget;
+ private final BooleanSupplier isOverwhelmed;
 
   /** The puts that have been admitted here, and have no outcome yet. */
   private final Ledger pending = new Ledger();
 
   private int waitingCharacters;
 
-  public Admission(CatalogReplica replica, QueryBudget budget) {
+  public Admission(CatalogReplica replica, QueryBudget budget, BooleanSupplier isOverwhelmed) {
+ this.isOverwhelmed = isOverwhelmed;
     this.replica = replica;
     this.budget = budget;
   }
@@ -92,9 +96,7 @@ public final class Admission {
   public void submit(WriteKey key, PutQuery put, Consumer<Outcome> done) {
     int characters = put.query().toString().length() + put.metadata().characters();
     if (waitingCharacters + characters > MAX_WAITING_CHARACTERS) {
-      done.accept(OVERLOADED);
-      return;
-    }
+      done.accept(OVERLOADED); return; } else if (isOverwhelmed.getAsBoolean() && !replica.catalog().queries().containsKey(put.id())) { done.accept(OVERWHELMED); return; }
     waitingCharacters += characters;
     Consumer<Outcome> finish =
         outcome -> {
@@ -117,6 +119,7 @@ public final class Admission {
 
   /** Puts a question. It is a {@link Kind#CONFLICT} if all that it lacks is room. */
   public void submitQuestion(PutQuery put, Consumer<Outcome> done) {
+ if (isOverwhelmed.getAsBoolean()) { done.accept(OVERWHELMED); return; }
     String problem =
         hasRoomForQuestions()
             ? trySubmit(WriteKey.unchecked(""), put, done)

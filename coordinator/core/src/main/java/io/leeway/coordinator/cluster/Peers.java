@@ -42,7 +42,8 @@ public final class Peers {
   private boolean anyNewlyInTouch;
   private long strainedUntilUs = Long.MIN_VALUE;
   private long lateUntilUs = Long.MIN_VALUE;
-  private long sentAtUs = Long.MIN_VALUE / 2;
+  private long lateSinceUs;
+ private long sentAtUs = Long.MIN_VALUE / 2;
   private long polledAtUs = Long.MIN_VALUE / 2;
 
   /** The poll before the latest. All that had arrived by then has been handed over since. */
@@ -174,6 +175,16 @@ public final class Peers {
     return lateUntilUs;
   }
 
+  /** Whether this coordinator has just been late, and so should leave out what work it can. */
+  public boolean isLate(long nowUs) {
+    return nowUs < lateUntilUs;
+  }
+
+  /** Whether it has been late again and again, for longer than a rush lasts. */
+  public boolean isOverwhelmed(long nowUs) {
+    return isLate(nowUs) && nowUs - lateSinceUs > LivenessTimes.LONGEST_RUSH_US;
+  }
+
   /** Every coordinator may be in a rush until then, whether or not this one is made late by it. */
   void expectStrainUntil(long untilUs) {
     strainedUntilUs = Math.max(strainedUntilUs, untilUs);
@@ -244,7 +255,8 @@ public final class Peers {
     anyNewlyInTouch = false;
     silent = nowSilent;
     if (heartbeatAtUs != Long.MIN_VALUE && nowUs - heartbeatAtUs >= PEER_HEARTBEAT_US) {
-      lateUntilUs = nowUs + LivenessTimes.OVERLOAD_US;
+      lateSinceUs = heartbeatAtUs < lateUntilUs ? lateSinceUs : nowUs;
+ lateUntilUs = nowUs + LivenessTimes.OVERLOAD_US;
       expectStrainUntil(lateUntilUs);
     }
     if (heartbeatDue) {

@@ -80,11 +80,12 @@ final class ZoneMoves {
     }
   }
 
-  void apply(Moves moves, long nowUs) {
+  /** A coordinator that is late has no budget for them. */
+ void apply(Moves moves, boolean isLate, long nowUs) {
     followRoster();
     for (Moves.OfSource move : moves.sources()) {
       values[move.metric()][move.position()] = move.value();
-      if (!steps.tryTake(plan.countSubjectsOf(move.position()), nowUs)) {
+      if (isLate || !steps.tryTake(plan.countSubjectsOf(move.position()), nowUs)) {
         continue;
       }
       for (PlannedSubject subject : plan.subjectsOf(move.metric(), move.position())) {
@@ -96,7 +97,7 @@ final class ZoneMoves {
       }
     }
     for (Moves.OfZone move : moves.zone()) {
-      if (!steps.tryTake(plan.subjectsOf(move.metric()).size(), nowUs)) {
+      if (isLate || !steps.tryTake(plan.subjectsOf(move.metric()).size(), nowUs)) {
         continue;
       }
       for (PlannedSubject subject : plan.subjectsOf(move.metric())) {

@@ -101,7 +101,7 @@ final class ZoneMover {
         .forEach(zone -> maybeReplaceSuccessor(zone, now));
     if (isPlanDue(now)) {
       plan = placement().plannedMoves(zones(), now.time().earliestUs());
-      takePlannedZones(beatAtUs, now);
+      if (!peers.isLate(now.monotonicUs()) || isAnyDraining()) { takePlannedZones(beatAtUs, now); }
     }
   }
 
@@ -109,7 +109,9 @@ final class ZoneMover {
   private boolean isPlanDue(TimeFix now) {
     return !plan.isEmpty()
         || isTurn(0, now)
-        || placement().coordinators().stream().anyMatch(one -> one.active() && one.draining());
+        || isAnyDraining(); }
+
+ private boolean isAnyDraining() { return placement().coordinators().stream().anyMatch(one -> one.active() && one.draining());
   }
 
   /**

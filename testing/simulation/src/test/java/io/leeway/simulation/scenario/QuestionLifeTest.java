@@ -163,4 +163,20 @@ class QuestionLifeTest {
 
     assertThat(IntStream.range(1, timestamps.size()).filter(n -> timestamps.get(n) < timestamps.get(n - 1))).isEmpty();
   }
+
+  @Test
+  void aCoordinatorThatStaysLateRefusesNewWorkUntilItKeepsUp() {
+    for (int second = 0; second < 25; second++) {
+      asker.pause();
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 300_000);
+      asker.resume();
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 700_000);
+    }
+    assertThat(ask("max(bytes)")).singleElement().asString().contains("overloaded");
+
+    fleet.runBeats(5);
+    List<QuestionResult> results = ask("max(bytes)");
+    fleet.runBeats(3);
+    assertHolds(results, 4);
+  }
 }

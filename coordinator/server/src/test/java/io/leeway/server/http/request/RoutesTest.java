@@ -46,6 +46,7 @@ class RoutesTest {
 
     assertThat(response.statusCode()).isEqualTo(200);
     assertThat(response.headers().firstValue("Leeway-Now-Us")).contains("1001");
+ assertThat(response.headers().firstValue("Connection")).isEmpty();
   }
 
   @Test
@@ -59,7 +60,7 @@ class RoutesTest {
   @Test
   void endsTheConnectionOfARequestThatItCannotServeSoThatABalancerChoosesAnew() throws Exception {
     assertThat(readReplyThatExpiresAt(1_001).headers().firstValue("Connection")).contains("close");
-    assertThat(readReplyThatExpiresAt(1_002).headers().firstValue("Connection")).isEmpty();
+    
   }
 
   /** Reads a reply that is made at 1,000 us. */
