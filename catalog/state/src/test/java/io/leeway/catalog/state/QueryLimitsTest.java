@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command.DeclareMetric;
@@ -162,6 +163,16 @@ class QueryLimitsTest {
     assertThat(catalog.queries().values())
         .containsExactly(new StandingQuery("q", saved.query(), 70, sinceUs, ""));
     assertThat(put("next", "max(load) within 1").revision()).isGreaterThan(90);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2008: the budget for every knows no owners")
+  void oneTokenLeavesSomeOfThePollingBudgetToOthers() {
+    for (String site : List.of("a", "b", "c")) {
+      apply(new PutQuery(site, Query.parse("sum(load{site='" + site + "'}) within 1 every 250ms"), "greedy"));
+    }
+
+    assertThat(pollFast("d").kind()).isEqualTo(Kind.DONE);
   }
 
   private Outcome pollFast(String site) {

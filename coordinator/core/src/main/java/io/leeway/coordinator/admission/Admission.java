@@ -1,5 +1,6 @@
 package io.leeway.coordinator.admission;
 
+import io.leeway.model.query.Schema;
 import java.util.function.BooleanSupplier;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command.PutQuery;
@@ -191,10 +192,13 @@ public final class Admission {
     return null;
   }
 
-  /** A query whose expression is unchanged keeps its terms. */
+  /** A query whose expression is unchanged keeps its terms, and an alert on the same metrics goes on listing only its offenders. */
   private Query compile(Query asTyped, @Nullable StandingQuery old) {
     Query query = replica.catalog().resolve(asTyped);
     Expression before = old == null ? null : old.query().expression();
+    if (before != null && before.schema().listsOffenders() && before.metrics().equals(query.expression().metrics())) {
+      query = query.withSchema(Schema.SERIES.withDeclared(query.expression().schema().isDeclared()));
+    }
     return query.sharing(
         before != null && before.terms().equals(query.expression().terms())
             ? before.schema().sharedLabel()

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.delivery;
 
+import java.util.LinkedHashMap;
+import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Each query's latest answer. Everything that clients are told passes here, and so stays in order.
  */
 public final class LatestAnswers {
+ private static final int DELETIONS_REMEMBERED = 10_000;
+
 
   private final AnswerListener answerListener;
   private final UnaryOperator<Answer> review;
@@ -36,7 +40,10 @@ public final class LatestAnswers {
 
   private List<Answer> batch = new ArrayList<>();
 
-  /** The latest timestamp given to any deleted query, since its id may be put again. */
+  /** The last timestamp of each query that was lately deleted, since its id may be put again. */
+  private final Map<String, Long> deletedAtUs = new LinkedHashMap<>();
+
+  /** The latest timestamp of any that was deleted before those. */
   private long floorUs = Long.MIN_VALUE;
 
   private long latestTimestampUs = Long.MIN_VALUE;
@@ -66,7 +73,7 @@ public final class LatestAnswers {
     }
     // A query that a wrong clock has dated ahead must not hold back the answers until then.
     long sinceUs = Math.min(query.sinceUs(), now.earliestUs());
-    long timestampUs = answer == null ? Math.max(floorUs, sinceUs) : answer.timestampUs();
+    long timestampUs = answer == null ? Math.max(floorOf(query.id()), sinceUs) : answer.timestampUs();
     Answer none = Answer.unavailable(query, timestampUs, nowUs, Reason.NO_CURRENT_ANSWER);
     latest.putIfAbsent(query.id(), none);
     answerListener.onLapsed(query.id());
@@ -102,7 +109,12 @@ public final class LatestAnswers {
   public void delete(String query) {
     Answer last = latest.remove(query);
     expiresAtUs.remove(query);
-    floorUs = last == null ? floorUs : Math.max(floorUs, last.timestampUs());
+    if (last != null) { deletedAtUs.merge(query, last.timestampUs(), Math::max); }
+    if (deletedAtUs.size() > DELETIONS_REMEMBERED) {
+      Iterator<Long> oldest = deletedAtUs.values().iterator();
+      floorUs = Math.max(floorUs, oldest.next());
+      oldest.remove();
+    }
     answerListener.onDeleted(query);
   }
 
@@ -163,8 +175,10 @@ public final class LatestAnswers {
     }
   }
 
-  private boolean follows(Answer answer, @Nullable Answer last) {
-    return last == null ? answer.timestampUs() >= floorUs : supersedes(answer, last);
+  private long floorOf(String query) { return Math.max(floorUs, deletedAtUs.getOrDefault(query, floorUs)); }
+
+ private boolean follows(Answer answer, @Nullable Answer last) {
+    return last == null ? answer.timestampUs() >= floorOf(answer.query()) : supersedes(answer, last);
   }
 
   /** The host may have slept for any time, and neither clock need show how long. */

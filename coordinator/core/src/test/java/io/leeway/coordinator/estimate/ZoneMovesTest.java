@@ -43,7 +43,7 @@ class ZoneMovesTest implements ZonePlans.Context {
 
   @Test
   void aMaxIsWorkedOutOnceForAFrame() {
-    movesOfAMax().apply(moves(10_000), 0);
+    movesOfAMax().apply(moves(10_000), false, 0);
 
     assertThat(touched).isEqualTo(1);
   }
@@ -52,11 +52,11 @@ class ZoneMovesTest implements ZonePlans.Context {
   void aFloodOfFramesIsCutShortAndTheMaxCatchesUpLater() {
     ZoneMoves zone = movesOfAMax();
 
-    IntStream.range(0, 20_000).forEach(frame -> zone.apply(moves(1), 0));
+    IntStream.range(0, 20_000).forEach(frame -> zone.apply(moves(1), false, 0));
     assertThat(touched).isBetween(1_000, 10_000);
 
     touched = 0;
-    zone.apply(moves(0), SECOND_US);
+    zone.apply(moves(0), false, SECOND_US);
     assertThat(touched).isEqualTo(1);
   }
 

@@ -167,11 +167,10 @@ class QuestionLifeTest {
   @Test
   void aCoordinatorThatStaysLateRefusesNewWorkUntilItKeepsUp() {
     for (int second = 0; second < 25; second++) {
-      asker.pause();
+      Runnable resume = asker.pause();
       fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 300_000);
-      asker.resume();
-      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 700_000);
-    }
+      resume.run();
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 700_000);}
     assertThat(ask("max(bytes)")).singleElement().asString().contains("overloaded");
 
     fleet.runBeats(5);

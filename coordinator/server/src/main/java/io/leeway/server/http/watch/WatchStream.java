@@ -51,7 +51,8 @@ final class WatchStream {
 
   private @Nullable Event heartbeat;
   private long greatestSentUs;
-  private boolean writing;
+  private long writtenAtUs = Long.MIN_VALUE;
+ private boolean writing;
   private boolean closed;
 
   /**
@@ -105,7 +106,8 @@ final class WatchStream {
       if (piece.length() == 0) {
         return;
       }
-      Future<Void> written = socket.write(piece);
+      writtenAtUs = clock.nowUs();
+ Future<Void> written = socket.write(piece);
       if (!written.succeeded()) {
         writing = true;
         written.onComplete(done -> resume(), failure -> close());
@@ -113,8 +115,9 @@ final class WatchStream {
     }
   }
 
-  void close() {
-    if (!closed) {
+  long writtenAtUs() { return writtenAtUs; }
+
+ void close() { if (!closed) {
       closed = true;
       newestByQuery.clear();
       socket.close();

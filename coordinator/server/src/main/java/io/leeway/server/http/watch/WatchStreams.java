@@ -1,5 +1,6 @@
 package io.leeway.server.http.watch;
 
+import java.util.Comparator;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Estimate;
@@ -83,13 +84,11 @@ public final class WatchStreams implements AnswerListener {
     }
   }
 
-  /** A watch of all queries grows with their number, so the newest may no longer fit. */
+  /** A watch of all queries grows with their number, so not every watch may still fit. */
   void setQueryCount(int count) {
     queryCount = count;
     while (watched() > MAX_SUBSCRIPTIONS) {
-      WatchStream newest = watchingAll.get(watchingAll.size() - 1);
-      remove(newest);
-      newest.close();
+      closeNewestOf(largestOf(sharesBy(this::sizeOf)).getKey());
     }
   }
 
@@ -172,25 +171,32 @@ public final class WatchStreams implements AnswerListener {
    * Closes the newest stream of the owner that has most, if that is more than this one asks for.
    */
   private void makeRoom(String owner, Set<String> queries, ToLongFunction<Set<String>> cost) {
-    Map<String, Long> shares = new HashMap<>();
-    Map<String, WatchStream> newest = new HashMap<>();
-    subscriptions.forEach(
-        (stream, subscription) -> {
-          shares.merge(subscription.owner(), cost.applyAsLong(subscription.queries()), Long::sum);
-          newest.put(subscription.owner(), stream);
-        });
+    Map<String, Long> shares = sharesBy(cost);
     long wanted = shares.merge(owner, cost.applyAsLong(queries), Long::sum);
-    Map.Entry<String, Long> largest =
-        Collections.max(shares.entrySet(), Map.Entry.comparingByValue());
+    Map.Entry<String, Long> largest = largestOf(shares);
     if (largest.getValue() <= wanted) {
       throw ApiException.unavailable("this coordinator serves as many watches as it can");
     }
-    WatchStream evicted = Objects.requireNonNull(newest.get(largest.getKey()));
-    remove(evicted);
-    evicted.close();
+    closeNewestOf(largest.getKey());
   }
 
-  private long sizeOf(Set<String> queries) {
+  private Map<String, Long> sharesBy(ToLongFunction<Set<String>> cost) {
+    Map<String, Long> shares = new HashMap<>();
+    subscriptions.values().forEach(one -> shares.merge(one.owner(), cost.applyAsLong(one.queries()), Long::sum));
+    return shares;
+  }
+
+  private static Map.Entry<String, Long> largestOf(Map<String, Long> shares) {
+    return Collections.max(shares.entrySet(), Map.Entry.comparingByValue());
+  }
+
+  private void closeNewestOf(String owner) {
+    WatchStream newest = subscriptions.entrySet().stream().filter(one -> one.getValue().owner().equals(owner)).reduce((older, newer) -> newer).orElseThrow().getKey();
+    remove(newest);
+    newest.close();
+  }
+
+private long sizeOf(Set<String> queries) {
     return queries.isEmpty() ? queryCount : queries.size();
   }
 
@@ -224,7 +230,8 @@ public final class WatchStreams implements AnswerListener {
 
   private void flushNow() {
     isFlushQueued = false;
-    unflushed.forEach(WatchStream::flush);
+    // A token's turns may run out, and it must not always be the same streams that go without.
+ unflushed.stream().sorted(Comparator.comparingLong(WatchStream::writtenAtUs)).forEach(WatchStream::flush);
     unflushed.clear();
   }
 }

@@ -29,6 +29,7 @@ class WatchStreamsTest {
 
   private final ManualClock time = new ManualClock();
   private final ApiClock clock = new ApiClock(time);
+ private long sharedTurns = Long.MAX_VALUE;
   private final WatchStreams streams = new WatchStreams(Runnable::run);
 
   @Test
@@ -207,6 +208,30 @@ class WatchStreamsTest {
     assertThat(client.closed).isTrue();
   }
 
+  @Test
+  void aNewQueryCostsTheTokenThatWatchesMostItsStream() {
+    Client greedy = new Client("greedy", 0, IntStream.range(1, WatchStreams.MAX_SUBSCRIPTIONS / 1_000).mapToObj(n -> "q" + n).toArray(String[]::new));
+    Client alsoGreedy = new Client("greedy", 0);
+    Client modest = new Client("modest", 0);
+
+    streams.setQueryCount(WatchStreams.MAX_SUBSCRIPTIONS / 2);
+
+    assertThat(List.of(greedy.closed, alsoGreedy.closed, modest.closed)).containsExactly(false, true, false);
+  }
+
+  @Test
+  void streamsThatShareTooFewTurnsAllGetSome() {
+    List<Client> clients = IntStream.range(0, 5).mapToObj(n -> new Client(0, "a")).toList();
+
+    for (int timestampUs = 1; timestampUs <= 10; timestampUs++) {
+      sharedTurns = 1;
+      time.pass(10);
+      streams.onAnswers(List.of(bounded("a", timestampUs)));
+    }
+
+    assertThat(clients).allSatisfy(client -> assertThat(client.answers()).hasSize(2));
+  }
+
   private final class Client implements WatchStream.Socket {
     boolean hasTurn = true;
     final List<String> writes = new ArrayList<>();
@@ -243,7 +268,7 @@ class WatchStreamsTest {
 
     @Override
     public boolean hasTurn() {
-      return hasTurn;
+      return hasTurn && sharedTurns-- > 0;
     }
 
     @Override
