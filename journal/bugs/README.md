@@ -279,7 +279,22 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. |
 | [1370](bug-1370-full-code-cache.md) | A test of a flood failed now and then, because its JVM had stopped compiling. |
 | [1522](bug-1522-heard-by-another-query.md) | An alert cleared though another query had heard its dead server at fault. |
+| [1601](bug-1601-lone-member-loses-its-tail.md) | A lone member served without an acknowledged query after one flipped bit. |
+| [1603](bug-1603-clone-erases-good-copies.md) | A copy of one member's folder that had run elsewhere erased the two good ones. |
+| [1605](bug-1605-prune-from-a-short-file.md) | `apply --prune` on a file that was cut short deleted the rest. |
+| [1610](bug-1610-previous-page-after-a-restart.md) | Just after a restart of everything, bounded answers were of an exporter's previous page. |
+| [1618](bug-1618-reset-passes-the-old-total.md) | A reset that passed the old total was missed, although `_created` showed it. |
 | [1621](bug-1621-crash-takes-back-a-rise.md) | A crash took back a rise that had been reported. |
+| [1634](bug-1634-splitter-refused-for-good.md) | A sender that had split a collection stayed refused after it was put right. |
+| [1690](bug-1690-never-run-against-prometheus-3.md) | The match with Prometheus 3 has never been tested. |
+| [1701](bug-1701-follower-hangs-on-a-lost-leader.md) | Losing the leader's host left no quorum for 940 s. |
+| [1702](bug-1702-upgrade-loses-queries.md) | The upgrade from 5f83fb2f deleted queries with `every`. |
+| [1703](bug-1703-restore-skips-a-server.md) | A restore left out a server, and a sum of 960 was bounded at 10. |
+| [1704](bug-1704-catch-up-never-ends.md) | A member that needed over 5 s to catch up never did. |
+| [1705](bug-1705-reader-drowns-in-retries.md) | A coordinator on a slow link received 117 MB of a log of 4.6 MB, and never caught up. |
+| [1706](bug-1706-large-inventory-never-loads.md) | An inventory of over 8 MiB was always refused. |
+| [1711](bug-1711-upgrade-changes-alerts-by-id.md) | The upgrade ended a dead server's page, and made a clear alert fire. |
+| [1712](bug-1712-upgrade-ends-pages-with-le.md) | The upgrade ended pages whose group had `le="1"`. |
 | [1721](bug-1721-question-stops-coordinators.md) | One question stopped every coordinator, at every start. |
 | [1722](bug-1722-questions-blind-an-alert.md) | Graphs of other metrics blinded a standing alert. |
 | [1723](bug-1723-history-backlog.md) | The history's backlog filled the heap. |
@@ -288,10 +303,15 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1726](bug-1726-idle-questions.md) | Idle questions at one coordinator made the others refuse new ones. |
 | [1741](bug-1741-or-loses-a-group.md) | `a or b` of declared metrics dropped a group in which `a` fired. |
 | [1742](bug-1742-clear-over-its-threshold.md) | An alert with `by` was clear while its own value was over the threshold. |
+| [1743](bug-1743-tolerance-hides-the-holders.md) | A tolerance covered most of the servers that had the series. |
+| [1744](bug-1744-failing-probe-leaves-rules-clear.md) | One failing probe left the rules about the prober's other targets clear. |
+| [1745](bug-1745-many-offenders-leave-a-rule-clear.md) | A rule that held for 600 series of one server was clear. |
 | [1746](bug-1746-histogram-beside-no-label.md) | One server without a label made a histogram's quantile unavailable for every group. |
 | [1747](bug-1747-or-without-members.md) | `a or b` did not fire while `b` had no members. |
 | [1748](bug-1748-or-absent-is-never-clear.md) | `up == 0 or absent(up)` was never clear. |
+| [1749](bug-1749-restart-fires-absent.md) | A clean restart of an agent fired `absent`. |
 | [1750](bug-1750-false-ties.md) | Rates were taken for an exact tie when they were not. |
+| [1751](bug-1751-reboot-rule-never-fires.md) | The usual rule for a reboot was clear throughout one. |
 | [1752](bug-1752-mean-of-nothing.md) | The `avg by` of a group with no series existed. |
 | [1753](bug-1753-count-of-none-fires.md) | A count of none fired an alert that was multiplied by it. |
 | [1761](bug-1761-mistaken-annotation.md) | One mistaken annotation stopped every page. |
@@ -318,12 +338,20 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1806](bug-1806-failure-remembered-as-no-series.md) | An exporter's failure at the start was remembered as a time with no series. |
 | [1807](bug-1807-statsd-window-spans-a-loss.md) | A StatsD window went on over a restart or a known loss. |
 | [1808](bug-1808-restart-during-a-failure.md) | A restart during an exporter's failure turned a widened sum into a bounded half. |
+| [1809](bug-1809-offset-of-another-time.md) | A long offset gave the result of another time. |
 | [1810](bug-1810-offset-stretches-a-gap.md) | An offset or a hung read stretched the gap that a window bridged. |
 | [1811](bug-1811-window-with-no-input.md) | A window was bounded over lost time if no present input could have its series. |
 | [1812](bug-1812-hole-in-a-gauges-record.md) | A new window bridged a hole in the record of a library's gauge. |
+| [1813](bug-1813-forgotten-counter-goes-on.md) | An OTLP counter that returned with a new start went on from its old total. |
+| [1814](bug-1814-hole-in-the-access-log.md) | `error_rate` was bounded over a log with a known hole. |
 | [1815](bug-1815-paused-agent-blames-exporter.md) | A paused agent said that a healthy exporter was down. |
+| [1816](bug-1816-sample-after-a-gap-leaves-early.md) | The first sample after a gap left its window early. |
+| [1817](bug-1817-micrometer-suffixes.md) | Some of Micrometer's meters had other names than in its Prometheus registry. |
+| [1818](bug-1818-copies-fill-the-heap.md) | A checkpoint or a relabelling copied every shared window. |
+| [1819](bug-1819-senders-times-expressions.md) | Many senders and many expressions filled the heap. |
 | [1820](bug-1820-one-failure-erases-the-record.md) | One page with `nginx_up 0` erased the record of metrics that no query named. |
 | [1821](bug-1821-one-failure-empties-a-gauge.md) | One failed read emptied every window over a gauge. |
+| [1822](bug-1822-rolling-restart-adds-up.md) | Restarting agents one at a time left tolerant queries unusable. |
 | [1851](bug-1851-two-applies.md) | Two runs of apply undid each other. |
 | [1852](bug-1852-refused-rule-lost.md) | A rule that could not run lost its earlier version. |
 | [1853](bug-1853-held-apply.md) | An apply that failed undid the rollback after it. |
@@ -336,7 +364,13 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1860](bug-1860-moved-rule.md) | A rule that moved to another file lost its id. |
 | [1861](bug-1861-series-of-prometheus.md) | Rules on series that Prometheus makes loaded. |
 | [1862](bug-1862-recorded-constant.md) | A recorded constant passed every test of a label. |
+| [1863](bug-1863-page-loses-server-labels.md) | A page lost its server's labels. |
+| [1864](bug-1864-absent-of-a-recorded-name.md) | `absent` of a recorded name lost its labels. |
 | [1865](bug-1865-offset-of-a-forecast.md) | An offset on a recorded forecast gave the present one. |
+| [1866](bug-1866-rules-own-labels.md) | A rule's own labels differed from Prometheus's. |
+| [1867](bug-1867-burn-rates-too-large.md) | Alerts on burn rates exceeded a limit that the manual did not give. |
+| [1868](bug-1868-tab-in-a-rule-file.md) | A tab refused a file that `promtool` accepts. |
+| [1869](bug-1869-small-differences-from-go.md) | Templates and Prometheus's API differed in small ways. |
 | [1871](bug-1871-alerts-left-out.md) | Prometheus's API left out firing alerts. |
 | [1872](bug-1872-clear-in-the-history.md) | A firing alert was clear in its history. |
 | [1873](bug-1873-groups-left-out.md) | An instant query gave only some groups. |
@@ -344,6 +378,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1875](bug-1875-range-hides-an-outage.md) | A range showed an outage as a condition that did not hold. |
 | [1876](bug-1876-watch-behind-a-balancer.md) | A Java watch behind a load balancer never left an unhealthy coordinator. |
 | [1877](bug-1877-cut-list.md) | A list that was cut did not say so while a server was dead. |
+| [1878](bug-1878-question-of-a-recorded-name.md) | A question of a recorded name was a successful 0. |
 | [1879](bug-1879-selector-without-a-name.md) | A selector with no metric's name was an empty success. |
 | [1880](bug-1880-todays-labels.md) | A range put today's labels on past values. |
 | [1881](bug-1881-rank-series.md) | An end of a ranked entry succeeded while its ranking was not usable. |
@@ -352,9 +387,26 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1884](bug-1884-missing-twice.md) | Each missing server was listed twice. |
 | [2001](bug-2001-frequent-adds.md) | Frequent changes of a Java watch starved its other queries. |
 | [2002](bug-2002-slow-listener.md) | A slow Java listener gets only expired answers. |
+| [2003](bug-2003-renamed-and-moved.md) | A file that was both renamed and moved doubled its pages. |
+| [2004](bug-2004-new-file-taken-for-renamed.md) | A new rule file overwrote another team's alert. |
+| [2005](bug-2005-dropped-with-a-rename.md) | A rule that was dropped as its file was renamed was never pruned. |
+| [2006](bug-2006-two-versions-at-once.md) | Two versions of one file kept undoing each other. |
+| [2007](bug-2007-pool-that-is-down.md) | A pool that was down left the other pools as the whole. |
+| [2008](bug-2008-every-crowds-out.md) | One token can take the whole budget for `every`. |
+| [2010](bug-2010-placeholder-counts-as-declared.md) | A query of the name `__deleted` changed its stored text in a restore. |
+| [2030](bug-2030-holders-that-were-never-seen.md) | A tolerance cannot see which servers had the series unless it saw them go. |
+| [2040](bug-2040-first-error-with-an-old-date.md) | A first error counted as 0 if its counter had an old `_created`. |
+| [2041](bug-2041-federated-up-undated.md) | A federated `up` lost its timestamps. |
+| [2042](bug-2042-dropped-sample-hides-a-loss.md) | A dropped sample of the library took with it the note of a lost amount. |
+| [2043](bug-2043-gauge-windows-sample-slowly.md) | Windows over gauges missed spikes that the daemon had read. |
+| [2044](bug-2044-partial-rate-not-saved.md) | A young server lost its long partial rate at a restart. |
 | [2060](bug-2060-poll-lacks-a-site.md) | An autoscaler's poll left out a silent site. |
 | [2061](bug-2061-steps-with-no-answer.md) | A range showed a time with no answers as a condition that did not hold. |
 | [2062](bug-2062-alerts-cut.md) | `/api/v1/alerts` listed 100 of 150 firing series without a word. |
 | [2063](bug-2063-torn-instant.md) | An instant query was torn across two beats. |
 | [2064](bug-2064-requests-behind-a-balancer.md) | Behind a load balancer, Java's requests stayed on a drained coordinator. |
 | [2065](bug-2065-question-goes-back.md) | A kept question went back a beat between coordinators. |
+| [2066](bug-2066-put-recompiles-an-alert.md) | Putting an alert again could compile it into another query. |
+| [2067](bug-2067-delete-blanks-others.md) | Deleting one query made others' first reads unavailable. |
+| [2068](bug-2068-streams-starve.md) | Over a token's limit of bytes, some of its watches got nothing. |
+| [2069](bug-2069-wrong-watch-closed.md) | A put closed a small token's watch, and spared the largest's. |

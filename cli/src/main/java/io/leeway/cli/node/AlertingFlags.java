@@ -47,6 +47,10 @@ final class AlertingFlags {
   URI externalUrl = URI.create("");
 
   AlertingOptions toOptions() {
-    return new AlertingOptions(alertmanagers.stream().map(AlertingOptions::parseUrl).toList(), labels, unknownAfter, externalUrl.toString());
+    return new AlertingOptions(
+        alertmanagers.stream().map(AlertingOptions::parseUrl).toList(),
+        labels,
+        unknownAfter,
+        externalUrl.toString());
   }
 }

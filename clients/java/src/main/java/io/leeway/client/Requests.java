@@ -148,7 +148,9 @@ final class Requests {
   /** Reads a document that grows with the cluster, so another coordinator is not tried soon. */
   String download(String path) {
     findResponsiveCoordinator();
-    return send(transport.newRequest().GET(), path, JsonNode.class, timeoutUs / ATTEMPTS_AT_LEAST).body().toString();
+    return send(transport.newRequest().GET(), path, JsonNode.class, timeoutUs / ATTEMPTS_AT_LEAST)
+        .body()
+        .toString();
   }
 
   /** Each attempt may take all the time that is left, since two at once would race. */
@@ -157,14 +159,16 @@ final class Requests {
     return send(withJson(write(), "PUT", json), path, type, timeoutUs).body();
   }
 
-  /** A short request puts the coordinators that do not reply last, before a long one waits on them. */
+  /**
+   * A short request puts the coordinators that do not reply last, before a long one waits on them.
+   */
   private void findResponsiveCoordinator() {
     if (coordinators.count() > 1) {
       get("/v1/settings", JsonNode.class);
     }
   }
 
-<T> T delete(String path, Class<T> type) {
+  <T> T delete(String path, Class<T> type) {
     return delete(write(), path, type);
   }
 

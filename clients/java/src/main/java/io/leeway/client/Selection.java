@@ -1,7 +1,8 @@
 package io.leeway.client;
 
-import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -22,7 +23,7 @@ record Selection(boolean all, Set<String> ids) {
   }
 
   Selection with(String id) {
- check(id);
+    check(id);
     Set<String> changed = copyOfIds();
     changed.add(id);
     return new Selection(false, changed);

@@ -145,12 +145,17 @@ final class Subscription implements EventStream.Owner {
     drop(stream, String.valueOf(why.getMessage()));
   }
 
-  /** Selections are compared by identity: a query removed and added again needs its answer anew. A change waits for the current stream to catch up, or frequent ones would starve the queries that each stream sends last. */
+  /**
+   * Selections are compared by identity: a query removed and added again needs its answer anew. A
+   * change waits for the current stream to catch up, or frequent ones would starve the queries that
+   * each stream sends last.
+   */
   private boolean needsCandidate(Selection wanted) {
     return current == null
         || !current.healthy()
         || isSilent()
-        || (current.selection() != wanted && current.hasCaughtUp()) || (current.clockUncertaintyUs() > times(current).maxClockUncertaintyUs()
+        || (current.selection() != wanted && current.hasCaughtUp())
+        || (current.clockUncertaintyUs() > times(current).maxClockUncertaintyUs()
             && clock.nowUs() > current.openedUs() + RENEWAL_GAP_US);
   }
 

@@ -1,24 +1,24 @@
 package io.leeway.client;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.CountDownLatch;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static io.leeway.client.FakeCoordinator.answer;
 import static io.leeway.client.FakeCoordinator.event;
 import static io.leeway.client.FakeCoordinator.nowUs;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(30)
 class WatchTest {
@@ -402,7 +402,7 @@ class WatchTest {
     long startUs = FakeCoordinator.nowUs();
     for (int n = 0; n < 400; n++) {
       watch.add("added" + n);
- first.send(answered("q" + n, "bounded", 100));
+      first.send(answered("q" + n, "bounded", 100));
       Thread.sleep(2);
     }
 

@@ -410,7 +410,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
         spikeGate.onSpikes(zone, spikes, estimator::onNoticed);
         movePlanner.count(moves);
         long nowUs = clock.monotonicUs();
- estimator.onMoves(zone, moves, peers.isLate(nowUs), nowUs);
+        estimator.onMoves(zone, moves, peers.isLate(nowUs), nowUs);
       }
     }
 

@@ -87,7 +87,9 @@ class PastRangesTest {
   }
 
   private JsonNode range(String promql) throws Exception {
-    return http.get("/api/v1/query_range?step=1&start=%d&end=%d&query=%s"
-            .formatted(startS, startS + 180, URLEncoder.encode(promql, UTF_8))).json();
+    return http.get(
+            "/api/v1/query_range?step=1&start=%d&end=%d&query=%s"
+                .formatted(startS, startS + 180, URLEncoder.encode(promql, UTF_8)))
+        .json();
   }
 }

@@ -228,9 +228,13 @@ class QuestionsTest {
 
     assertThat(get("query", "query", selector).path("error").asText()).contains("names no metric");
     for (String path : List.of("series", "labels", "label/instance/values")) {
-      assertThat(get(path, "match[]", selector).path("warnings").toString()).contains("names no metric");
+      assertThat(get(path, "match[]", selector).path("warnings").toString())
+          .contains("names no metric");
     }
-    assertThat(get("query_range", "query", selector, "start", "1", "end", "2", "step", "1").path("warnings").toString())
+    assertThat(
+            get("query_range", "query", selector, "start", "1", "end", "2", "step", "1")
+                .path("warnings")
+                .toString())
         .contains("names no metric");
   }
 
@@ -286,7 +290,7 @@ class QuestionsTest {
         .add("free", Labels.of("disk", "b"), 100 * size);
     MANY_METRICS.forEach(metric -> page.add(metric, Labels.NONE, 1));
     IntStream.range(0, 80).forEach(n -> page.add("many", Labels.of("n", "" + n), n));
- Scrape scrape = page.build();
+    Scrape scrape = page.build();
     var unused =
         exporters.scheduleAtFixedRate(
             () -> feed.publish(scrape, System.nanoTime() / 1_000), 0, 300, TimeUnit.MILLISECONDS);

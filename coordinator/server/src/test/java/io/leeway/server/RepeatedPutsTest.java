@@ -22,9 +22,12 @@ class RepeatedPutsTest {
       client.putMetric(Cluster.LOAD);
       cluster.agent("calm", relay.address(), 1);
       cluster.agent("busy", relay.address(), 20);
-      long revision = await(() -> client.answer("hot"), hot -> hot.members() == 2 && hot.missing() == 0).revision();
+      long revision =
+          await(() -> client.answer("hot"), hot -> hot.members() == 2 && hot.missing() == 0)
+              .revision();
 
-      assertThat(client.putQuery("hot", "max by (instance) (load) > 15").revision()).isEqualTo(revision);
+      assertThat(client.putQuery("hot", "max by (instance) (load) > 15").revision())
+          .isEqualTo(revision);
     }
   }
 }

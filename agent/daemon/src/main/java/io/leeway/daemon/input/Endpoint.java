@@ -1,8 +1,5 @@
 package io.leeway.daemon.input;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -11,6 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ public record Endpoint(
 
   private static final Pattern PLAIN_PARAMETER = Pattern.compile("(module|target)=[\\w.:/-]*");
 
- /** Makes sockets that trust certain certificate authorities. */
+  /** Makes sockets that trust certain certificate authorities. */
   public interface Authorities {
     SSLSocketFactory sockets() throws IOException;
   }
@@ -60,13 +60,20 @@ public record Endpoint(
     return new Endpoint(url, DEFAULT_TIMEOUT, null, null);
   }
 
-  /** Returns the URL without the values of its parameters, which may be secret, but for a probe's plain target and module. */
+  /**
+   * Returns the URL without the values of its parameters, which may be secret, but for a probe's
+   * plain target and module.
+   */
   String publicUrl() {
     String[] parts = url.toString().split("\\?", 2);
     return parts.length == 1
         ? parts[0]
         : Stream.of(parts[1].split("&", -1))
-            .map(one -> PLAIN_PARAMETER.matcher(one).matches() ? one : one.substring(0, one.indexOf('=') + 1) + "...")
+            .map(
+                one ->
+                    PLAIN_PARAMETER.matcher(one).matches()
+                        ? one
+                        : one.substring(0, one.indexOf('=') + 1) + "...")
             .collect(Collectors.joining("&", parts[0] + "?", ""));
   }
 

@@ -257,7 +257,8 @@ public final class PrometheusInput implements Input {
       throw new IOException(
           "cannot read %s: it is %s"
               .formatted(
-                  endpoint.publicUrl(), parser.isBlank() ? "blank" : "not in Prometheus's text format"));
+                  endpoint.publicUrl(),
+                  parser.isBlank() ? "blank" : "not in Prometheus's text format"));
     }
   }
 

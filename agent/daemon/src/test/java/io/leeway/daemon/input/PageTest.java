@@ -146,7 +146,10 @@ class PageTest {
     try (ServerSocket own = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       closedPort = own.getLocalPort();
     }
-    URI url = URI.create("http://127.0.0.1:%d/probe?token=SECRET&target=db:5432&target=me:SECRET@db&SECRET".formatted(closedPort));
+    URI url =
+        URI.create(
+            "http://127.0.0.1:%d/probe?token=SECRET&target=db:5432&target=me:SECRET@db&SECRET"
+                .formatted(closedPort));
 
     assertThatThrownBy(() -> new Page(Endpoint.of(url), Page.CLASSIC_NAMES).fetch(line -> {}))
         .hasMessageContaining("/probe?token=...&target=db:5432")

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command.DeclareMetric;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four sites of 1,000 sources, and so a budget of 24,000 extra reports a beat. */
 class QueryLimitsTest {
@@ -169,7 +169,9 @@ class QueryLimitsTest {
   @ExpectedToFail("Bug 2008: the budget for every knows no owners")
   void oneTokenLeavesSomeOfThePollingBudgetToOthers() {
     for (String site : List.of("a", "b", "c")) {
-      apply(new PutQuery(site, Query.parse("sum(load{site='" + site + "'}) within 1 every 250ms"), "greedy"));
+      apply(
+          new PutQuery(
+              site, Query.parse("sum(load{site='" + site + "'}) within 1 every 250ms"), "greedy"));
     }
 
     assertThat(pollFast("d").kind()).isEqualTo(Kind.DONE);

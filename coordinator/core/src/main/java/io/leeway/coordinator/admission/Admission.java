@@ -1,7 +1,5 @@
 package io.leeway.coordinator.admission;
 
-import io.leeway.model.query.Schema;
-import java.util.function.BooleanSupplier;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.Command.Refuse;
@@ -13,12 +11,14 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
+import io.leeway.model.query.Schema;
 import io.leeway.model.query.Specialiser;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.Names;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,13 +35,16 @@ public final class Admission {
 
   private static final Outcome OVERLOADED =
       Outcome.failed(Kind.UNCERTAIN, "too many puts are waiting; retry shortly");
-  private static final Outcome OVERWHELMED = Outcome.failed(Kind.UNCERTAIN, "this coordinator is overloaded, and takes no new query until it keeps up");
- private static final Outcome UNCONFIRMED =
+  private static final Outcome OVERWHELMED =
+      Outcome.failed(
+          Kind.UNCERTAIN,
+          "this coordinator is overloaded, and takes no new query until it keeps up");
+  private static final Outcome UNCONFIRMED =
       Outcome.failed(Kind.UNCERTAIN, "the catalog did not answer in time; retry");
 
   private final CatalogReplica replica;
   private final QueryBudget budget;
- private final BooleanSupplier isOverwhelmed;
+  private final BooleanSupplier isOverwhelmed;
 
   /** The puts that have been admitted here, and have no outcome yet. */
   private final Ledger pending = new Ledger();
@@ -49,7 +52,7 @@ public final class Admission {
   private int waitingCharacters;
 
   public Admission(CatalogReplica replica, QueryBudget budget, BooleanSupplier isOverwhelmed) {
- this.isOverwhelmed = isOverwhelmed;
+    this.isOverwhelmed = isOverwhelmed;
     this.replica = replica;
     this.budget = budget;
   }
@@ -97,7 +100,12 @@ public final class Admission {
   public void submit(WriteKey key, PutQuery put, Consumer<Outcome> done) {
     int characters = put.query().toString().length() + put.metadata().characters();
     if (waitingCharacters + characters > MAX_WAITING_CHARACTERS) {
-      done.accept(OVERLOADED); return; } else if (isOverwhelmed.getAsBoolean() && !replica.catalog().queries().containsKey(put.id())) { done.accept(OVERWHELMED); return; }
+      done.accept(OVERLOADED);
+      return;
+    } else if (isOverwhelmed.getAsBoolean() && !replica.catalog().queries().containsKey(put.id())) {
+      done.accept(OVERWHELMED);
+      return;
+    }
     waitingCharacters += characters;
     Consumer<Outcome> finish =
         outcome -> {
@@ -120,7 +128,10 @@ public final class Admission {
 
   /** Puts a question. It is a {@link Kind#CONFLICT} if all that it lacks is room. */
   public void submitQuestion(PutQuery put, Consumer<Outcome> done) {
- if (isOverwhelmed.getAsBoolean()) { done.accept(OVERWHELMED); return; }
+    if (isOverwhelmed.getAsBoolean()) {
+      done.accept(OVERWHELMED);
+      return;
+    }
     String problem =
         hasRoomForQuestions()
             ? trySubmit(WriteKey.unchecked(""), put, done)
@@ -192,12 +203,18 @@ public final class Admission {
     return null;
   }
 
-  /** A query whose expression is unchanged keeps its terms, and an alert on the same metrics goes on listing only its offenders. */
+  /**
+   * A query whose expression is unchanged keeps its terms, and an alert on the same metrics goes on
+   * listing only its offenders.
+   */
   private Query compile(Query asTyped, @Nullable StandingQuery old) {
     Query query = replica.catalog().resolve(asTyped);
     Expression before = old == null ? null : old.query().expression();
-    if (before != null && before.schema().listsOffenders() && before.metrics().equals(query.expression().metrics())) {
-      query = query.withSchema(Schema.SERIES.withDeclared(query.expression().schema().isDeclared()));
+    if (before != null
+        && before.schema().listsOffenders()
+        && before.metrics().equals(query.expression().metrics())) {
+      query =
+          query.withSchema(Schema.SERIES.withDeclared(query.expression().schema().isDeclared()));
     }
     return query.sharing(
         before != null && before.terms().equals(query.expression().terms())

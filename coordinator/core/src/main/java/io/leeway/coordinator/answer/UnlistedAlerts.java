@@ -8,7 +8,8 @@ import java.util.SortedMap;
  * be clear: its servers may be missing, or the list may have been cut short.
  *
  * @param gone the groups whose condition has lately held. They have a state, but no interval
- * @param others all the other groups, for each group of members. An answer that is no alert has only those that cannot be acted on
+ * @param others all the other groups, for each group of members. An answer that is no alert has
+ *     only those that cannot be acted on
  */
 public record UnlistedAlerts(List<Answer.Group> gone, List<Others> others) {
   public static final UnlistedAlerts NONE = new UnlistedAlerts(List.of(), List.of());

@@ -186,7 +186,11 @@ public final class Failover {
   private void takeOverIfUnanswered(Challenge made, List<CoordinatorEntry> active, long nowUs) {
     if (nowUs - made.endsAtUs() > LivenessTimes.CHALLENGE_RETRY_US) {
       challenge = null;
-    } else if (active.stream().allMatch(other -> other.seenAt() <= made.revision() && !(peers.isLate(nowUs) && peers.mayOnlyBeBusy(other.id(), nowUs)))) {
+    } else if (active.stream()
+        .allMatch(
+            other ->
+                other.seenAt() <= made.revision()
+                    && !(peers.isLate(nowUs) && peers.mayOnlyBeBusy(other.id(), nowUs)))) {
       for (CoordinatorEntry other : active) {
         propose(
             new Evict(self, other.id(), other.seenAt(), /* takeover= */ true),

@@ -43,7 +43,7 @@ public final class Peers {
   private long strainedUntilUs = Long.MIN_VALUE;
   private long lateUntilUs = Long.MIN_VALUE;
   private long lateSinceUs;
- private long sentAtUs = Long.MIN_VALUE / 2;
+  private long sentAtUs = Long.MIN_VALUE / 2;
   private long polledAtUs = Long.MIN_VALUE / 2;
 
   /** The poll before the latest. All that had arrived by then has been handed over since. */
@@ -256,7 +256,7 @@ public final class Peers {
     silent = nowSilent;
     if (heartbeatAtUs != Long.MIN_VALUE && nowUs - heartbeatAtUs >= PEER_HEARTBEAT_US) {
       lateSinceUs = heartbeatAtUs < lateUntilUs ? lateSinceUs : nowUs;
- lateUntilUs = nowUs + LivenessTimes.OVERLOAD_US;
+      lateUntilUs = nowUs + LivenessTimes.OVERLOAD_US;
       expectStrainUntil(lateUntilUs);
     }
     if (heartbeatDue) {

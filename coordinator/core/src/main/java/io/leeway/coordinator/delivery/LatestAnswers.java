@@ -1,7 +1,5 @@
 package io.leeway.coordinator.delivery;
 
-import java.util.LinkedHashMap;
-import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -14,6 +12,8 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Each query's latest answer. Everything that clients are told passes here, and so stays in order.
  */
 public final class LatestAnswers {
- private static final int DELETIONS_REMEMBERED = 10_000;
-
+  private static final int DELETIONS_REMEMBERED = 10_000;
 
   private final AnswerListener answerListener;
   private final UnaryOperator<Answer> review;
@@ -73,7 +72,8 @@ public final class LatestAnswers {
     }
     // A query that a wrong clock has dated ahead must not hold back the answers until then.
     long sinceUs = Math.min(query.sinceUs(), now.earliestUs());
-    long timestampUs = answer == null ? Math.max(floorOf(query.id()), sinceUs) : answer.timestampUs();
+    long timestampUs =
+        answer == null ? Math.max(floorOf(query.id()), sinceUs) : answer.timestampUs();
     Answer none = Answer.unavailable(query, timestampUs, nowUs, Reason.NO_CURRENT_ANSWER);
     latest.putIfAbsent(query.id(), none);
     answerListener.onLapsed(query.id());
@@ -109,7 +109,9 @@ public final class LatestAnswers {
   public void delete(String query) {
     Answer last = latest.remove(query);
     expiresAtUs.remove(query);
-    if (last != null) { deletedAtUs.merge(query, last.timestampUs(), Math::max); }
+    if (last != null) {
+      deletedAtUs.merge(query, last.timestampUs(), Math::max);
+    }
     if (deletedAtUs.size() > DELETIONS_REMEMBERED) {
       Iterator<Long> oldest = deletedAtUs.values().iterator();
       floorUs = Math.max(floorUs, oldest.next());
@@ -175,10 +177,14 @@ public final class LatestAnswers {
     }
   }
 
-  private long floorOf(String query) { return Math.max(floorUs, deletedAtUs.getOrDefault(query, floorUs)); }
+  private long floorOf(String query) {
+    return Math.max(floorUs, deletedAtUs.getOrDefault(query, floorUs));
+  }
 
- private boolean follows(Answer answer, @Nullable Answer last) {
-    return last == null ? answer.timestampUs() >= floorOf(answer.query()) : supersedes(answer, last);
+  private boolean follows(Answer answer, @Nullable Answer last) {
+    return last == null
+        ? answer.timestampUs() >= floorOf(answer.query())
+        : supersedes(answer, last);
   }
 
   /** The host may have slept for any time, and neither clock need show how long. */

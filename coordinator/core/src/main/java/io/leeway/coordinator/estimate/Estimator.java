@@ -67,7 +67,8 @@ public final class Estimator implements AnswerListener {
     this.sharing = new PeerBatches(context);
   }
 
-  public void onMoves(ZonePlan zone, Moves moves, boolean isLate, long nowUs) { zones
+  public void onMoves(ZonePlan zone, Moves moves, boolean isLate, long nowUs) {
+    zones
         .computeIfAbsent(
             zone, first -> new ZoneMoves(zone, this::estimateOf, term -> moved.add(term), nowUs))
         .apply(moves, isLate, nowUs);

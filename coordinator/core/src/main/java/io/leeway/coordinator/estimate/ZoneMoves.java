@@ -81,7 +81,7 @@ final class ZoneMoves {
   }
 
   /** A coordinator that is late has no budget for them. */
- void apply(Moves moves, boolean isLate, long nowUs) {
+  void apply(Moves moves, boolean isLate, long nowUs) {
     followRoster();
     for (Moves.OfSource move : moves.sources()) {
       values[move.metric()][move.position()] = move.value();

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.question;
 
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.catalog.state.CatalogReplica;
@@ -17,6 +16,7 @@ import io.leeway.model.query.Query;
 import io.leeway.protocol.seal.Sha256;
 import io.leeway.protocol.time.QuestionTimes;
 import io.leeway.protocol.time.TimeFix;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -41,7 +41,7 @@ public final class Questions {
   private static final int MAX_WAITING = 1_000;
   private static final int MAX_REMEMBERED = 10_000;
   private static final int BEATS_PER_TURN = 3;
- private static final int BYTES_OF_ASKER = 4;
+  private static final int BYTES_OF_ASKER = 4;
   private static final int BYTES_OF_TEXT = 12;
 
   private final String ownPrefix;
@@ -56,7 +56,7 @@ public final class Questions {
   private final Map<String, Long> lastAskedAtUs = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<String> deleting = new HashSet<>();
   private int waiting;
- private long latestTimeUs;
+  private long latestTimeUs;
   private long sweepAtUs = Long.MIN_VALUE;
 
   public Questions(
@@ -105,7 +105,7 @@ public final class Questions {
 
   /** Returns when to be called again, unless there are new answers before. */
   public long poll(TimeFix now) {
- latestTimeUs = now.time().latestUs();
+    latestTimeUs = now.time().latestUs();
     if (byId.isEmpty() && replica.catalog().questions().isEmpty()) {
       return Long.MAX_VALUE;
     }
@@ -187,7 +187,9 @@ public final class Questions {
         .skip(deleting.size())
         .forEach(one -> dropIdlest());
     boolean mayFitLater =
-        claimRoomFromPeers(queued) || !deleting.isEmpty() || byId.values().stream().anyMatch(other -> other.phase != Phase.QUEUED);
+        claimRoomFromPeers(queued)
+            || !deleting.isEmpty()
+            || byId.values().stream().anyMatch(other -> other.phase != Phase.QUEUED);
     if (!mayFitLater) {
       question.finish(new QuestionResult.Failed(question.obstacle));
     }

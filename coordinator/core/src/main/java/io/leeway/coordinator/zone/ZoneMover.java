@@ -101,17 +101,19 @@ final class ZoneMover {
         .forEach(zone -> maybeReplaceSuccessor(zone, now));
     if (isPlanDue(now)) {
       plan = placement().plannedMoves(zones(), now.time().earliestUs());
-      if (!peers.isLate(now.monotonicUs()) || isAnyDraining()) { takePlannedZones(beatAtUs, now); }
+      if (!peers.isLate(now.monotonicUs()) || isAnyDraining()) {
+        takePlannedZones(beatAtUs, now);
+      }
     }
   }
 
   /** Every coordinator looks at a large fleet that was in balance at the same few beats. */
   private boolean isPlanDue(TimeFix now) {
-    return !plan.isEmpty()
-        || isTurn(0, now)
-        || isAnyDraining(); }
+    return !plan.isEmpty() || isTurn(0, now) || isAnyDraining();
+  }
 
- private boolean isAnyDraining() { return placement().coordinators().stream().anyMatch(one -> one.active() && one.draining());
+  private boolean isAnyDraining() {
+    return placement().coordinators().stream().anyMatch(one -> one.active() && one.draining());
   }
 
   /**

@@ -1,8 +1,8 @@
 package io.leeway.server.alerting;
 
-import java.net.URISyntaxException;
 import io.leeway.model.query.Metadata;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,8 @@ public record AlertingOptions(
       throw new IllegalArgumentException("give the console's URL, such as https://leeway:7400");
     }
     for (URI url : alertmanagers) {
-      if (url.getRawAuthority() == null || url.toString().replace(url.getRawAuthority(), "").contains("@")
+      if (url.getRawAuthority() == null
+          || url.toString().replace(url.getRawAuthority(), "").contains("@")
           || !Set.of("http", "https").contains("" + url.getScheme())) {
         throw badUrl();
       }
@@ -51,6 +52,7 @@ public record AlertingOptions(
   }
 
   private static IllegalArgumentException badUrl() {
-    return new IllegalArgumentException("give an Alertmanager's URL, such as http://am:9093, and percent-encode its password if it has one");
+    return new IllegalArgumentException(
+        "give an Alertmanager's URL, such as http://am:9093, and percent-encode its password if it has one");
   }
 }

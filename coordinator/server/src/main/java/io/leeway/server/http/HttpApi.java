@@ -1,12 +1,9 @@
 package io.leeway.server.http;
 
-import io.leeway.server.http.gateway.HistoryFeed;
-import io.leeway.server.http.question.QuestionFeed;
-import io.leeway.model.roster.Roster;
-import java.util.function.LongFunction;
 import io.leeway.catalog.zookeeper.MemberHealth;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.model.roster.Roster;
 import io.leeway.network.Addresses;
 import io.leeway.network.Newcomers;
 import io.leeway.network.TrafficMeter;
@@ -25,14 +22,15 @@ import io.leeway.server.http.cluster.ClusterEndpoints;
 import io.leeway.server.http.console.ConsoleEndpoints;
 import io.leeway.server.http.console.ConsoleFiles;
 import io.leeway.server.http.gateway.AnswerFeed;
-
 import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.gateway.HistoryFeed;
 import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.prometheus.Meters;
 import io.leeway.server.http.prometheus.PrometheusEndpoints;
 import io.leeway.server.http.prometheus.ScrapeEndpoints;
 import io.leeway.server.http.question.Asker;
 import io.leeway.server.http.question.QuestionEndpoints;
+import io.leeway.server.http.question.QuestionFeed;
 import io.leeway.server.http.question.QuestionHistory;
 import io.leeway.server.http.question.QuestionsApart;
 import io.leeway.server.http.request.ApiClock;
@@ -72,6 +70,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -123,7 +122,7 @@ public final class HttpApi implements AutoCloseable {
   private final Meters meters;
   private final AnswerFeed feed;
   private volatile @Nullable Routes routes;
- private volatile LongFunction<Roster> rosterAt = beforeServing -> Roster.EMPTY;
+  private volatile LongFunction<Roster> rosterAt = beforeServing -> Roster.EMPTY;
   private @Nullable Authorizer authorizer;
   private @Nullable LoopbackSites sites;
 
@@ -135,8 +134,7 @@ public final class HttpApi implements AutoCloseable {
   public HttpApi(MeterBinder moreMetrics) {
     meters = new Meters(clock, moreMetrics);
     // On the loop, writing one batch into the history would hold up sending the next.
-    AnswerListener toHistory =
-        new HistoryFeed(historian, history);
+    AnswerListener toHistory = new HistoryFeed(historian, history);
     feed =
         new AnswerFeed(
             loop, List.of(streams, freshReads, toHistory, onsets, meters), streams::closeAll);
@@ -200,7 +198,7 @@ public final class HttpApi implements AutoCloseable {
     CoordinatorGateway gateway =
         new CoordinatorGateway(coordinatorApi, coordinatorThread, vertx, loop, clock);
     rosterAt = instantUs -> Asker.rosterAt(coordinatorApi, instantUs);
- RedundancyChecks redundancy = new RedundancyChecks(gateway, catalogCheck, vertx);
+    RedundancyChecks redundancy = new RedundancyChecks(gateway, catalogCheck, vertx);
     Routes table =
         new Routes(
             vertx,

@@ -40,7 +40,7 @@ public final class History implements AnswerListener {
 
   private final UnlistedSpans unlisted = new UnlistedSpans();
 
- /** Points are numbered as they come, and the ring holds the last of them. */
+  /** Points are numbered as they come, and the ring holds the last of them. */
   private long count;
 
   /** The number of the oldest point that is held. */
@@ -58,7 +58,7 @@ public final class History implements AnswerListener {
     for (Answer answer : answers) {
       add(answer);
       rankings.add(answer);
- unlisted.add(answer);
+      unlisted.add(answer);
     }
   }
 
@@ -68,7 +68,7 @@ public final class History implements AnswerListener {
   @Override
   public synchronized void onDeleted(String query) {
     rankings.remove(query);
- unlisted.remove(query);
+    unlisted.remove(query);
     incompleteUntilUs.remove(query);
     Track track = index.find(Series.trackOf(query));
     if (track != null) {

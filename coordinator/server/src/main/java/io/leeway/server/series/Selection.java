@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.ObjDoubleConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -154,8 +153,10 @@ public final class Selection {
         || (asksForAllGroups && !warningsFrom(history, instantUs).isEmpty())
         || results.stream().anyMatch(result -> !Double.isFinite(result.values().get(0).value()))
         || selectsUnusableRanking(history, instantUs, asksForAllGroups)
- || (!isOfReported && selectsUnusable(history, instantUs))
- || (!isOfReported && !isOfOneGroup(results) && history.unlistedAt(query, instantUs).stream().anyMatch(this::maySelect))) {
+        || (!isOfReported && selectsUnusable(history, instantUs))
+        || (!isOfReported
+            && !isOfOneGroup(results)
+            && history.unlistedAt(query, instantUs).stream().anyMatch(this::maySelect))) {
       throw new NoUsableInterval(query);
     }
     return results;
@@ -164,7 +165,8 @@ public final class Selection {
   /** Returns what the selected series lack at an instant, or after it. */
   public List<String> warningsFrom(History history, long instantUs) {
     return history.incompleteFrom(instantUs).stream()
-        .filter(query -> maySelect(Series.trackOf(query))).limit(MAX_WARNINGS)
+        .filter(query -> maySelect(Series.trackOf(query)))
+        .limit(MAX_WARNINGS)
         .map(
             "the history had no room for some series of the query %s; its answer has them all"
                 ::formatted)
@@ -173,12 +175,17 @@ public final class Selection {
 
   /** Whether the selector gives every label of a result its value, so that no other can pass. */
   private boolean isOfOneGroup(List<Result> results) {
-    return results.size() == 1 && results.get(0).match().track().keySet().stream().allMatch(label -> requiredValueOf(label) != null);
+    return results.size() == 1
+        && results.get(0).match().track().keySet().stream()
+            .allMatch(label -> requiredValueOf(label) != null);
   }
 
   /** Whether it may select a series of which only these labels are known. */
   private boolean maySelect(Map<String, String> known) {
-    return matchers.stream().allMatch(test -> !known.containsKey(test.label()) || test.accepts(known.get(test.label()), meter));
+    return matchers.stream()
+        .allMatch(
+            test ->
+                !known.containsKey(test.label()) || test.accepts(known.get(test.label()), meter));
   }
 
   private @Nullable String requiredValueOf(String label) {
@@ -220,7 +227,8 @@ public final class Selection {
       long[] instantsUs = steps.between(shown.answer().timestampUs(), shown.untilUs());
       forEachRanked(
           shown,
-          (match, entry, value) -> LongStream.of(instantsUs)
+          (match, entry, value) ->
+              LongStream.of(instantsUs)
                   .forEach(atUs -> results.add(match, new Value(atUs, value))));
     }
     return results.sorted();
@@ -241,7 +249,9 @@ public final class Selection {
     List<RankSeries.Entry> unusable = new ArrayList<>();
     for (Shown shown : history.rankings()) {
       Answer answer = shown.answer();
-      if (answer.timestampUs() <= instantUs && instantUs < shown.untilUs() && !answer.mayBeActedOn()) {
+      if (answer.timestampUs() <= instantUs
+          && instantUs < shown.untilUs()
+          && !answer.mayBeActedOn()) {
         forEachRanked(
             shown,
             (match, entry, value) -> {

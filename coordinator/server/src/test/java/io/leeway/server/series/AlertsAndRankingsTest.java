@@ -1,15 +1,8 @@
 package io.leeway.server.series;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.CompletableFuture;
-import io.leeway.coordinator.answer.UnlistedAlerts;
-import io.leeway.server.http.gateway.HistoryFeed;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import io.leeway.coordinator.answer.Reason;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
@@ -18,13 +11,20 @@ import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Coverage;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Ranked;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.answer.UnlistedAlerts;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
+import io.leeway.server.http.gateway.HistoryFeed;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -150,7 +150,19 @@ class AlertsAndRankingsTest {
   void anEndOfAnEntryIsRefusedWhileItsRankingIsNotUsable() {
     Result usable = ranking(10, "a", "b").result();
     Result unusable =
-        new Result(Status.WIDENED, Range.ALL, 1, usable.coverage(), Reason.SOURCE_SILENT, null, false, null, null, null, usable.ranking(), null);
+        new Result(
+            Status.WIDENED,
+            Range.ALL,
+            1,
+            usable.coverage(),
+            Reason.SOURCE_SILENT,
+            null,
+            false,
+            null,
+            null,
+            null,
+            usable.ranking(),
+            null);
     history.onAnswers(List.of(answer(10, usable), answer(12, unusable)));
     Selection highEnds = Selection.parse("leeway_query_rank_hi{query='q'}", WorkMeter.unlimited());
 
@@ -164,29 +176,46 @@ class AlertsAndRankingsTest {
     List<Runnable> waiting = new ArrayList<>();
     History roomy = new History(200 << 20);
     HistoryFeed feed = new HistoryFeed(waiting::add, roomy);
-    Answer wide = grouped(10, IntStream.range(0, 1_000).mapToObj(n -> "d" + n).toArray(String[]::new));
+    Answer wide =
+        grouped(10, IntStream.range(0, 1_000).mapToObj(n -> "d" + n).toArray(String[]::new));
     for (int n = 0; n < 1_000; n++) {
-      feed.onAnswers(List.of(new Answer("wide", 1, n * SECOND, (n + 3) * SECOND, wide.result(), wide.groups())));
+      feed.onAnswers(
+          List.of(
+              new Answer("wide", 1, n * SECOND, (n + 3) * SECOND, wide.result(), wide.groups())));
     }
     feed.onAnswers(List.of(grouped(999, "a", "b")));
     waiting.forEach(Runnable::run);
 
-    assertThat(roomy.between(Series.trackOf("wide", Map.of("disk", "d0")), 0, Long.MAX_VALUE, 1_000)).hasSizeBetween(1, 200);
+    assertThat(
+            roomy.between(Series.trackOf("wide", Map.of("disk", "d0")), 0, Long.MAX_VALUE, 1_000))
+        .hasSizeBetween(1, 200);
     assertThat(roomy.between(Series.trackOf("wide"), 0, Long.MAX_VALUE, 1_000)).hasSize(1_000);
-    assertThat(roomy.between(Series.trackOf("q", Map.of("disk", "b")), 0, Long.MAX_VALUE, 9)).hasSize(1);
+    assertThat(roomy.between(Series.trackOf("q", Map.of("disk", "b")), 0, Long.MAX_VALUE, 9))
+        .hasSize(1);
     assertThat(roomy.incompleteFrom(999 * SECOND)).containsExactly("wide");
   }
 
   @Test
   void anEndIsRefusedIfAGroupThatTheAnswerLacksCouldBeSelected() {
-    Answer.Group heard = new Answer.Group(new TreeMap<>(Map.of("site", "a", "name", "mail")), result(List.of()));
+    Answer.Group heard =
+        new Answer.Group(new TreeMap<>(Map.of("site", "a", "name", "mail")), result(List.of()));
     Result silent = Result.unavailable(Reason.ZONE_SILENT);
-    UnlistedAlerts.Others ofB = new UnlistedAlerts.Others(new TreeMap<>(Map.of("site", "b")), silent);
-    history.onAnswers(List.of(
-        new Answer("q", 1, 10 * SECOND, 13 * SECOND, silent, List.of(heard), new UnlistedAlerts(List.of(), List.of(ofB))),
-        new Answer("q", 1, 12 * SECOND, 15 * SECOND, heard.result(), List.of(heard))));
+    UnlistedAlerts.Others ofB =
+        new UnlistedAlerts.Others(new TreeMap<>(Map.of("site", "b")), silent);
+    history.onAnswers(
+        List.of(
+            new Answer(
+                "q",
+                1,
+                10 * SECOND,
+                13 * SECOND,
+                silent,
+                List.of(heard),
+                new UnlistedAlerts(List.of(), List.of(ofB))),
+            new Answer("q", 1, 12 * SECOND, 15 * SECOND, heard.result(), List.of(heard))));
 
-    assertThatThrownBy(() -> highEnds("name='mail'", 11)).isInstanceOf(Selection.NoUsableInterval.class);
+    assertThatThrownBy(() -> highEnds("name='mail'", 11))
+        .isInstanceOf(Selection.NoUsableInterval.class);
     assertThat(highEnds("site='a'", 11)).hasSize(1);
     assertThat(highEnds("name='mail'", 12)).hasSize(1);
   }
@@ -194,11 +223,15 @@ class AlertsAndRankingsTest {
   @Test
   void anInstantIsReadFromOneAnswerWhileOthersArrive() {
     history.onAnswers(List.of(grouped(10, "a", "first")));
-    CompletableFuture<Void> writer = CompletableFuture.runAsync(
-        () -> IntStream.range(0, 200).forEach(n -> {
-          history.onAnswers(List.of(grouped(10, "a", "d" + n)));
-          LockSupport.parkNanos(1_000_000);
-        }));
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () ->
+                IntStream.range(0, 200)
+                    .forEach(
+                        n -> {
+                          history.onAnswers(List.of(grouped(10, "a", "d" + n)));
+                          LockSupport.parkNanos(1_000_000);
+                        }));
 
     do {
       assertThat(highEnds("disk!=''", 11)).hasSize(2);
@@ -206,6 +239,8 @@ class AlertsAndRankingsTest {
   }
 
   private List<Selection.Result> highEnds(String test, long atS) {
-    return Selection.parse("leeway_query_usable_hi{query='q', %s}".formatted(test), WorkMeter.unlimited()).evaluateAt(history, atS * SECOND);
+    return Selection.parse(
+            "leeway_query_usable_hi{query='q', %s}".formatted(test), WorkMeter.unlimited())
+        .evaluateAt(history, atS * SECOND);
   }
 }

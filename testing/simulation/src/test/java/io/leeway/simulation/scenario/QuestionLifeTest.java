@@ -140,7 +140,10 @@ class QuestionLifeTest {
     assertThat(placed()).hasSize(128);
 
     List<QuestionResult> results = new ArrayList<>();
-    fleet.world.coordinators().get(2)
+    fleet
+        .world
+        .coordinators()
+        .get(2)
         .request(api -> api.ask(Query.parseQuestion("max(bytes)"), false, results::add));
     fleet.runBeats(4);
 
@@ -154,14 +157,21 @@ class QuestionLifeTest {
     long untilUs = fleet.world.timeline().nowUs() + 10 * Timetable.DEFAULT.beatUs();
     for (int turn = 0; fleet.world.timeline().nowUs() < untilUs; turn++) {
       List<QuestionResult> results = new ArrayList<>();
-      fleet.world.coordinators().get(turn % 3).request(api -> api.ask(Query.parseQuestion("max(bytes)"), true, results::add));
+      fleet
+          .world
+          .coordinators()
+          .get(turn % 3)
+          .request(api -> api.ask(Query.parseQuestion("max(bytes)"), true, results::add));
       do {
         fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 100);
       } while (results.isEmpty());
       timestamps.add(((QuestionResult.Answered) results.get(0)).answer().timestampUs());
     }
 
-    assertThat(IntStream.range(1, timestamps.size()).filter(n -> timestamps.get(n) < timestamps.get(n - 1))).isEmpty();
+    assertThat(
+            IntStream.range(1, timestamps.size())
+                .filter(n -> timestamps.get(n) < timestamps.get(n - 1)))
+        .isEmpty();
   }
 
   @Test
@@ -170,7 +180,8 @@ class QuestionLifeTest {
       Runnable resume = asker.pause();
       fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 300_000);
       resume.run();
-      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 700_000);}
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 700_000);
+    }
     assertThat(ask("max(bytes)")).singleElement().asString().contains("overloaded");
 
     fleet.runBeats(5);

@@ -1,16 +1,16 @@
 package io.leeway.server.http.answers;
 
-import io.leeway.protocol.expression.SeriesSelector;
-import java.util.regex.Pattern;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Set;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.number.Range;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -44,18 +44,22 @@ record MissingJson(String query, long timestampUs, Iterable<SourceJson> sources)
 
   static MissingJson of(Answer answer, Map<String, List<String>> failingInputs) {
     List<Part> parts = answer.result().coverage().missing().parts();
-    return new MissingJson(answer.query(), answer.timestampUs(), () -> sourcesOf(parts, failingInputs).iterator());
+    return new MissingJson(
+        answer.query(), answer.timestampUs(), () -> sourcesOf(parts, failingInputs).iterator());
   }
 
   /** The count of partial windows is no part of what was written, so it repeats no member. */
-  private static Stream<SourceJson> sourcesOf(List<Part> parts, Map<String, List<String>> failingInputs) {
+  private static Stream<SourceJson> sourcesOf(
+      List<Part> parts, Map<String, List<String>> failingInputs) {
     Set<String> listed = new HashSet<>();
-    List<Part> countsLast = parts.stream().sorted(Comparator.comparing(MissingJson::countsPartialWindows)).toList();
+    List<Part> countsLast =
+        parts.stream().sorted(Comparator.comparing(MissingJson::countsPartialWindows)).toList();
     return countsLast.stream()
-        
-        .flatMap(part -> IntStream.range(0, part.sources().size())
-            .filter(member -> listed.add(part.id(member)) || !countsPartialWindows(part))
-            .mapToObj(member -> SourceJson.of(part, member, failingInputs)));
+        .flatMap(
+            part ->
+                IntStream.range(0, part.sources().size())
+                    .filter(member -> listed.add(part.id(member)) || !countsPartialWindows(part))
+                    .mapToObj(member -> SourceJson.of(part, member, failingInputs)));
   }
 
   private static boolean countsPartialWindows(Part part) {

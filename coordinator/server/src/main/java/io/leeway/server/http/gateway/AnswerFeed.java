@@ -19,7 +19,7 @@ public final class AnswerFeed implements AnswerListener {
   public static final int MAX_BACKLOG =
       (int) Math.max(200_000, Runtime.getRuntime().maxMemory() / 8 / BYTES_PER_RESULT);
 
-private final Executor loop;
+  private final Executor loop;
   private final List<AnswerListener> followers;
   private final Runnable onGap;
   private final AtomicInteger backlog = new AtomicInteger();
@@ -39,7 +39,8 @@ private final Executor loop;
   @Override
   public void onAnswers(List<Answer> answers) {
     List<Answer> batch = List.copyOf(answers);
-    pass(batch.stream().mapToInt(AnswerFeed::weightOf).sum(), follower -> follower.onAnswers(batch));
+    pass(
+        batch.stream().mapToInt(AnswerFeed::weightOf).sum(), follower -> follower.onAnswers(batch));
   }
 
   @Override

@@ -64,6 +64,12 @@ public final class HistoryFeed implements AnswerListener {
   }
 
   private static Answer withoutGroups(Answer answer) {
-    return new Answer(answer.query(), answer.revision(), answer.timestampUs(), answer.expiresUs(), answer.result(), List.of());
+    return new Answer(
+        answer.query(),
+        answer.revision(),
+        answer.timestampUs(),
+        answer.expiresUs(),
+        answer.result(),
+        List.of());
   }
 }

@@ -1,8 +1,5 @@
 package io.leeway.server.http.prometheus;
 
-import java.util.stream.LongStream;
-import io.leeway.server.http.question.ServerLabels;
-import java.util.IdentityHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Answer;
@@ -10,23 +7,24 @@ import io.leeway.coordinator.question.QuestionResult.Answered;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.ResultForm;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.Zone;
 import io.leeway.server.http.prometheus.Envelope.Line;
 import io.leeway.server.http.question.FleetNames;
 import io.leeway.server.http.question.Midpoints;
 import io.leeway.server.http.question.QuestionHistory;
+import io.leeway.server.http.question.ServerLabels;
 import io.leeway.server.http.question.Shortcomings;
 import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.series.Selection.Value;
 import io.leeway.server.series.Steps;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +39,11 @@ final class FleetSeries {
   private final Expression expression;
   private final @Nullable String metric;
   private final ServerLabels servers;
- private final IdentityHashMap<Map<String, String>, Map<String, String>> keptLabels = new IdentityHashMap<>();
+  private final IdentityHashMap<Map<String, String>, Map<String, String>> keptLabels =
+      new IdentityHashMap<>();
 
- /** Takes the roster of the answer's instant. */
-FleetSeries(Answered answered, Roster roster) {
+  /** Takes the roster of the answer's instant. */
+  FleetSeries(Answered answered, Roster roster) {
     this.latest = answered.answer();
     this.expression = answered.query().expression();
     this.metric = ResultForm.nameOf(expression.syntax());
@@ -94,8 +93,10 @@ FleetSeries(Answered answered, Roster roster) {
       }
       warnings.add(
           "a question has values from when it was first asked, and this one has none for those times");
-    } else if (LongStream.of(steps.between(steps.startUs(), latest.timestampUs())).anyMatch(atUs -> !answers.containsKey(atUs))) {
-      warnings.add("some steps have no answer: the question was not yet asked, or this coordinator was not serving");
+    } else if (LongStream.of(steps.between(steps.startUs(), latest.timestampUs()))
+        .anyMatch(atUs -> !answers.containsKey(atUs))) {
+      warnings.add(
+          "some steps have no answer: the question was not yet asked, or this coordinator was not serving");
     }
     warnings.addAll(
         warningsOfEarlier(
@@ -107,7 +108,10 @@ FleetSeries(Answered answered, Roster roster) {
 
   /** Returns the labels of every series that the latest answer lists, usable or not. */
   Stream<Map<String, String>> listed() {
-    return latest.groups().stream().map(group -> inFull(new Named(group.labels(), keptOf(servers.of(serverOf(group.labels()))))));
+    return latest.groups().stream()
+        .map(
+            group ->
+                inFull(new Named(group.labels(), keptOf(servers.of(serverOf(group.labels()))))));
   }
 
   private List<Line> linesOf(SortedMap<Long, Midpoints> answers) {
@@ -147,7 +151,7 @@ FleetSeries(Answered answered, Roster roster) {
   private Map<String, String> inFull(Named series) {
     Map<String, String> labels = new TreeMap<>(series.ofServer());
     labels.putAll(series.answered());
-labels.values().removeIf(String::isEmpty);
+    labels.values().removeIf(String::isEmpty);
     if (metric != null) {
       labels.put(FleetNames.NAME_LABEL, metric);
     }
@@ -155,14 +159,16 @@ labels.values().removeIf(String::isEmpty);
   }
 
   private Map<String, String> keptOf(Map<String, String> ofServer) {
-    return keptLabels.computeIfAbsent(ofServer, all -> {
-      Map<String, String> kept = new TreeMap<>(all);
-      kept.keySet().removeIf(label -> !ResultForm.keepsServerLabel(expression, label));
-      return kept;
-    });
+    return keptLabels.computeIfAbsent(
+        ofServer,
+        all -> {
+          Map<String, String> kept = new TreeMap<>(all);
+          kept.keySet().removeIf(label -> !ResultForm.keepsServerLabel(expression, label));
+          return kept;
+        });
   }
 
-private static Reply unusable(List<String> reasons) {
+  private static Reply unusable(List<String> reasons) {
     return Envelope.refusal(
         422, "execution", "there is no usable answer: " + String.join("; ", reasons));
   }

@@ -43,7 +43,9 @@ record NameEndpoints(
     Stream<Map<String, String>> ofFleet = found.stream().flatMap(FleetSeries::listed).distinct();
     return Envelope.of(
         Stream.concat(matches.stream().map(Match::labels), ofFleet).limit(form.limit()).iterator(),
-        withWarningsOf(form, found.stream().flatMap(series -> Stream.of(FleetNames.doubtsOf(series.latest())))));
+        withWarningsOf(
+            form,
+            found.stream().flatMap(series -> Stream.of(FleetNames.doubtsOf(series.latest())))));
   }
 
   private Future<Reply> labelNames(ApiRequest request, PrometheusForm form) {
@@ -87,7 +89,8 @@ record NameEndpoints(
                   Words all =
                       found.stream().reduce(Words.of(matching(form).flatMap(ofMatch)), Words::and);
                   return Envelope.of(
-                      all.names().stream().limit(form.limit()).toList(), withWarningsOf(form, all.warnings().stream()));
+                      all.names().stream().limit(form.limit()).toList(),
+                      withWarningsOf(form, all.warnings().stream()));
                 }));
   }
 
@@ -116,7 +119,8 @@ record NameEndpoints(
   }
 
   private static List<String> withWarningsOf(PrometheusForm form, Stream<String> others) {
-    Stream<String> ofSelectors = form.all("match[]").stream().flatMap(selector -> Topic.warningsOf(selector).stream());
+    Stream<String> ofSelectors =
+        form.all("match[]").stream().flatMap(selector -> Topic.warningsOf(selector).stream());
     return Stream.concat(others, ofSelectors).distinct().toList();
   }
 

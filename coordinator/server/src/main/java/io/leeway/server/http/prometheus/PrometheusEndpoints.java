@@ -92,7 +92,7 @@ public final class PrometheusEndpoints {
           .compose(ready -> constant(Envelope.scalar(new Selection.Value(steps.startUs(), 2))));
     } else if (Topic.isAnswers(text)) {
       return routes.fromHistory(request, () -> answersAt(text, steps.startUs()));
-}
+    }
     return ask(request, text, false)
         .compose(series -> routes.offLoop(request, () -> series.instant(steps, nowUs, questions)));
   }
@@ -121,13 +121,20 @@ public final class PrometheusEndpoints {
   }
 
   private List<String> warningsOf(String selector, long fromUs) {
-    return Stream.concat(Topic.warningsOf(selector).stream(), selectionOf(selector).warningsFrom(history, fromUs).stream()).toList();
+    return Stream.concat(
+            Topic.warningsOf(selector).stream(),
+            selectionOf(selector).warningsFrom(history, fromUs).stream())
+        .toList();
   }
 
   private Future<FleetSeries> ask(ApiRequest request, String text, boolean willRepeat) {
     return asker
         .ask(request, text, willRepeat)
-        .compose(answered -> asker.rosterAt(answered.answer().timestampUs()).map(roster -> new FleetSeries(answered, roster)));
+        .compose(
+            answered ->
+                asker
+                    .rosterAt(answered.answer().timestampUs())
+                    .map(roster -> new FleetSeries(answered, roster)));
   }
 
   private static Future<Reply> constant(Object data) {

@@ -1,11 +1,10 @@
 package io.leeway.server.http.prometheus;
 
-import io.leeway.coordinator.answer.Answer;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.server.alerting.ActiveAlerts;
 import io.leeway.server.alerting.AlertOnsets;
@@ -17,6 +16,7 @@ import io.leeway.server.series.ExportedLabels;
 import io.vertx.core.Future;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,10 +78,11 @@ record RuleEndpoints(PrometheusRoutes routes, AlertOnsets onsets) {
   }
 
   private static boolean areUnlistedClear(Answer answer) {
-    return answer.unlisted().others().stream().allMatch(some -> some.result().alert() == AlertState.CLEAR);
+    return answer.unlisted().others().stream()
+        .allMatch(some -> some.result().alert() == AlertState.CLEAR);
   }
 
-private static List<Object> groupsOf(AlertSnapshot snapshot, List<ActiveAlerts.Item> active) {
+  private static List<Object> groupsOf(AlertSnapshot snapshot, List<ActiveAlerts.Item> active) {
     Map<String, List<ActiveAlerts.Item>> byQuery =
         active.stream().collect(Collectors.groupingBy(ActiveAlerts.Item::query));
     List<Object> rules =

@@ -11,7 +11,7 @@ final class Topic {
 
   private static final Pattern NAMES_A_QUERY = Pattern.compile("[{,]\\s*query\\s*=");
 
- private Topic() {}
+  private Topic() {}
 
   /** A selector that names no metric is about the answers too, since no agent could evaluate it. */
   static boolean isAnswers(String promql) {
@@ -20,8 +20,11 @@ final class Topic {
 
   /** Returns a warning if a selector of the answers may have been meant for the fleet. */
   static List<String> warningsOf(String promql) {
-    return namesNoMetric(promql) && !NAMES_ANSWERS.matcher(promql).find() && !NAMES_A_QUERY.matcher(promql).find()
-        ? List.of("a selector that names no metric reads only the answers of registered queries; to read the servers' series, name one metric")
+    return namesNoMetric(promql)
+            && !NAMES_ANSWERS.matcher(promql).find()
+            && !NAMES_A_QUERY.matcher(promql).find()
+        ? List.of(
+            "a selector that names no metric reads only the answers of registered queries; to read the servers' series, name one metric")
         : List.of();
   }
 

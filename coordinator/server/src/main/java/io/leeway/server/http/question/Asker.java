@@ -1,10 +1,8 @@
 package io.leeway.server.http.question;
 
+import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
-import io.leeway.coordinator.CoordinatorApi;
-import io.leeway.catalog.state.RosterHistory;
-import java.util.Objects;
 import io.leeway.coordinator.question.QuestionResult;
 import io.leeway.coordinator.question.QuestionResult.Answered;
 import io.leeway.model.query.Query;
@@ -14,6 +12,7 @@ import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.vertx.core.Future;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Puts clients' questions to the coordinator. Use it on the API's loop. */

@@ -1,8 +1,5 @@
 package io.leeway.server.http.question;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.HashMap;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
@@ -10,11 +7,14 @@ import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An answer as plain numbers: the middle of each interval that may be acted on. */
@@ -87,7 +87,9 @@ public final class Midpoints {
   long keepAfter(@Nullable Midpoints earlier, ServerLabels servers) {
     long bytes = BYTES_OF_ITS_OWN + (long) Double.BYTES * values.length;
     Map<String, Map<String, String>> present = new HashMap<>();
-    series.stream().flatMap(labels -> Stream.ofNullable(labels.get("instance"))).forEach(server -> present.computeIfAbsent(server, servers::of));
+    series.stream()
+        .flatMap(labels -> Stream.ofNullable(labels.get("instance")))
+        .forEach(server -> present.computeIfAbsent(server, servers::of));
     if (earlier != null && present.equals(earlier.serverLabels)) {
       serverLabels = earlier.serverLabels;
     } else {

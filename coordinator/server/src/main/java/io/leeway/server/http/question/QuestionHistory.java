@@ -1,9 +1,9 @@
 package io.leeway.server.http.question;
 
-import io.leeway.model.roster.Roster;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.model.roster.Roster;
 import io.leeway.server.series.Steps;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -27,7 +27,7 @@ public final class QuestionHistory implements AnswerListener {
 
   private final Map<String, Track> byQuestion = new HashMap<>();
   private long freeBytes;
- private ServerLabels servers = new ServerLabels(Roster.EMPTY);
+  private ServerLabels servers = new ServerLabels(Roster.EMPTY);
 
   /** Once the memory is used up, the question that has most of it loses its oldest answers. */
   public QuestionHistory(long maxBytes) {
@@ -39,7 +39,8 @@ public final class QuestionHistory implements AnswerListener {
     servers = new ServerLabels(roster);
   }
 
-  @Override public synchronized void onAnswers(List<Answer> answers) {
+  @Override
+  public synchronized void onAnswers(List<Answer> answers) {
     for (Answer answer : answers) {
       Track track = byQuestion.computeIfAbsent(answer.query(), first -> new Track());
       Midpoints next = new Midpoints(answer);

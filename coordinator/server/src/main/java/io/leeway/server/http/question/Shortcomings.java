@@ -1,10 +1,10 @@
 package io.leeway.server.http.question;
 
-import io.leeway.model.reduction.TopK;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.model.reduction.TopK;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -34,7 +34,8 @@ public final class Shortcomings {
           });
     }
     if (answer.reason() != Reason.TOO_MANY_GROUPS && isCut(answer)) {
-      sentences.add("there may be more series than an answer lists (too_many_groups): select fewer, or aggregate them");
+      sentences.add(
+          "there may be more series than an answer lists (too_many_groups): select fewer, or aggregate them");
     }
     if (answer.missing() > 0) {
       sentences.add(
@@ -58,7 +59,7 @@ public final class Shortcomings {
             && answer.unlisted().others().stream().anyMatch(some -> some.result().actOn() == null));
   }
 
-private static String spell(Reason reason) {
+  private static String spell(Reason reason) {
     return reason.name().toLowerCase(Locale.ROOT);
   }
 }

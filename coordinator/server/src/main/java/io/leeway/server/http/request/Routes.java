@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /** The table of endpoints, and the one way in which a result or a failure becomes a response. */
 public final class Routes {
   private static final String IS_STALE_WRITE = "is stale write";
- private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
 
   /** Lets a client judge expiry by the coordinator's clock rather than its own. */
   private static final String NOW_HEADER = "Leeway-Now-Us";
@@ -194,7 +194,7 @@ public final class Routes {
     Refusal.Detail detail = explain(failure);
     long told = sequenceFor(context);
     context.put(IS_STALE_WRITE, detail.code() == Code.STALE_WRITE);
- if (detail.code() == Code.SEQUENCE_REQUIRED || detail.code() == Code.STALE_WRITE) {
+    if (detail.code() == Code.SEQUENCE_REQUIRED || detail.code() == Code.STALE_WRITE) {
       String advice = "; if you still want it, send it again with Leeway-After-Sequence: " + told;
       detail = new Refusal.Detail(detail.code(), detail.message() + advice, null);
     }
@@ -236,7 +236,8 @@ public final class Routes {
       long bytes = reply.body().length + REPLY_OVERHEAD_BYTES;
       connections.hold(request.connection(), bytes);
       // A load balancer can give a client another coordinator only on a new connection.
-      boolean isLast = reply.status() == Code.UNAVAILABLE.httpStatus() && !context.get(IS_STALE_WRITE, false);
+      boolean isLast =
+          reply.status() == Code.UNAVAILABLE.httpStatus() && !context.get(IS_STALE_WRITE, false);
       if (isLast) {
         response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
       }
@@ -247,10 +248,13 @@ public final class Routes {
           .putHeader(NOW_HEADER, Long.toString(nowUs))
           .putHeader(SEQUENCE_HEADER, Long.toString(told))
           .end(Buffer.buffer(reply.body()))
-          .onComplete(sent -> {
- connections.release(request.connection(), bytes);
- if (isLast) { request.connection().close(); }
- });
+          .onComplete(
+              sent -> {
+                connections.release(request.connection(), bytes);
+                if (isLast) {
+                  request.connection().close();
+                }
+              });
     }
   }
 }

@@ -52,7 +52,7 @@ final class WatchStream {
   private @Nullable Event heartbeat;
   private long greatestSentUs;
   private long writtenAtUs = Long.MIN_VALUE;
- private boolean writing;
+  private boolean writing;
   private boolean closed;
 
   /**
@@ -107,7 +107,7 @@ final class WatchStream {
         return;
       }
       writtenAtUs = clock.nowUs();
- Future<Void> written = socket.write(piece);
+      Future<Void> written = socket.write(piece);
       if (!written.succeeded()) {
         writing = true;
         written.onComplete(done -> resume(), failure -> close());
@@ -115,9 +115,12 @@ final class WatchStream {
     }
   }
 
-  long writtenAtUs() { return writtenAtUs; }
+  long writtenAtUs() {
+    return writtenAtUs;
+  }
 
- void close() { if (!closed) {
+  void close() {
+    if (!closed) {
       closed = true;
       newestByQuery.clear();
       socket.close();

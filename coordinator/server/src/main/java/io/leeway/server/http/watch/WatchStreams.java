@@ -1,6 +1,5 @@
 package io.leeway.server.http.watch;
 
-import java.util.Comparator;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Estimate;
@@ -8,12 +7,12 @@ import io.leeway.coordinator.answer.Notice;
 import io.leeway.server.http.request.ApiException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -182,7 +181,9 @@ public final class WatchStreams implements AnswerListener {
 
   private Map<String, Long> sharesBy(ToLongFunction<Set<String>> cost) {
     Map<String, Long> shares = new HashMap<>();
-    subscriptions.values().forEach(one -> shares.merge(one.owner(), cost.applyAsLong(one.queries()), Long::sum));
+    subscriptions
+        .values()
+        .forEach(one -> shares.merge(one.owner(), cost.applyAsLong(one.queries()), Long::sum));
     return shares;
   }
 
@@ -191,12 +192,17 @@ public final class WatchStreams implements AnswerListener {
   }
 
   private void closeNewestOf(String owner) {
-    WatchStream newest = subscriptions.entrySet().stream().filter(one -> one.getValue().owner().equals(owner)).reduce((older, newer) -> newer).orElseThrow().getKey();
+    WatchStream newest =
+        subscriptions.entrySet().stream()
+            .filter(one -> one.getValue().owner().equals(owner))
+            .reduce((older, newer) -> newer)
+            .orElseThrow()
+            .getKey();
     remove(newest);
     newest.close();
   }
 
-private long sizeOf(Set<String> queries) {
+  private long sizeOf(Set<String> queries) {
     return queries.isEmpty() ? queryCount : queries.size();
   }
 
@@ -231,7 +237,9 @@ private long sizeOf(Set<String> queries) {
   private void flushNow() {
     isFlushQueued = false;
     // A token's turns may run out, and it must not always be the same streams that go without.
- unflushed.stream().sorted(Comparator.comparingLong(WatchStream::writtenAtUs)).forEach(WatchStream::flush);
+    unflushed.stream()
+        .sorted(Comparator.comparingLong(WatchStream::writtenAtUs))
+        .forEach(WatchStream::flush);
     unflushed.clear();
   }
 }

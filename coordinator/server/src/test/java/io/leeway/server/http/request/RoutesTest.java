@@ -46,7 +46,7 @@ class RoutesTest {
 
     assertThat(response.statusCode()).isEqualTo(200);
     assertThat(response.headers().firstValue("Leeway-Now-Us")).contains("1001");
- assertThat(response.headers().firstValue("Connection")).isEmpty();
+    assertThat(response.headers().firstValue("Connection")).isEmpty();
   }
 
   @Test
@@ -60,7 +60,6 @@ class RoutesTest {
   @Test
   void endsTheConnectionOfARequestThatItCannotServeSoThatABalancerChoosesAnew() throws Exception {
     assertThat(readReplyThatExpiresAt(1_001).headers().firstValue("Connection")).contains("close");
-    
   }
 
   /** Reads a reply that is made at 1,000 us. */
@@ -88,7 +87,9 @@ class RoutesTest {
             .await()
             .actualPort();
     URI uri = URI.create("http://127.0.0.1:" + port + "/answer");
-    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .build()
         .send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString());
   }
 }

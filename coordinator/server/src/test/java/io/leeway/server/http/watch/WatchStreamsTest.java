@@ -29,7 +29,7 @@ class WatchStreamsTest {
 
   private final ManualClock time = new ManualClock();
   private final ApiClock clock = new ApiClock(time);
- private long sharedTurns = Long.MAX_VALUE;
+  private long sharedTurns = Long.MAX_VALUE;
   private final WatchStreams streams = new WatchStreams(Runnable::run);
 
   @Test
@@ -210,13 +210,20 @@ class WatchStreamsTest {
 
   @Test
   void aNewQueryCostsTheTokenThatWatchesMostItsStream() {
-    Client greedy = new Client("greedy", 0, IntStream.range(1, WatchStreams.MAX_SUBSCRIPTIONS / 1_000).mapToObj(n -> "q" + n).toArray(String[]::new));
+    Client greedy =
+        new Client(
+            "greedy",
+            0,
+            IntStream.range(1, WatchStreams.MAX_SUBSCRIPTIONS / 1_000)
+                .mapToObj(n -> "q" + n)
+                .toArray(String[]::new));
     Client alsoGreedy = new Client("greedy", 0);
     Client modest = new Client("modest", 0);
 
     streams.setQueryCount(WatchStreams.MAX_SUBSCRIPTIONS / 2);
 
-    assertThat(List.of(greedy.closed, alsoGreedy.closed, modest.closed)).containsExactly(false, true, false);
+    assertThat(List.of(greedy.closed, alsoGreedy.closed, modest.closed))
+        .containsExactly(false, true, false);
   }
 
   @Test
