@@ -1,13 +1,17 @@
 # Bug 1855: a recording rule hides the real series of its name
 
+**Partly open.** Readers of a recorded name miss series that servers give under it, if `leeway apply` saw none in its sample of the servers and the name has a colon, its rule aggregates over servers or reads `up`, or the reader has no room for both. Give recording rules names that no server uses.
+
 Found by an independent test of the operator's tools.
 
 **How it showed.** A sum of 960 was bounded at 10.
 
 **Cause.** A recorded name was replaced by its rules alone.
 
-**Fix.** **Partly open.** The command asks a sample of the servers for their metrics, and readers of such a name read `RULE or NAME` from then on. Series outside the sample, or that come later, stay hidden. Always adding the name would refuse windows over recorded names, and change every loaded reader.
+**Fix.** Readers read `RULE or NAME` if a sample of the servers has ever had the name. They also do so from the start if an exporter is likely to come to give it: the name has no colon, and its rule keeps servers apart, as one for a renamed metric does. A function of a window is then taken of each side.
 
-**Test.** `ApplyRulesTest.readersOfARecordedNameAlsoSeeTheSeriesThatServersGiveUnderIt`, and the marked `readersOfARecordedNameWouldSeeSeriesThatComeLater`.
+**What failed.** Adding the name always was tried on 117 pairs of a rule and a reader in the simulation. It refused every `histogram_quantile` of recorded buckets, and doubled the terms of a reader of an aggregate, of which a query may have 16. The added term also has no selector of its rule, and lists single series. The rest needs the coordinator to watch each recorded name, and to make its readers unknown.
 
-**Cost.** One question for each command whose rules read a recorded name.
+**Test.** `ApplyRulesTest.readersOfARecordedNameAlsoSeeTheSeriesThatServersGiveUnderIt`, `readersOfARecordedNameWouldSeeSeriesThatComeLater`, `RandomRecordsTest`, and the marked `readersOfARecordedTotalWouldSeeSeriesThatComeLater`.
+
+**Cost.** One question for each command whose rules read a recorded name. Readers of a name with no colon are written again at the next `apply`, and no longer count as queries of a declared gauge alone.

@@ -134,7 +134,7 @@ public final class ApplyCommand implements Callable<Integer> {
     registered.stream()
         .filter(query -> manifest.queries().containsKey(query.id()))
         .forEach(ApplyCommand::refuseIfOfRule);
-    planQueries(manifest, registered);
+    planQueries(manifest.queries(), registered);
     if (prune) {
       // Coordinators put and delete the rankings themselves, while an alert fires.
       List<Query> strays =
@@ -164,7 +164,7 @@ public final class ApplyCommand implements Callable<Integer> {
 
   private Rounds.Round planRules(RulePlan plan, RuleSet wanted, List<Query> registered) {
     steps.clear();
-    planQueries(plan.manifest(), registered);
+    planQueries(plan.queries(), registered);
     if (prune) {
       Map<String, Long> lost =
           plan.dropped().stream().collect(groupingBy(plan::presentFileOf, counting()));
@@ -243,33 +243,27 @@ public final class ApplyCommand implements Callable<Integer> {
   }
 
   /** Texts are compared in their canonical spelling, which is how the cluster lists them. */
-  private void planQueries(Manifest manifest, List<Query> all) {
+  private void planQueries(Map<String, Manifest.Entry> queries, List<Query> all) {
     applied.clear();
     Map<String, Query> registered = new TreeMap<>();
     all.forEach(query -> registered.put(query.id(), query));
-    manifest
-        .queries()
-        .forEach(
-            (id, entry) -> {
-              Query old = registered.get(id);
-              String text = entry.query().toString();
-              Metadata metadata = entry.metadata();
-              String wanted = spell(text, metadata);
-              if (old != null && text.equals(old.query()) && metadata.equals(metadataOf(old))) {
-                applied.put(id, old);
-              } else {
-                steps.put(
-                    new Change(
-                        "query",
-                        id,
-                        old == null ? null : spell(old.query(), metadataOf(old)),
-                        wanted),
-                    plan ->
-                        applied.put(
-                            id,
-                            plan.putQuery(id, text, metadata.labels(), metadata.annotations())));
-              }
-            });
+    queries.forEach(
+        (id, entry) -> {
+          Query old = registered.get(id);
+          String text = entry.query().toString();
+          Metadata metadata = entry.metadata();
+          String wanted = spell(text, metadata);
+          if (old != null && text.equals(old.query()) && metadata.equals(metadataOf(old))) {
+            applied.put(id, old);
+          } else {
+            steps.put(
+                new Change(
+                    "query", id, old == null ? null : spell(old.query(), metadataOf(old)), wanted),
+                plan ->
+                    applied.put(
+                        id, plan.putQuery(id, text, metadata.labels(), metadata.annotations())));
+          }
+        });
   }
 
   private void planDeletions(List<Query> queries) {

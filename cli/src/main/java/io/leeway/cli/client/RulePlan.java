@@ -1,5 +1,6 @@
 package io.leeway.cli.client;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -108,7 +109,7 @@ final class RulePlan {
    * Returns the queries to put. A replaced recording rule that stays is marked, and not read. A
    * dropped rule that stays goes with its renamed file, to be pruned later.
    */
-  Manifest manifest() {
+  Map<String, Manifest.Entry> queries() {
     SortedMap<String, Manifest.Entry> queries = new TreeMap<>();
     byId.forEach((id, rule) -> queries.compute(id, (same, none) -> entries.get(rule)));
     for (Query query : prunes ? List.<Query>of() : dropped) {
@@ -124,7 +125,19 @@ final class RulePlan {
         queries.putIfAbsent(query.id(), new Manifest.Entry(text, metadata));
       }
     }
-    return new Manifest(List.of(), queries);
+    // Another command cannot follow a reader whose recording rule has not been put yet.
+    Map<String, Manifest.Entry> ordered = new LinkedHashMap<>();
+    queries.entrySet().stream()
+        .sorted(comparingLong(query -> recordedNamesReadBy(query.getKey())))
+        .forEach(query -> ordered.put(query.getKey(), query.getValue()));
+    return ordered;
+  }
+
+  private long recordedNamesReadBy(String id) {
+    Rule rule = byId.get(id);
+    return rule == null
+        ? 0
+        : translator.namesReadBy(rule).stream().filter(translator::records).count();
   }
 
   /** Returns the queries that these files put, and whose rules they no longer have in any state. */
@@ -179,11 +192,8 @@ final class RulePlan {
     Set<String> names = new HashSet<>();
     for (Query query : registered) {
       RuleSource source = RuleSource.of(query);
-      if (source != null && !source.reads().isEmpty()) {
-        source.reads().values().stream()
-            .flatMap(Set::stream)
-            .filter(metricsOf(query)::contains)
-            .forEach(names::add);
+      if (source != null) {
+        names.addAll(source.exported());
       }
     }
     return names;

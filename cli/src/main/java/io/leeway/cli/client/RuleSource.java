@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param labels those that a recording rule gives its series
  * @param reads the recorded names that were written into the query, by the files that record them
+ * @param exported those of them that servers have been seen to give too
  */
 record RuleSource(
     String expr,
@@ -28,7 +29,8 @@ record RuleSource(
     @JsonProperty("keep_firing_for") String keepTime,
     String within,
     String tolerate,
-    SortedMap<String, SortedSet<String>> reads) {
+    SortedMap<String, SortedSet<String>> reads,
+    List<String> exported) {
 
   /** This stands for the source of a recording rule whose name its file now records otherwise. */
   static final String DROPPED = "dropped";

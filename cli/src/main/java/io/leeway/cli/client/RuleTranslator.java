@@ -51,6 +51,10 @@ final class RuleTranslator {
   private static final Pattern READS_VALUE = Pattern.compile("\\{\\{[^}]*(\\$value|\\.Value)\\b");
 
   private final RecordedRules recorded;
+
+  /** These also read series that servers do not give yet, which not every query has room for. */
+  private final RecordedRules anticipating;
+
   private final Predicate<String> isExported;
   private final Map<String, String> recordedElsewhere;
   private final Map<String, List<Rule>> recordsByName;
@@ -63,7 +67,8 @@ final class RuleTranslator {
   RuleTranslator(
       Stream<Rule> rules, Map<String, String> recordedElsewhere, Predicate<String> isExported) {
     this.isExported = isExported;
-    this.recorded = new RecordedRules(isExported);
+    this.recorded = new RecordedRules(isExported, false);
+    this.anticipating = new RecordedRules(isExported, true);
     this.recordedElsewhere = recordedElsewhere;
     // The order makes a reader's text the same, whichever files are applied together.
     this.recordsByName =
@@ -71,8 +76,10 @@ final class RuleTranslator {
             .filter(rule -> !rule.isAlert())
             .sorted(comparing(rule -> rule.labels() + canonical(rule.expression())))
             .collect(groupingBy(Rule::name));
-    recordsByName.forEach(
-        (name, some) -> some.forEach(rule -> recorded.add(name, rule.expression(), rule.labels())));
+    for (RecordedRules writer : List.of(recorded, anticipating)) {
+      recordsByName.forEach(
+          (name, some) -> some.forEach(rule -> writer.add(name, rule.expression(), rule.labels())));
+    }
   }
 
   /** Returns the names that a rule reads, by itself or through recording rules. */
@@ -109,8 +116,7 @@ final class RuleTranslator {
     }
     try {
       return new Manifest.Entry(
-          rule.isAlert() ? alertOf(rule) : recordOf(rule),
-          withSource(metadataOf(rule), sourceOf(rule).toJson()));
+          queryOf(rule), withSource(metadataOf(rule), sourceOf(rule).toJson()));
     } catch (QuerySyntaxException e) {
       // The column is of a text that the user has not seen.
       throw new IllegalArgumentException(e.problem(), e);
@@ -123,9 +129,17 @@ final class RuleTranslator {
         Query.parse(PLACEHOLDER), withSource(metadataOf(record), sourceOf(record).toJson()));
   }
 
-  private Query alertOf(Rule rule) {
+  private Query queryOf(Rule rule) {
+    try {
+      return rule.isAlert() ? alertOf(rule, anticipating) : recordOf(rule, anticipating);
+    } catch (QuerySyntaxException mayFitWithout) {
+      return rule.isAlert() ? alertOf(rule, recorded) : recordOf(rule, recorded);
+    }
+  }
+
+  private Query alertOf(Rule rule, RecordedRules writer) {
     RuleFlags flags = rule.flags();
-    Syntax syntax = recorded.writtenOut(rule.expression(), Collections.emptySortedMap());
+    Syntax syntax = writer.writtenOut(rule.expression(), Collections.emptySortedMap());
     boolean countsSilence = Liveness.saysTargetIsDown(syntax);
     Query query =
         Query.parse(
@@ -163,9 +177,9 @@ final class RuleTranslator {
             .anyMatch(part -> part instanceof Syntax.Reduce it && it.aggregate() == Aggregate.MIN);
   }
 
-  private Query recordOf(Rule rule) {
+  private static Query recordOf(Rule rule, RecordedRules writer) {
     RuleFlags flags = rule.flags();
-    Syntax syntax = recorded.writtenOut(rule.expression(), rule.labels());
+    Syntax syntax = writer.writtenOut(rule.expression(), rule.labels());
     String clauses =
         " within %s tolerate %s allow partial windows"
             .formatted(flags.bound == null ? BOUND_OF_RECORDS : flags.bound, flags.tolerance);
@@ -188,7 +202,8 @@ final class RuleTranslator {
         rule.keepTime(),
         requireNonNullElse(rule.flags().bound, ""),
         rule.flags().tolerance,
-        reads);
+        reads,
+        namesReadBy(rule).stream().filter(name -> records(name) && isExported.test(name)).toList());
   }
 
   /** A rule with no room for its source still runs, and is applied together with what it reads. */

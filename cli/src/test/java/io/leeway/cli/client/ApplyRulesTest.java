@@ -99,7 +99,7 @@ class ApplyRulesTest {
     assertThat(textOf("busy")).startsWith("(load > 5) * 1 within 1%");
 
     assertThat(apply(alerts).exit()).isZero();
-    assertThat(textOf("Busy")).startsWith("count(load > 5) > 3 within");
+    assertThat(textOf("Busy")).startsWith("count(load > 5 or busy) > 3 within");
     assertThat(apply(alerts, records).out()).isEqualTo("Nothing to change.\n");
   }
 
@@ -110,7 +110,7 @@ class ApplyRulesTest {
     apply(alerts);
 
     assertThat(apply(records).exit()).isZero();
-    assertThat(textOf("Busy")).startsWith("count(load > 5) > 3 within");
+    assertThat(textOf("Busy")).startsWith("count(load > 5 or busy) > 3 within");
     assertThat(apply(alerts, records).out()).isEqualTo("Nothing to change.\n");
   }
 
@@ -151,7 +151,7 @@ class ApplyRulesTest {
 
     apply(file("a.yml", "{record: busy, expr: load > 9}"), "--name", "team");
 
-    assertThat(textOf("Busy")).startsWith("count(load > 9) > 3");
+    assertThat(textOf("Busy")).startsWith("count(load > 9 or busy) > 3");
     assertThat(apply(alerts, "--name", "team").out()).isEqualTo("Nothing to change.\n");
   }
 
@@ -162,7 +162,7 @@ class ApplyRulesTest {
 
     apply(file("a.yml", "{record: Hot, expr: t > 5}"));
 
-    assertThat(textOf("Busy")).startsWith("count(t > 5) > 3");
+    assertThat(textOf("Busy")).startsWith("count(t > 5 or Hot) > 3");
     assertThat(apply(alerts).out()).isEqualTo("Nothing to change.\n");
   }
 
@@ -187,7 +187,7 @@ class ApplyRulesTest {
     apply(records, alerts);
 
     assertThat(apply(alerts).err()).contains("b.yml:4: Busy: busy is recorded by " + records);
-    assertThat(textOf("Busy")).startsWith("count(load > 5) > 3 within");
+    assertThat(textOf("Busy")).startsWith("count(load > 5 or busy) > 3 within");
   }
 
   @Test
@@ -271,7 +271,7 @@ class ApplyRulesTest {
     rival.set(() -> registered.put("busy", theirs) == null);
 
     assertThat(apply(file("b.yml", "{alert: Busy, expr: count(busy) > 3}")).exit()).isZero();
-    assertThat(textOf("Busy")).startsWith("count(load > 9)");
+    assertThat(textOf("Busy")).startsWith("count(load > 9 or busy)");
   }
 
   @Test
@@ -309,18 +309,29 @@ class ApplyRulesTest {
   void readersOfARecordedNameAlsoSeeTheSeriesThatServersGiveUnderIt() throws IOException {
     exportersGive("busy");
     String rules =
-        file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: sum(busy) > 3}");
+        file("a.yml", "{record: busy, expr: sum(load)}", "{alert: Busy, expr: sum(busy) > 3}");
     apply(rules);
-    assertThat(textOf("Busy")).startsWith("sum(load or busy) > 3");
+    assertThat(textOf("Busy")).startsWith("sum(sum(load) or busy) > 3");
 
     exportersGive();
     assertThat(apply(rules).out()).isEqualTo("Nothing to change.\n");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "sum(busy), sum(load or busy)",
+    "sum(rate(busy[1m])), sum(rate(load[1m]) or rate(busy[1m]))"
+  })
+  void readersOfARecordedNameWouldSeeSeriesThatComeLater(String reader, String expected)
+      throws IOException {
+    apply(file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: '" + reader + " > 3'}"));
+    assertThat(textOf("Busy")).startsWith(expected);
+  }
+
   @Test
-  @ExpectedToFail("Bug 1855: series that get a recorded name after the last apply stay hidden")
-  void readersOfARecordedNameWouldSeeSeriesThatComeLater() throws IOException {
-    apply(file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: sum(busy) > 3}"));
+  @ExpectedToFail("Bug 1855: later series stay hidden under a name that aggregates over servers")
+  void readersOfARecordedTotalWouldSeeSeriesThatComeLater() throws IOException {
+    apply(file("a.yml", "{record: busy, expr: sum(load)}", "{alert: Busy, expr: sum(busy) > 3}"));
     assertThat(textOf("Busy")).contains("busy");
   }
 
@@ -362,7 +373,7 @@ class ApplyRulesTest {
 
     apply(file("b.yml", "{record: busy, expr: load > 9}", HOT), "--prune");
     assertThat(registered).containsOnlyKeys("busy", "Busy", "Hot");
-    assertThat(textOf("Busy")).startsWith("count(load > 9) > 3");
+    assertThat(textOf("Busy")).startsWith("count(load > 9 or busy) > 3");
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package io.leeway.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.leeway.cli.Leeway;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Gives the replies that a test has prepared, and runs commands against itself. */
@@ -23,6 +25,12 @@ final class StubCoordinator implements AutoCloseable {
 
   /** The body of each request, by its method and path. */
   final Map<String, String> received = new ConcurrentHashMap<>();
+
+  /** The headers of the latest request. */
+  volatile Headers headers = new Headers();
+
+  /** Gives the sequence that each reply names. */
+  volatile LongSupplier sequence = () -> 0;
 
   private final Map<String, Reply> replies = new ConcurrentHashMap<>();
   private volatile BiFunction<String, Reply, Reply> review = (request, prepared) -> prepared;
@@ -64,11 +72,13 @@ final class StubCoordinator implements AutoCloseable {
   private void handle(HttpExchange exchange) throws IOException {
     String request = exchange.getRequestMethod() + " " + exchange.getRequestURI();
     received.put(request, new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+    headers = exchange.getRequestHeaders();
     Reply reply =
         replies.getOrDefault(
             request, new Reply(404, "{\"error\":{\"code\":\"not_found\",\"message\":\"none\"}}"));
     reply = review.apply(request, reply);
     exchange.getResponseHeaders().add("Leeway-Now-Us", "1100000");
+    exchange.getResponseHeaders().add("Leeway-Sequence", Long.toString(sequence.getAsLong()));
     exchange.sendResponseHeaders(reply.status(), 0);
     exchange.getResponseBody().write(reply.body().getBytes(UTF_8));
     exchange.close();

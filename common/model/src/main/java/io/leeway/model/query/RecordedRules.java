@@ -29,15 +29,23 @@ public final class RecordedRules {
   private static final int MAX_PARTS = 2_000;
 
   private static final Set<String> ABSENCES = Set.of("absent", "absent_over_time");
+  private static final Set<String> LIVENESS = Set.of(Liveness.UP, Liveness.SOURCE_UP);
 
   private record Rule(String expression, SortedMap<String, String> labels) {}
 
   private final Map<String, List<Rule>> byName = new HashMap<>();
   private final Predicate<String> isExported;
+  private final boolean anticipates;
   private final Set<String> beingWritten = new HashSet<>();
 
-  /** Takes a test of whether servers give series of a name, which its readers then see too. */
-  public RecordedRules(Predicate<String> isExported) {
+  /**
+   * Starts with no rules.
+   *
+   * @param isExported tests whether servers give series of a name, which its readers then see too
+   * @param anticipates whether readers also see the series that servers may give in future
+   */
+  public RecordedRules(Predicate<String> isExported, boolean anticipates) {
+    this.anticipates = anticipates;
     this.isExported = isExported;
   }
 
@@ -76,20 +84,79 @@ public final class RecordedRules {
   }
 
   private Syntax writtenOut(String expression) {
-    IdentityHashMap<Syntax, Syntax> asWritten = new IdentityHashMap<>();
+    IdentityHashMap<Syntax, Syntax> readers = new IdentityHashMap<>();
     return Syntax.parse(expression)
         .rewritten(
             part -> {
-              if (part instanceof Apply call
-                  && ABSENCES.contains(call.function())
-                  && call.operands().size() == 1) {
-                Syntax operand = call.operands().get(0);
-                return absence(call, asWritten.getOrDefault(operand, operand));
+              if (!(part instanceof Series reader) || !byName.containsKey(reader.metric())) {
+                return fitted(part, readers);
               }
-              Syntax written = standIn(part);
-              asWritten.put(written, part);
+              Syntax written = standIn(reader);
+              readers.put(written, reader);
               return written;
             });
+  }
+
+  /** Fits a part to those of its operands that stand in for readers. */
+  private Syntax fitted(Syntax part, IdentityHashMap<Syntax, Syntax> readers) {
+    for (Syntax operand : part.operands()) {
+      if (part instanceof Apply call && readers.get(operand) instanceof Series reader) {
+        return fitted(call, operand, reader);
+      }
+    }
+    // Each server can compare its series with a number, but not with a series of the fleet.
+    return part instanceof Infix infix
+            && readers.containsKey(infix.right())
+            && isNumber(infix.right())
+            && pairsAllOnTheLeft(infix)
+        ? new Infix(
+            infix.column(),
+            infix.operator(),
+            infix.left(),
+            infix.right().operands().get(0),
+            Matching.DEFAULT)
+        : part;
+  }
+
+  private Syntax fitted(Apply call, Syntax operand, Series reader) {
+    boolean isAbsence = ABSENCES.contains(call.function()) && call.operands().size() == 1;
+    if (!reader.window().isZero() && mayHaveOwnSeries(reader, operand)) {
+      String function = isAbsence ? "present_over_time" : call.function();
+      List<Syntax> own = new ArrayList<>(call.operands());
+      own.set(own.indexOf(operand), reader);
+      Syntax both =
+          either(
+              new Apply(call.column(), function, call.operands()),
+              new Apply(call.column(), function, own));
+      return isAbsence ? absence(new Apply(call.column(), "absent", List.of(both)), reader) : both;
+    } else if (Shapes.isCallOf(call, "scalar")
+        && isNumber(operand)
+        && call.operands().size() == 1) {
+      return operand.operands().get(0);
+    }
+    return isAbsence ? absence(call, reader) : call;
+  }
+
+  /** Returns whether a right side of one series with no labels acts as a plain number does. */
+  private static boolean pairsAllOnTheLeft(Infix infix) {
+    Matching toAll = new Matching(LabelChoice.NONE, Matching.Cardinality.GROUP_LEFT, List.of());
+    return infix.operator().kind() != Operator.Kind.SET
+        && !Shapes.isScalar(infix.left())
+        && (infix.matching().equals(toAll) || List.of().equals(Shapes.labelsOf(infix.left())));
+  }
+
+  /**
+   * An exporter may come to give what a rule makes of each server's series, as when a metric is
+   * renamed. By convention it uses no colon. Liveness is left alone, since it must stay plain.
+   */
+  private boolean mayHaveOwnSeries(Series reader, Syntax written) {
+    return isExported.test(reader.metric())
+        || (anticipates
+            && !reader.metric().contains(":")
+            && Shapes.isPerServer(written, Schema.GAUGES)
+            && written
+                .parts()
+                .noneMatch(part -> part instanceof Series it && LIVENESS.contains(it.metric())));
   }
 
   /** An absence takes its labels from the selector that was written, whatever that stands for. */
@@ -108,24 +175,29 @@ public final class RecordedRules {
     return withLabels(new Apply(call.column(), "absent", List.of(present)), labels);
   }
 
-  private Syntax standIn(Syntax part) {
-    if (!(part instanceof Series reader) || !byName.containsKey(reader.metric())) {
-      return part;
-    } else if (!beingWritten.add(reader.metric())) {
+  private Syntax standIn(Series reader) {
+    if (!beingWritten.add(reader.metric())) {
       throw reader.refusal(reader.metric() + " is recorded from itself");
     }
     try {
+      List<Syntax> sources =
+          byName.getOrDefault(reader.metric(), List.of()).stream()
+              .flatMap(rule -> Stream.ofNullable(readBy(reader, rule)))
+              .toList();
+      if (sources.isEmpty() && isExported.test(reader.metric())) {
+        return reader;
+      }
       Syntax written =
-          Stream.concat(
-                  byName.getOrDefault(reader.metric(), List.of()).stream()
-                      .flatMap(rule -> Stream.ofNullable(readBy(reader, rule))),
-                  Stream.<Syntax>of(reader).filter(same -> isExported.test(reader.metric())))
+          sources.stream()
               .reduce(RecordedRules::either)
               .orElseThrow(() -> reader.refusal("no series can pass " + reader.selector()));
       if (written.parts().count() > MAX_PARTS) {
         throw reader.refusal("written out, it is too long");
       }
-      return written;
+      // A window cannot be over both, so the call around it is made twice instead.
+      return reader.window().isZero() && mayHaveOwnSeries(reader, written)
+          ? either(written, reader)
+          : written;
     } catch (QuerySyntaxException e) {
       throw reader.refusal("in the recording rule %s: %s".formatted(reader.metric(), e.problem()));
     } finally {
@@ -144,10 +216,7 @@ public final class RecordedRules {
         return null;
       }
     }
-    Syntax written = writtenOut(rule.expression());
-    if (Shapes.isScalar(written) && !tests.stream().allMatch(test -> test.accepts(""))) {
-      return null;
-    }
+    Syntax written = asVector(writtenOut(rule.expression()));
     for (Matcher test : tests) {
       written = written == null ? null : tested(written, test);
     }
@@ -250,7 +319,11 @@ public final class RecordedRules {
   }
 
   private static Syntax either(Syntax one, Syntax other) {
-    return new Infix(one.column(), Operator.OR, asVector(one), asVector(other), Matching.DEFAULT);
+    return new Infix(one.column(), Operator.OR, one, other, Matching.DEFAULT);
+  }
+
+  private static boolean isNumber(Syntax syntax) {
+    return Shapes.isCallOf(syntax, "vector") && syntax.operands().size() == 1;
   }
 
   private static Syntax asVector(Syntax syntax) {

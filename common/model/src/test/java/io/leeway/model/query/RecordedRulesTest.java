@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordedRulesTest {
-  private final RecordedRules rules = new RecordedRules(name -> false);
+  private final RecordedRules rules = new RecordedRules(name -> false, false);
 
   @ParameterizedTest
   @CsvSource(
@@ -28,6 +28,10 @@ class RecordedRulesTest {
           a * on (i) group_left (k) b ; r{k="x", j="y"}    ; a{j="y"} * on (i) group_left (k) b{k="x"}
           a * on (i) group_right b    ; r{j="y"}           ; a * on (i) group_right b{j="y"}
           a unless on (i) b           ; r{k="x"}           ; a{k="x"} unless on (i) b
+          5                           ; a > on (k) group_left r ; a > on (k) group_left vector(5)
+          5                           ; a > on () group_left r  ; a > 5
+          5                           ; a > scalar(r)      ; a > 5
+          5                           ; sum(a) > r         ; sum(a) > 5
           a or vector(0)              ; r{k="x"}           ; a{k="x"}
           a{j="y"}                    ; rate(r{k="x"}[5m]) ; rate(a{j="y", k="x"}[5m])
           """)
