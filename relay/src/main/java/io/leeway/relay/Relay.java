@@ -11,6 +11,7 @@ import io.leeway.link.OverheardRuns;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.RunRecords;
+import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Recall;
@@ -70,6 +71,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ProvableTime provable;
   private final Uplink uplink;
   private final SourceTable sourceTable = new SourceTable();
+  private final TwinHandover twins = new TwinHandover(sourceTable);
   private final ReportCollectors collectors;
   private final ZoneBudget budget;
   private final ReportMemory memory;
@@ -128,7 +130,7 @@ public final class Relay implements StateMachine, Link.Listener {
       return;
     }
     if (datagram instanceof Hello hello) {
-      runs.onHello(hello, memberOf(hello, salt), clock.monotonicUs());
+      runs.onHello(hello, memberOf(hello, salt), stalls.dateArrival(clock.monotonicUs()));
     }
     if (assignment != null && sender != null && !sender.admits(salt)) {
       // Someone has another key for this id, and the real server may be either of the two.
@@ -290,6 +292,9 @@ public final class Relay implements StateMachine, Link.Listener {
       ceiling.onSent(digest.reports());
     }
     provable.send(digest);
+    if (digest.first() && assignment.timetable().isBeat(digest.instantUs())) {
+      twins.onBeat(clock.monotonicUs(), uplink::send);
+    }
   }
 
   private void sendMoves(Frame news) {
@@ -344,7 +349,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (source != null) {
       source.detectDuplicate(report.incarnation(), from, nowUs, assigned.timetable());
     }
-    if (!runs.onReport(report, salt, nowUs)
+    if (!runs.onReport(report, salt, stalls.dateArrival(nowUs))
         || source == null
         || !source.isCurrent(report.incarnation())) {
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
@@ -487,6 +492,9 @@ public final class Relay implements StateMachine, Link.Listener {
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
       sourceTable.all().forEach(source -> source.lastHeard().forget());
+    }
+    if (next.active()) {
+      twins.onTakeover(nowUs, next.timetable());
     }
     runs.onAssignment(next, takingOver, nextBeatAtUs(next.timetable(), nowUs), nowUs);
     session =
@@ -636,6 +644,8 @@ public final class Relay implements StateMachine, Link.Listener {
       TimeFix now = provable.read();
       if (frame instanceof AgentAddresses addresses) {
         sourceTable.learn(addresses, clock.monotonicUs());
+      } else if (frame instanceof Twins told) {
+        twins.onTold(told);
       } else if (frame instanceof RunRecords records) {
         runs.onRecords(records, now, clock.monotonicUs());
         records.records().forEach(record -> tellIfFirst(record, now));

@@ -8,15 +8,27 @@ import io.leeway.protocol.time.ReportTimes;
  */
 final class StallWatch {
   private long dueUs;
+  private long unreadSinceUs;
   private boolean isCatchingUp;
 
   StallWatch(long nowUs) {
     this.dueUs = nowUs;
+    this.unreadSinceUs = nowUs;
   }
 
   /** Returns how long a datagram that is read now can have waited because the relay was stalled. */
   long stalledUs(long nowUs) {
     return Math.max(0, nowUs - dueUs);
+  }
+
+  /**
+   * Returns the earliest time at which a datagram that is read now can have arrived. Those that
+   * waited through a stall are dated at its start, in the order in which they are read.
+   */
+  long dateArrival(long nowUs) {
+    boolean mayHaveWaited = stalledUs(nowUs) > ReportTimes.SITE_ROUND_TRIP_US;
+    unreadSinceUs = mayHaveWaited ? Math.min(nowUs, unreadSinceUs + 1) : nowUs;
+    return unreadSinceUs;
   }
 
   /**
@@ -31,6 +43,7 @@ final class StallWatch {
   /** Notes when a poll has asked to be followed by the next, and returns that. */
   long expectPoll(long nextUs, long nowUs) {
     dueUs = Math.max(nextUs, nowUs);
+    unreadSinceUs = nowUs;
     return nextUs;
   }
 }

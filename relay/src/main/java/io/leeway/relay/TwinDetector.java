@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.time.RunTimes;
 import io.leeway.protocol.time.Timetable;
 import java.net.InetSocketAddress;
 import java.util.Iterator;
@@ -28,8 +29,19 @@ final class TwinDetector {
   private @Nullable Speaker reporter;
   private long twinnedUntilUs = NEVER;
 
+  private long doubtedUntilUs = NEVER;
+
   boolean isTwinned(long nowUs) {
+    return hasHeardTwins(nowUs) || nowUs < doubtedUntilUs;
+  }
+
+  boolean hasHeardTwins(long nowUs) {
     return nowUs < twinnedUntilUs;
+  }
+
+  /** Takes the word of the relay that served before this one that there are twins. */
+  void inheritDoubt(long nowUs, Timetable timetable) {
+    doubtedUntilUs = nowUs + RunTimes.inheritedDoubtUs(timetable);
   }
 
   /** Takes note of any message of an incarnation. */

@@ -28,8 +28,8 @@ final class ConnectionMonitor implements Runnable {
   private static final int LONGEST_RETRY_TICKS = 16;
 
   /**
-   * A source without a key asks about this often, since only its requests show a relay that it is
-   * missing.
+   * A source without a key that its relays accept asks about this often, since only its requests
+   * show a relay that it is missing.
    */
   private static final long KEYLESS_RETRY_MS = 500;
 
@@ -40,6 +40,7 @@ final class ConnectionMonitor implements Runnable {
   private final Source source;
   private final AgentLoop loop;
   private int retryTicks = 1;
+  private boolean isKeyAccepted;
   private long healthyAtUs = Clock.SYSTEM.monotonicUs();
   private String loggedProblem = "";
 
@@ -57,7 +58,7 @@ final class ConnectionMonitor implements Runnable {
   private void check() throws InterruptedException {
     long refused = loop.refused();
     boolean healthy = askRelays();
-    if (config.keys() instanceof KeyFile file && file.isEmpty()) {
+    if (config.keys() instanceof KeyFile file && file.hasToken() && !isKeyAccepted) {
       Thread.sleep(
           ThreadLocalRandom.current().nextLong(KEYLESS_RETRY_MS / 2, KEYLESS_RETRY_MS * 3 / 2));
       return;
@@ -107,6 +108,11 @@ final class ConnectionMonitor implements Runnable {
 
   private boolean judge(List<RelayReply> replies) {
     Verdict verdict = replies.get(0).outcome().verdict();
+    isKeyAccepted =
+        source.isConnected()
+            || verdict == Verdict.ENROLLED
+            || verdict == Verdict.NOT_ENROLLED
+            || (isKeyAccepted && verdict.kind() == Verdict.Kind.UNAVAILABLE);
     if (verdict == Verdict.ENROLLED && source.isConnected()) {
       if (!loggedProblem.isEmpty()) {
         LOG.log(Level.INFO, "{0} is connected and enrolled", config.id());

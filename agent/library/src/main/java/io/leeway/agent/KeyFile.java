@@ -45,6 +45,10 @@ final class KeyFile implements Supplier<KeyRing> {
     return keys == null;
   }
 
+  boolean hasToken() {
+    return tokenFile != null;
+  }
+
   /** What to try, in order. The token is read each time, since it may have been replaced. */
   List<Credential> credentials() throws IOException {
     refresh();

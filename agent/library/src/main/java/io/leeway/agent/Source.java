@@ -71,8 +71,10 @@ public final class Source implements StateMachine {
   /** The incarnation that this process has stopped for the present one, or 0. */
   private long earlierIncarnation;
 
-  /** Whether this run has said hello as one without inputs. */
+  /** Whether this run, or the one that it follows, has said hello as one without inputs. */
   private boolean deniedInputs;
+
+  private boolean hasSaidHello;
 
   private InetSocketAddress relay;
   private Timetable timetable = Timetable.DEFAULT;
@@ -166,7 +168,12 @@ public final class Source implements StateMachine {
     if (predecessor != null) {
       expressions.takeOver(predecessor.expressions);
       earlierIncarnation = predecessor.incarnation;
-      enrolled = predecessor.isReady() && config.labels().equals(predecessor.config.labels());
+      enrolled =
+          predecessor.isReady()
+              && config.labels().equals(predecessor.config.labels())
+              && Set.copyOf(config.gauges()).equals(Set.copyOf(predecessor.config.gauges()))
+              && config.limits().equals(predecessor.config.limits());
+      deniedInputs = predecessor.deniedInputs;
       ready = enrolled;
     }
   }
@@ -287,9 +294,11 @@ public final class Source implements StateMachine {
   public long poll() {
     if (deniedInputs && series.hasInputs()) {
       // A run never changes what it has said of itself, so another takes its place.
-      earlierIncarnation = incarnation;
+      earlierIncarnation = hasSaidHello ? incarnation : earlierIncarnation;
       incarnation = random.nextLong();
       deniedInputs = false;
+      enrolled = false;
+      ready = false;
       expressions.onNewReader();
       sendHello(relays);
     }
@@ -549,6 +558,7 @@ public final class Source implements StateMachine {
   }
 
   private Hello hello() {
+    hasSaidHello = true;
     deniedInputs |= !series.hasInputs();
     return new Hello(
         id(),

@@ -378,7 +378,11 @@ public final class CoordinatorApi {
     for (Zone zone : silentSources.roster().zones()) {
       CoordinatorEntry owner = placement.ownerOf(zone.number());
       zones.add(
-          new ZoneState(zone, owner == null ? null : owner.id(), silentSources.silentIn(zone)));
+          new ZoneState(
+              zone,
+              owner == null ? null : owner.id(),
+              silentSources.silentIn(zone),
+              silentSources.wasHeard(zone)));
     }
     int growth = catalog().rosters().latest().sources() - silentSources.roster().sources();
     return new ClusterOverview(

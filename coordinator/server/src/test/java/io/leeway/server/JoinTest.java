@@ -230,6 +230,48 @@ class JoinTest {
     }
   }
 
+  @Test
+  void aRefusedServerWithAnOldKeyFileIsMissingInEveryAnswer() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.start(cluster.config("other", cluster.relay.address()), 1);
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      awaitAnswer(cluster, 1);
+      Files.copy(cluster.authority.issueSource(ZONE, "image"), dir.resolve("own.key"));
+      Files.writeString(
+          dir.resolve("join.token"),
+          cluster.authority.issueJoinToken(ZONE, Instant.now().minusSeconds(1), null).text());
+      cluster.own(Agent.start(config(cluster, "own.key").build()));
+      await(() -> cluster.admin.answer("all").missingSources(), List.of(ID)::equals);
+
+      List<Answer> answers = new CopyOnWriteArrayList<>();
+      cluster.admin.watch(List.of("all"), answers::add);
+      Thread.sleep(Duration.ofSeconds(14).toMillis());
+
+      assertThat(answers).isNotEmpty().noneMatch(answer -> answer.bounded().isPresent());
+    }
+  }
+
+  @Test
+  void anAgentIsNotReadyForAGaugeOrAnInputThatNoRecordHas() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      writeToken(cluster, null);
+      Agent agent = startAndAwaitAnswer(cluster, 10);
+      await(agent::isReady, Boolean::booleanValue);
+
+      agent = cluster.own(agent.restartWith(config(cluster, "own.key").build()));
+      assertThat(agent.isReady()).isTrue();
+
+      agent = cluster.own(agent.restartWith(config(cluster, "own.key").gauges("more").build()));
+      assertThat(agent.isReady()).isFalse();
+      await(agent::isReady, Boolean::booleanValue);
+
+      cluster.relay.close();
+      agent.instruments();
+      await(agent::isReady, isReady -> !isReady);
+    }
+  }
+
   private SourceConfig.Builder fetchAKeyAsAThief(SecureCluster cluster) throws Exception {
     writeToken(cluster, null);
     Path stolenToken = Files.copy(dir.resolve("join.token"), dir.resolve("stolen.token"));

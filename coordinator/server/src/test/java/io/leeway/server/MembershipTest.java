@@ -79,7 +79,7 @@ class MembershipTest {
       CoordinatorHost host = cluster.coordinator("c1");
       LeewayClient client = cluster.client(host);
       client.restore(Backups.ofIdleSources(9));
-      Agent running = cluster.agent("s1", cluster.builtInRelay("ams", host).address(), 10);
+      Agent running = cluster.agent("s1", cluster.builtInRelay("idle", host).address(), 10);
       await(client::status, status -> status.sources() == 10 && status.silentSources() == 9);
       retireBy(client, 8, ",\"s1\"");
 
@@ -203,6 +203,22 @@ class MembershipTest {
       await(
           () -> client.answer("all"),
           answer -> answer.members() == 2 && answer.bounded().isPresent());
+    }
+  }
+
+  @Test
+  void anInventoryRetiresNobodyOfAZoneThatIsNotHeard() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      LeewayClient client = cluster.client(host);
+      RelayHost relay = cluster.builtInRelay("ams", host);
+      await(cluster.agent("s1", relay.address(), 10)::isReady, Boolean::booleanValue);
+      retireBy(client, 1, ",\"s1\"");
+
+      relay.close();
+      await(client::status, status -> status.silentSources() == 2);
+
+      assertThat(retireBy(client, 1, "").retired()).isZero();
     }
   }
 

@@ -86,9 +86,7 @@ public final class HeardRuns {
       Run earlier = ofId.find(hello.predecessor());
       run.predecessor = hello.predecessor();
       run.inheritsReadiness =
-          earlier != null
-              && ofId.isReady(earlier, nowUs)
-              && earlier.member.labels().equals(member.labels());
+          earlier != null && ofId.isReady(earlier, nowUs) && earlier.fingerprint == run.fingerprint;
     }
     onHeard(ofId, run, hello.leaving(), hello.sentAtUs(), nowUs);
     unsettled.add(ofId);
@@ -262,11 +260,13 @@ public final class HeardRuns {
       onOwnerLost();
       servingSinceUs = assignment.active() ? nowUs : Long.MAX_VALUE;
     }
+    // Answers went by this roster under the last relay, so the runs that it describes stay ready.
+    long describedFromUs = takesOver ? Run.NEVER : countsFromUs;
     for (RunsOfId ofId : byId.values()) {
       for (Run run : ofId.runs()) {
         boolean isDescribed = run.hasKey() && rosterDescribes.test(ofId.id(), run.fingerprint);
         run.describedFromUs =
-            isDescribed ? Math.min(run.describedFromUs, countsFromUs) : Long.MAX_VALUE;
+            isDescribed ? Math.min(run.describedFromUs, describedFromUs) : Long.MAX_VALUE;
       }
       if (!ofId.isSettled(nowUs, timetable)) {
         unsettled.add(ofId);

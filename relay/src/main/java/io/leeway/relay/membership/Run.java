@@ -48,7 +48,7 @@ final class Run {
   /** The number of the recorded run that it has succeeded, or else its own. */
   long replaces;
 
-  /** Whether it has taken over from a ready run with the same labels. */
+  /** Whether it has taken over from a ready run with the same description. */
   boolean inheritsReadiness;
 
   /**
@@ -116,6 +116,13 @@ final class Run {
   /** A digest may still be made of an instant from before this run took the place of another. */
   void followOn(Run earlier) {
     knownSinceUs = Math.min(knownSinceUs, earlier.knownSinceUs);
+  }
+
+  /** Returns whether this run, which is listed as a twin, may also be asking for another key. */
+  boolean mayHaveAskedAs(Run keyless) {
+    return obstacle == RunState.TWIN
+        && !isDescribed()
+        && member.labels().equals(keyless.member.labels());
   }
 
   /** Returns whether both runs were alive at one time. */

@@ -132,6 +132,7 @@ final class RunsOfId {
             .anyMatch(
                 one ->
                     one.isAlive(nowUs, timetable)
+                        && !one.mayHaveAskedAs(run)
                         && (run.obstacle == RunState.TOKEN_REFUSED || run.overlaps(one)))) {
       return RunState.ID_TAKEN;
     } else if (run.obstacle != null && run.obstacle != RunState.TWIN) {
@@ -197,8 +198,9 @@ final class RunsOfId {
               .max()
               .orElse(Run.NEVER);
       boolean isHandedOver = run.predecessor == recorded || (holder != null && holder.leaving);
+      // A run that has left is not heard again, so it is enough that this relay heard both runs.
       boolean hasOutlasted =
-          run.heardAtUs >= servingSinceUs
+          (run.heardAtUs >= servingSinceUs || (run.leaving && holder != null))
               && nowUs - servingSinceUs >= RunTimes.successionUs(timetable)
               && run.outlasts(rivalHeardAtUs, nowUs, timetable);
       if ((isHandedOver || hasOutlasted) && run.replaces != recorded) {

@@ -198,7 +198,7 @@ public final class Fleet {
     String id = goodbye.member().id();
     boolean isWithdrawn = runs.namesRecord(zone, goodbye) && withdraw(id, edit);
     if (isWithdrawn) {
-      runs.record(RunId.anyOf(id), effect.stampUs());
+      runs.leave(id, goodbye.heardUs(), effect.stampUs());
     }
     runs.end(goodbye.run(), effect.stampUs());
     return isWithdrawn;

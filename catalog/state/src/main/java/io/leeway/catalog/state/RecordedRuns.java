@@ -26,6 +26,9 @@ public final class RecordedRuns {
   /** A claim that outlasts so many endings can make a dead server a missing member again. */
   private static final int ENDINGS_KEPT = 20_000;
 
+  /** An ending with this number is a goodbye's, and is of every run of its source. */
+  private static final long ALL_BEFORE_GOODBYE = -1;
+
   private final RosterHistory rosters;
   private final Map<String, Member> inventory;
   private final RunNumbers numbers = new RunNumbers();
@@ -61,7 +64,7 @@ public final class RecordedRuns {
    * @param soundUntilUs any later time is a wrong clock's, and shows nothing
    */
   public long endedAtUs(RunId run, long soundUntilUs) {
-    return Stream.of(run, RunId.anyOf(run.source()))
+    return Stream.of(run, RunId.anyOf(run.source()), new RunId(run.source(), ALL_BEFORE_GOODBYE))
         .mapToLong(one -> endedAtUs.getOrDefault(one, Long.MIN_VALUE))
         .filter(atUs -> atUs <= soundUntilUs)
         .max()
@@ -97,6 +100,11 @@ public final class RecordedRuns {
     return record != null
         && record.salt() == claim.member().salt()
         && of(record.id()).equals(claim.run());
+  }
+
+  /** Returns whether a source has lately been retired, other than by its own goodbye. */
+  public boolean wasRetired(String source) {
+    return endedAtUs.containsKey(RunId.anyOf(source));
   }
 
   /** Returns whether a goodbye has had all its effect. */
@@ -144,6 +152,15 @@ public final class RecordedRuns {
   void retire(String source, long untilUs, long nowUs) {
     record(RunId.anyOf(source), untilUs);
     end(RunId.anyOf(source), Math.min(untilUs, nowUs));
+  }
+
+  /**
+   * Drops the record of a source that said goodbye, and ends the runs that were last heard before
+   * that. A relay that was away may still know of one that was never recorded.
+   */
+  void leave(String source, long goodbyeUs, long nowUs) {
+    record(RunId.anyOf(source), nowUs);
+    end(new RunId(source, ALL_BEFORE_GOODBYE), Math.min(goodbyeUs, nowUs));
   }
 
   void pin(String zone, Pins ofZone) {

@@ -24,4 +24,12 @@ public final class RunTimes {
   public static long keptUs(Timetable timetable) {
     return 3 * timetable.leaseUs();
   }
+
+  /**
+   * Returns how long a relay that takes over doubts an id that had twins. A twin greets every relay
+   * at its second unanswered beat, one hello may be lost, and the two alternate a beat later.
+   */
+  public static long inheritedDoubtUs(Timetable timetable) {
+    return 4 * timetable.leaseUs();
+  }
 }

@@ -59,7 +59,7 @@ public final class Health {
 
   /** Whether its clock is sound, and another coordinator's has agreed with it. */
   public boolean isClockConfirmed() {
-    return clockSound && peers.count(Comparison.AGREES) > 0;
+    return clockSound && peers.count(Comparison.AGREES, clock.monotonicUs()) > 0;
   }
 
   public boolean isHealthy() {
@@ -149,8 +149,8 @@ public final class Health {
   }
 
   private boolean isClockSound(TimeFix now) {
-    int agreeing = peers.count(Comparison.AGREES);
-    int disagreeing = peers.count(Comparison.DISAGREES);
+    int agreeing = peers.count(Comparison.AGREES, now.monotonicUs());
+    int disagreeing = peers.count(Comparison.DISAGREES, now.monotonicUs());
     compared |=
         agreeing > 0
             || peers.isAlone()

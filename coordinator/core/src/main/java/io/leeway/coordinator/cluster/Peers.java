@@ -225,13 +225,16 @@ public final class Peers {
   }
 
   /**
-   * A comparison stands until the next, so a wrong clock stays suspect if the peers that disagreed
-   * fail.
+   * Counts the peers' votes on this coordinator's clock. A disagreement stands until the next
+   * comparison, so a wrong clock stays suspect if those peers fail. An agreement counts only while
+   * its peer is in touch, since the clock may have drifted since.
    */
-  int count(Comparison comparison) {
+  int count(Comparison comparison, long nowUs) {
     int count = 0;
     for (Peer peer : peers.values()) {
-      count += peer.comparison() == comparison ? 1 : 0;
+      boolean stands =
+          comparison != Comparison.AGREES || peer.state(listenedUntil(nowUs)) == State.IN_TOUCH;
+      count += stands && peer.comparison() == comparison ? 1 : 0;
     }
     return count;
   }

@@ -19,6 +19,7 @@ import io.leeway.link.Reassignment;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RunRecords;
 import io.leeway.link.ShortAssignment;
+import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import io.leeway.model.membership.Pins;
@@ -82,6 +83,7 @@ public final class OwnedZone {
 
   private final Map<String, Listing> directory = new LinkedHashMap<>();
 
+  private Twins twins = Twins.NONE;
   private @Nullable RelayConnection active;
   private @Nullable RelaySession relaySession;
   private TimeProofs proofs = new TimeProofs();
@@ -226,6 +228,17 @@ public final class OwnedZone {
     if (!directory.isEmpty()) {
       relay.link().send(new AgentAddresses(List.copyOf(directory.values())));
     }
+    if (!twins.sources().isEmpty()) {
+      relay.link().send(twins);
+    }
+  }
+
+  /** Passes the twins that the active relay hears to the relays that may take over from it. */
+  void onTwins(RelayConnection from, Twins heard) {
+    if (from == active) {
+      twins = heard;
+      relays().stream().filter(relay -> relay != from).forEach(relay -> relay.link().send(heard));
+    }
   }
 
   void remove(RelayConnection relay) {
@@ -251,7 +264,10 @@ public final class OwnedZone {
     long stepsBefore = session.steps();
     Claims claims = session.apply(digest);
     digestBudget.take(session.steps() - stepsBefore, nowUs);
-    if (!digest.presence().present().isEmpty()) {
+    // No other relay can do better for a zone of twins, and each change would renew the doubt.
+    boolean areAllTwins =
+        digest.presence().twins().cardinality() >= Math.max(1, session.zone().size());
+    if (!digest.presence().present().isEmpty() || areAllTwins) {
       choice.onSourcesHeard(nowUs);
     }
     return claims;

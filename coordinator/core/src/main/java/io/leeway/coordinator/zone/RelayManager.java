@@ -28,6 +28,7 @@ import io.leeway.link.RelayKeys;
 import io.leeway.link.Route;
 import io.leeway.link.RunClaims;
 import io.leeway.link.Stamp;
+import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.model.membership.Pins;
@@ -430,6 +431,8 @@ public final class RelayManager {
       }
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory, nowUs);
+    } else if (frame instanceof Twins twins) {
+      ownedZone.onTwins(connection, twins);
     } else if (frame instanceof RunClaims claims) {
       onClaims(ownedZone, connection, claims.claims(), now);
     } else if (frame instanceof OverheardRuns runs) {

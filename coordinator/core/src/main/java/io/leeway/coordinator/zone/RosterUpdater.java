@@ -214,7 +214,7 @@ public final class RosterUpdater {
 
   /** Returns whether a source was lately retired. A goodbye or a successor ends only one run. */
   boolean wasRetired(String source) {
-    return runs().endedAtUs(RunId.anyOf(source), Long.MAX_VALUE) != Long.MIN_VALUE;
+    return runs().wasRetired(source);
   }
 
   /** Returns all of a zone's records. */

@@ -1,0 +1,150 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.RelayHost;
+import io.leeway.simulation.world.SourceHost;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A relay that takes over, restarts or resumes changes nothing about who counts. */
+class ReturningRelayTest {
+  private final ScenarioCluster scene = new ScenarioCluster();
+
+  @Test
+  void twinsStayMissingThroughFailoversUntilOneHasStopped() {
+    SourceHost twin = scene.addTwin("b1");
+    scene.run(8 * BEAT_US);
+
+    for (int failover = 0; failover < 3; failover++) {
+      RelayHost active = relayOfB(true);
+      active.kill();
+      assertThat(answersTo("b", scene.run(8 * BEAT_US + BEAT_US / 3)))
+          .isNotEmpty()
+          .noneMatch(answer -> answer.status() == Status.BOUNDED);
+      active.start();
+      scene.run(5 * BEAT_US);
+    }
+
+    twin.kill();
+    scene.run(8 * BEAT_US);
+    relayOfB(true).kill();
+    scene.run(2 * BEAT_US);
+    assertBIsBoundedWith(2);
+  }
+
+  @Test
+  void hellosThatWaitedInAPausedStandbyUndoNoRelabellingOrRetirement() {
+    Runnable resume = relayOfB(false).pause();
+    scene.run(6 * BEAT_US);
+    scene.startRun("gone", "b", 1);
+    scene.startRun("moved", "b", 1);
+    scene.run(5 * BEAT_US);
+    scene.scrap("gone");
+    scene.scrap("moved");
+    scene.startRun("moved", "b", 2);
+    scene.submit(new Command.Retire(List.of("gone")));
+    scene.run(10 * BEAT_US);
+    scene.source("moved").kill();
+    scene.run(4 * BEAT_US);
+    long version = scene.catalog().rosters().latest().version();
+
+    resume.run();
+    scene.run(15 * BEAT_US);
+
+    assertThat(scene.catalog().rosters().latest().version()).isEqualTo(version);
+    assertThat(scene.read(scene.ownerOf("b"), "b").missingSources()).containsExactly("moved");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void agentsStayReadyWhenTheirRelayReturns(int thirdsOfABeat) {
+    RelayHost relay = relayOfB(true);
+    scene.world.relaysOf("b").forEach(RelayHost::kill);
+    scene.run(25 * BEAT_US + thirdsOfABeat * BEAT_US / 3);
+    Runnable mend = cutBFromTheCoordinators();
+    relay.start();
+    scene.run(4 * BEAT_US);
+    mend.run();
+
+    for (int step = 0; step < 200; step++) {
+      scene.run(BEAT_US / 20);
+      assertThat(scene.source("b1").source().isReady()).isTrue();
+      assertThat(scene.source("b2").source().isReady()).isTrue();
+    }
+    assertBIsBoundedWith(2);
+  }
+
+  @Test
+  void aGoodbyeCountsThoughItsAgentRestartedInTheSameOutage() {
+    SourceHost server = scene.startRun("b3", "b", 1);
+    scene.run(5 * BEAT_US);
+    Runnable mend = cutBFromTheCoordinators();
+    scene.run(5 * BEAT_US);
+    server.kill();
+    server.start();
+    scene.run(8 * BEAT_US);
+    server.source().leave();
+    scene.run(3 * BEAT_US);
+    server.kill();
+    mend.run();
+    scene.run(15 * BEAT_US);
+
+    assertBIsBoundedWith(2);
+  }
+
+  @Test
+  void aDeadTwinThatAPausedStandbyRemembersUndoesNoGoodbye() {
+    SourceHost server = scene.startRun("b3", "b", 1);
+    scene.run(5 * BEAT_US);
+    SourceHost twin = scene.addTwin("b3");
+    scene.run(BEAT_US);
+    twin.kill();
+    Runnable resume = relayOfB(false).pause();
+    scene.run(8 * BEAT_US);
+    server.source().leave();
+    scene.run(5 * BEAT_US);
+    server.kill();
+    scene.run(5 * BEAT_US);
+    assertBIsBoundedWith(2);
+
+    resume.run();
+    scene.run(12 * BEAT_US);
+
+    assertBIsBoundedWith(2);
+  }
+
+  private void assertBIsBoundedWith(int members) {
+    List<Answer> answers = answersTo("b", scene.run(2 * BEAT_US));
+    assertThat(answers).extracting(Answer::members).containsOnly(members);
+    assertThat(answers).extracting(Answer::status).containsOnly(Status.BOUNDED);
+  }
+
+  private Runnable cutBFromTheCoordinators() {
+    List<RelayHost> relays = scene.world.relaysOf("b");
+    return scene
+        .world
+        .network()
+        .impair(
+            (from, to) ->
+                (relays.contains(from) && to instanceof CoordinatorHost)
+                    || (relays.contains(to) && from instanceof CoordinatorHost),
+            Conditions.CUT);
+  }
+
+  private RelayHost relayOfB(boolean isActive) {
+    return scene.world.relaysOf("b").stream()
+        .filter(host -> host.relay().state().active() == isActive)
+        .findAny()
+        .orElseThrow();
+  }
+}
