@@ -6,8 +6,8 @@ Found by an independent test of alerts and pages.
 
 **Cause.** The limit was lifted once enough beats had held, even if the alert had not fired.
 
-**Fix.** It is lifted only under a row that has fired. The model in `AlertHistoryTest` had copied the fault, and now has the manual's rule.
+**Fix.** It is never lifted. Instead a pause is forgotten one or two windows after it has happened. The model in `AlertHistoryTest` had copied the fault, and now has the manual's rule.
 
 **Test.** `AlertHistoryTest.aWaitThatHasNotFiredIsNotPausedWithoutLimit`.
 
-**Cost.** None.
+**Cost.** After a pause that is longer than its `for`, an alert that had fired is unknown for one `for`. Its page stays open.

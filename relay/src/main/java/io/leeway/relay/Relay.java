@@ -352,12 +352,16 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!runs.onReport(report, salt, stalls.dateArrival(nowUs))
         || source == null
         || !source.isCurrent(report.incarnation())) {
+if (source != null) {
+collectors.onUnusable(source, report.instantUs(), now);
+}
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
     Incarnation incarnation = requireNonNull(source.incarnation());
     if (incarnation.gauges().size() != report.readings().size()
         || incarnation.expressions().isOutdated(report)) {
+collectors.onUnusable(source, report.instantUs(), now);
       return;
     }
     standbyCheck.onReport(report);
@@ -366,6 +370,7 @@ public final class Relay implements StateMachine, Link.Listener {
             ? incarnation.expressions().accept(report)
             : incarnation.expressions().refuse();
     if (readings == null) {
+collectors.onUnusable(source, report.instantUs(), now);
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
@@ -401,7 +406,10 @@ public final class Relay implements StateMachine, Link.Listener {
       // A report that does not count may still show that a range is not to be assumed.
       recall(source);
     }
-    if (!credible) {
+    if (!collected || !credible) {
+collectors.onUnusable(source, report.instantUs(), now);
+}
+if (!credible) {
       collectors.askToDateAgain(source, report.instantUs());
     }
     if (expressions != null && source.position() >= 0) {

@@ -79,6 +79,7 @@ final class SourceState {
   private long awaitedUntilUs = NEVER;
 
   private int lateReports;
+private long untimelyReportUs = Long.MIN_VALUE;
   private long excusedForUs = NEVER;
   private boolean canEcho;
   private boolean leaving;
@@ -312,7 +313,16 @@ final class SourceState {
                 || !lease.restsOnStampsAt(report.instantUs(), timetable)));
   }
 
-  /** Counts a report, and returns whether so many in a row were late that its clock may lag. */
+  /** Notes a report of an instant that is not being collected, as from a clock that is ahead. */
+void onUntimelyReport(long instantUs) {
+untimelyReportUs = instantUs;
+}
+
+boolean hasSentUntimelyReport(long instantUs) {
+return untimelyReportUs == instantUs;
+}
+
+/** Counts a report, and returns whether so many in a row were late that its clock may lag. */
   boolean keepsLagging(@Nullable Dating dating, TimeInterval arrival) {
     boolean late = dating != null && dating.isLateBy(ClockTimes.SLIGHT_LAG_US, arrival);
     lateReports = late ? (lateReports + 1) % LATE_REPORTS_IN_A_ROW : 0;

@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -26,6 +27,9 @@ final class FakeAlertmanager implements AutoCloseable {
   volatile CompletableFuture<?> postsResume = CompletableFuture.completedFuture(null);
 
   volatile boolean isStalled;
+
+/** An end takes effect only if this clock, which is so far behind, has reached it. */
+volatile Duration clockLag = Duration.ZERO;
 
   /**
    * Whether a post of an end is answered as by a proxy that has given up waiting, but may send it
@@ -96,7 +100,10 @@ final class FakeAlertmanager implements AutoCloseable {
 
   /** Takes an alert as if a post of it had just arrived. */
   synchronized void take(JsonNode alert) {
-    byLabels.put(alert.get("labels"), alert);
+    Instant endsAt = Instant.parse(alert.get("endsAt").asText());
+if (clockLag.isZero() || isActive(alert) || endsAt.plus(clockLag).isBefore(Instant.now())) {
+byLabels.put(alert.get("labels"), alert);
+}
     posted.add(alert);
   }
 

@@ -84,13 +84,18 @@ public final class InstantReports {
 
   /** Returns who has reported so far. */
   public Presence presence(BitSet twins, boolean complete) {
+return presence(twins, new BitSet(), complete);
+}
+
+/** Returns the same, with the absent sources whose reports could not be used. */
+public Presence presence(BitSet twins, BitSet unusable, boolean complete) {
     BitSet unasked = new BitSet();
     for (int source = expected.nextClearBit(0);
         source < sources.size();
         source = expected.nextClearBit(source + 1)) {
       unasked.set(source, !sources.get(source).isVacant());
     }
-    return new Presence(present(), (BitSet) late.clone(), twins, unasked, complete);
+    return new Presence(present(), (BitSet) late.clone(), twins, unasked, unusable, complete);
   }
 
   /** Returns whether a digest has been made of the instant. */

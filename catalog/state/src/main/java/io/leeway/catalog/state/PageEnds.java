@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -27,7 +28,11 @@ import org.jspecify.annotations.Nullable;
  * request to arrive, so a group's next page must not have the labels of an end that is on its way.
  */
 public final class PageEnds {
-  private static final long MAX_BYTES = 4_000_000;
+  /** Ends that have been delivered are dropped while all take more than this. */
+private static final long MAX_BYTES = 4_000_000;
+
+/** The others have room for every page that can be open, and for their queries' metadata. */
+private static final long MAX_UNDELIVERED_BYTES = Pages.MAX_BYTES + MAX_BYTES;
 
   /**
    * A page that has ended.
@@ -42,9 +47,7 @@ public final class PageEnds {
       Page page,
       SortedSet<String> receivers,
       SortedMap<Long, Long> posts) {
-    private long bytes() {
-      return page.bytes() + metadata.characters();
-    }
+    
 
     private void write(WireWriter out) {
       page.write(out.text(query).shared(metadata, Metadata::write));
@@ -75,7 +78,12 @@ public final class PageEnds {
   private final NavigableMap<Long, End> byVersion = new TreeMap<>();
   private final Map<Group, NavigableSet<Long>> versionsByGroup =
       new TreeMap<>(Comparator.comparing(Group::query).thenComparing(Group::labels));
-  private long bytes;
+  private final NavigableSet<Long> delivered = new TreeSet<>();
+
+/** How many ends have each metadata, which is stored once. */
+private final Map<Metadata, Integer> sharers = new HashMap<>();
+
+private long bytes;
 
   PageEnds() {}
 
@@ -91,9 +99,12 @@ public final class PageEnds {
 
   void add(StandingQuery query, Page ended, long stampUs) {
     put(new End(query.id(), query.metadata(), ended, new TreeSet<>(), new TreeMap<>()));
-    while (byVersion.size() > 1) {
+    while (bytes > MAX_BYTES && !delivered.isEmpty()) {
+remove(requireNonNull(byVersion.get(delivered.first())));
+}
+while (byVersion.size() > 1) {
       End oldest = requireNonNull(byVersion.firstEntry()).getValue();
-      if (bytes <= MAX_BYTES && oldest.page.atUs() > stampUs - CatalogTimes.PAGE_VALIDITY_US) {
+      if (bytes <= MAX_UNDELIVERED_BYTES && oldest.page.atUs() > stampUs - CatalogTimes.PAGE_VALIDITY_US) {
         break;
       }
       remove(oldest);
@@ -141,6 +152,7 @@ public final class PageEnds {
         end.posts.remove(settled.post());
         if (!settled.receiver().isEmpty()) {
           end.receivers.add(settled.receiver());
+delivered.add(entry.getKey());
         }
         entry.setValue(end);
       }
@@ -172,7 +184,10 @@ public final class PageEnds {
     versionsByGroup
         .computeIfAbsent(new Group(end.query, end.page.labels()), first -> new TreeSet<>())
         .add(end.page.version());
-    bytes += end.bytes();
+    bytes += end.page.bytes() + (sharers.merge(end.metadata, 1, Integer::sum) == 1 ? end.metadata.characters() : 0);
+if (!end.receivers.isEmpty()) {
+delivered.add(end.page.version());
+}
   }
 
   private void remove(End end) {
@@ -181,6 +196,8 @@ public final class PageEnds {
         new Group(end.query, end.page.labels()),
         (same, versions) ->
             versions.remove(end.page.version()) && versions.isEmpty() ? null : versions);
-    bytes -= end.bytes();
+    sharers.computeIfPresent(end.metadata, (same, count) -> count == 1 ? null : count - 1);
+bytes -= end.page.bytes() + (sharers.containsKey(end.metadata) ? 0 : end.metadata.characters());
+delivered.remove(end.page.version());
   }
 }

@@ -22,7 +22,7 @@ public final class Pages {
 
   private static final long MAX_BYTES_PER_QUERY = 2_000_000;
   private static final long MAX_BYTES_PER_OWNER = 4_000_000;
-  private static final long MAX_BYTES = 12_000_000;
+  static final long MAX_BYTES = 12_000_000;
   private static final long MAX_BYTES_OF_LISTS = 4_000_000;
   private static final long MORE_FOR_LISTS_OF_OVERFLOWS = 1_000_000;
 
@@ -44,8 +44,9 @@ public final class Pages {
   private final Map<String, Long> bytesByOwner = new HashMap<>();
   private final Map<Excused, SharedList> lists = new HashMap<>();
   private final PageEnds ends = new PageEnds();
-  private long bytes;
-  private long bytesOfLists;
+  private List<ClusterLabels> clusterLabels = List.of();
+private long bytes;
+private long bytesOfLists;
   private long lastVersion;
 
   /** Returns a view of a query's rows that are not gone. */
@@ -63,7 +64,11 @@ public final class Pages {
     return row != null ? row : requireNonNullElse(ends.latestOf(query, labels), Page.none(group));
   }
 
-  public PageEnds ends() {
+  public List<ClusterLabels> clusterLabels() {
+return clusterLabels;
+}
+
+public PageEnds ends() {
     return ends;
   }
 
@@ -95,6 +100,8 @@ public final class Pages {
       ends.begin(begun, stampUs);
     } else if (change instanceof PageChange.SettlePost settled) {
       ends.settle(settled);
+} else if (change instanceof PageChange.UseLabels used) {
+clusterLabels = ClusterLabels.afterStart(clusterLabels, used.labels(), stampUs);
     } else if (change instanceof PageChange.Restore saved
         && !queries.containsKey(saved.query().id())) {
       saved.pages().forEach(page -> restore(saved.query(), page, stampUs));
@@ -128,7 +135,7 @@ public final class Pages {
         add(
             id,
             owner,
-            row.moved(Page.Phase.CLOSING, stampUs)
+            row.moved(Page.Phase.CLOSING, stampUs).naming(List.of())
                 .stored(++lastVersion, Excused.EVERYBODY, number));
       }
     }
@@ -143,6 +150,7 @@ public final class Pages {
                     .text(query.getValue().owner)
                     .list(query.getValue().rows.values(), Page::write));
     ends.write(out);
+out.list(clusterLabels, ClusterLabels::write);
   }
 
   void read(WireReader in) {
@@ -153,6 +161,8 @@ public final class Pages {
       in.list(Page::read).forEach(row -> add(query, owner, row));
     }
     ends.read(in);
+// A snapshot of version 9 ends here.
+clusterLabels = in.hasRemaining() ? in.list(ClusterLabels::read) : List.of();
   }
 
   private void forEachCurrent(

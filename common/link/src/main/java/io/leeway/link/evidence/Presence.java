@@ -13,10 +13,15 @@ import java.util.List;
  * @param late those of the present whose leases had run out, so that no answer may be bounded
  * @param twins the sources that are left out because two agents claim them
  * @param unasked the sources that no poll has asked for yet; none at a beat
+ * @param unusable the absent sources whose reports have come, but could not be dated or read
  * @param complete whether no more reports are expected from those that were asked
  */
 public record Presence(
-    BitSet present, BitSet late, BitSet twins, BitSet unasked, boolean complete) {
+    BitSet present, BitSet late, BitSet twins, BitSet unasked, BitSet unusable, boolean complete) {
+public Presence(BitSet present, BitSet late, BitSet twins, BitSet unasked, boolean complete) {
+this(present, late, twins, unasked, new BitSet(), complete);
+}
+
 
   /** Returns whether each of these sources has reported or is no longer waited for. */
   public boolean hasSettled(Positions sources) {
@@ -24,7 +29,7 @@ public record Presence(
   }
 
   void write(WireWriter out) {
-    List.of(present, late, twins, unasked).forEach(sources -> Runs.write(sources, out));
+    List.of(present, late, twins, unasked, unusable).forEach(sources -> Runs.write(sources, out));
     out.flag(complete);
   }
 
@@ -35,6 +40,6 @@ public record Presence(
         Runs.read(in, limit),
         Runs.read(in, limit),
         Runs.read(in, limit),
-        in.flag());
+        Runs.read(in, limit), in.flag());
   }
 }

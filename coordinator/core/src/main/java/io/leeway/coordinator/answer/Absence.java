@@ -13,8 +13,13 @@ import java.util.List;
  *
  * @param sources by their positions in the roster of the instant
  * @param awaited whether their relay is still waiting for them
+ * @param wereHeard whether they count as silent only because their reports could not be used
  */
-public record Absence(int zone, Positions sources, Reason reason, boolean awaited) {
+public record Absence(int zone, Positions sources, Reason reason, boolean awaited, boolean wereHeard) {
+public Absence(int zone, Positions sources, Reason reason, boolean awaited) {
+this(zone, sources, reason, awaited, /* wereHeard= */ false);
+}
+
   /** Returns the absences of all the members in some zones. */
   public static List<Absence> ofAll(
       MemberSet members, BitSet zones, Reason reason, boolean awaited) {
@@ -49,12 +54,12 @@ public record Absence(int zone, Positions sources, Reason reason, boolean awaite
   public void write(WireWriter out) {
     out.unsigned(zone);
     out.shared(sources, CompactPositions::write);
-    out.choice(reason).flag(awaited);
+    out.choice(reason).flag(awaited).flag(wereHeard);
   }
 
   public static Absence read(WireReader in) {
     int zone = in.index();
     Positions sources = in.shared(Positions.class, CompactPositions::read);
-    return new Absence(zone, sources, in.choice(Reason.values()), in.flag());
+    return new Absence(zone, sources, in.choice(Reason.values()), in.flag(), in.flag());
   }
 }

@@ -16,9 +16,12 @@ import org.jspecify.annotations.Nullable;
  * when the query tolerates the rest. The group's page may yet make either verdict unknown.
  */
 final class AlertDecider {
-  private final AlertHistory overAll;
+  private static final long NEVER = Long.MIN_VALUE;
+
+private final AlertHistory overAll;
   private final AlertHistory overTolerated;
-  private boolean hasHeld;
+  /** The latest instant at which the condition held. */
+private long heldAtUs = NEVER;
 
   AlertDecider() {
     this.overAll = new AlertHistory();
@@ -32,7 +35,7 @@ final class AlertDecider {
   }
 
   boolean hasHeld() {
-    return hasHeld;
+    return heldAtUs != NEVER;
   }
 
   /** Returns the value's alert. It takes the group's row, if the catalog has one. */
@@ -40,12 +43,14 @@ final class AlertDecider {
       Query query, Value value, @Nullable Page row, long instantUs, Timetable timetable) {
     long forUs = requireNonNull(query.alert()).forUs();
     Condition condition = requireNonNullElse(value.condition(), Condition.UNKNOWN);
-    hasHeld |= value.holds();
+    heldAtUs = value.holds() ? instantUs : heldAtUs;
     overTolerated.follow(row);
+// A wait that has run out of pauses has not been seen to fail.
+boolean isWaiting = overTolerated.waited().heldUs() > 0 || (heldAtUs > overTolerated.restartedUs() && heldAtUs > instantUs - forUs);
     AlertState certain =
         overAll.observe(forUs, AlertState.of(condition.overAll()), instantUs, timetable);
     AlertState tolerant =
-        overTolerated.observe(forUs, verdictOn(query, value, condition, row), instantUs, timetable);
+        overTolerated.observe(forUs, verdictOn(query, value, condition, row, isWaiting), instantUs, timetable);
     if (value.condition() == null) {
       return AlertDecision.UNKNOWN;
     }
@@ -69,7 +74,7 @@ final class AlertDecider {
   }
 
   private AlertHistory.Verdict verdictOn(
-      Query query, Value value, Condition condition, @Nullable Page row) {
+      Query query, Value value, Condition condition, @Nullable Page row, boolean isWaiting) {
     Coverage coverage = value.result().coverage();
     boolean lacksEvidence =
         condition.overAll() == Truth.UNKNOWN
@@ -77,7 +82,7 @@ final class AlertDecider {
             && (row == null || !coverage.missing().areAllAmong(row.excused()))
             && switch (condition.overTolerated()) {
               case TRUE -> false;
-              case FALSE -> overTolerated.waited().heldUs() > 0 && lacksItsOwnServer(query, value);
+              case FALSE -> isWaiting && lacksItsOwnServer(query, value);
               case UNKNOWN ->
                   coverage.tolerated()
                       ? value.result().reported() == null

@@ -46,28 +46,27 @@ final class AlertHistory {
   private static final int REVISABLE_BEATS = 8;
 
   /**
-   * The beats at which it has held, how many of those came after the last pause, the pauses, and
-   * the last beats that broke a run.
-   */
-  private record Run(
-      long held, long unbroken, long paused, long failedAtBeat, long restartedAtBeat) {
-    static final Run NONE = new Run(0, 0, 0, NEVER, 0);
+   * The beats at which it has held, how many of those came after the last pause, the pauses that
+ * may be in the window, how many of those will be the next to leave it, and the last beats that broke a run.
+ */
+private record Run(long held, long unbroken, long paused, long pausedEarlier, long failedAtBeat, long restartedAtBeat) {
+static final Run NONE = new Run(0, 0, 0, 0, NEVER, 0);
 
     /** Takes a null verdict for a beat that was missed. */
-    Run after(@Nullable Verdict verdict, long beat, long mostPauses) {
+    Run after(@Nullable Verdict verdict, long beat, long beatsBack, boolean mayPause) {
       if (verdict == Verdict.HELD) {
-        return new Run(held + 1, unbroken + 1, paused, failedAtBeat, restartedAtBeat);
+        boolean endsAWindow = (held + 1) % (beatsBack + 1) == 0;
+long left = endsAWindow ? paused - pausedEarlier : paused;
+return new Run(held + 1, unbroken + 1, left, endsAWindow ? left : pausedEarlier, failedAtBeat, restartedAtBeat);
       } else if (verdict == null || verdict == Verdict.PAUSED) {
-        return afterPause(1, mostPauses);
+        return afterPause(1, beatsBack, mayPause);
       }
-      return new Run(0, 0, 0, verdict == Verdict.FAILED ? beat : failedAtBeat, beat);
+      return new Run(0, 0, 0, 0, verdict == Verdict.FAILED ? beat : failedAtBeat, beat);
     }
 
-    Run afterPause(long beats, long mostPauses) {
-      return held > 0 && paused + beats <= mostPauses
-          ? new Run(held, 0, paused + beats, failedAtBeat, restartedAtBeat)
-          : new Run(0, 0, 0, failedAtBeat, restartedAtBeat);
-    }
+    Run afterPause(long beats, long beatsBack, boolean mayPause) {
+return mayPause && held > 0 && paused + beats <= beatsBack ? new Run(held, 0, paused + beats, pausedEarlier, failedAtBeat, restartedAtBeat) : new Run(0, 0, 0, 0, failedAtBeat, restartedAtBeat);
+}
   }
 
   private Timetable timetable = Timetable.DEFAULT;
@@ -137,7 +136,7 @@ final class AlertHistory {
     }
     Run run = settled;
     for (long past = firstRecent; past <= beat; past++) {
-      run = run.after(recent[slotOf(past)], past, mostPauses(run, past, beatsBack));
+      run = run.after(recent[slotOf(past)], past, beatsBack, mayPause(past));
     }
     latest = run;
     if (atInstant == AlertState.CLEAR || first <= run.failedAtBeat()) {
@@ -174,11 +173,11 @@ final class AlertHistory {
     }
     long keptUntil = firstRecent + REVISABLE_BEATS;
     for (long past = firstRecent; past < Math.min(first, keptUntil); past++) {
-      settled = settled.after(recent[slotOf(past)], past, mostPauses(settled, past, beatsBack));
+      settled = settled.after(recent[slotOf(past)], past, beatsBack, mayPause(past));
       recent[slotOf(past)] = null;
     }
     if (keptUntil < first) {
-      settled = settled.afterPause(first - keptUntil, mostPauses(settled, keptUntil, beatsBack));
+      settled = settled.afterPause(first - keptUntil, beatsBack, mayPause(keptUntil));
     }
     firstRecent = Math.max(firstRecent, first);
   }
@@ -187,7 +186,7 @@ final class AlertHistory {
   private void resume(Page recorded, long beat, long beatsBack) {
     if (recorded.hasFinishedItsWait()) {
       firstRecent = beat;
-      settled = new Run(beatsBack + 1, 0, 0, NEVER, 0);
+      settled = new Run(beatsBack + 1, 0, 0, 0, NEVER, 0);
       return;
     }
     long beatUs = timetable.beatUs();
@@ -197,20 +196,12 @@ final class AlertHistory {
     long next = Math.floorDiv(recorded.atUs(), beatUs) + 1;
     firstRecent = Math.min(next, beat);
     long held = recorded.waited().heldUs() / beatUs - (next - firstRecent);
-    settled = new Run(Math.max(0, held), 0, recorded.waited().pausedUs() / beatUs, NEVER, 0);
+    settled = new Run(Math.max(0, held), 0, recorded.waited().pausedUs() / beatUs, 0, NEVER, 0);
   }
 
-  /**
-   * Returns how many beats a run may have left out by this one. Only one that has fired has no
-   * limit.
-   */
-  private long mostPauses(Run run, long beat, long beatsBack) {
-    if (row == null
-        || (row.phase() != Page.Phase.OPEN && row.sinceUs() >= beat * timetable.beatUs())) {
-      return 0;
-    }
-    return row.hasFinishedItsWait() && run.held() > beatsBack ? Long.MAX_VALUE : beatsBack;
-  }
+  private boolean mayPause(long beat) {
+return row != null && (row.phase() == Page.Phase.OPEN || row.sinceUs() < beat * timetable.beatUs());
+}
 
   private static int slotOf(long beat) {
     return Math.floorMod(beat, REVISABLE_BEATS);

@@ -36,11 +36,12 @@ public final class MissingMembers {
    * Members of one zone that lack a value of one metric or expression, for one reason.
    *
    * @param awaited whether their relay has yet to say that it has given up on them
+   * @param wereHeard whether they count as silent only because their reports could not be used
    */
   public record Part(
-      Zone zone, Positions sources, Reason reason, Assumption assumed, boolean awaited) {
+      Zone zone, Positions sources, Reason reason, Assumption assumed, boolean awaited, boolean wereHeard) {
     public Part(Zone zone, Positions sources, Reason reason, Assumption assumed) {
-      this(zone, sources, reason, assumed, /* awaited= */ false);
+      this(zone, sources, reason, assumed, /* awaited= */ false, /* wereHeard= */ false);
     }
 
     public String id(int member) {
@@ -59,7 +60,7 @@ public final class MissingMembers {
               .toArray();
       Assumption ofRest = new Assumption(assumed.name(), place -> assumed.rangeOf(places[place]));
       return new Part(
-          zone, sources.where(position -> !positions.get(position)), reason, ofRest, awaited);
+          zone, sources.where(position -> !positions.get(position)), reason, ofRest, awaited, wereHeard);
     }
 
     private Stream<String> ids() {

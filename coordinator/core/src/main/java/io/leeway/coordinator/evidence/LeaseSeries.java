@@ -75,11 +75,11 @@ final class LeaseSeries {
     Map<Integer, BitSet> unheard = new HashMap<>();
     List<Absence> undecided = new ArrayList<>();
     for (Absence absence : evidence.absences()) {
-      boolean isSilent = absence.reason() == Reason.SOURCE_SILENT && !absence.awaited();
+      boolean isSilent = absence.reason() == Reason.SOURCE_SILENT && !absence.awaited() && !absence.wereHeard();
       if (isSilent) {
         mark(absence, silent);
         mark(absence, unheard);
-      } else if (absence.awaited() || UNDECIDED.contains(absence.reason())) {
+      } else if (absence.awaited() || absence.wereHeard() || UNDECIDED.contains(absence.reason())) {
         undecided.add(absence);
         mark(absence, unheard);
       }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.catalog.state.Excused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -127,7 +128,18 @@ class AlertHistoryTest {
   }
 
   @Test
-  void aPageThatIsOnlyKeptOpenIsNoFinishedWait() {
+void anAlertThatHasFiredOutlastsAnyNumberOfShortPausesButNoLongOne() {
+AlertHistory history = new AlertHistory();
+history.follow(Page.none(new TreeMap<>()).opened(0, Excused.NOBODY, 1));
+for (int beat = 0; beat < 800; beat += 8) {
+assertThat(observeLong(history, beat, "PHHHHHHH")).isEqualTo(HOLDS);
+}
+
+assertThat(observeLong(history, 800, "P".repeat(50) + "HHHHHHH")).isEqualTo(EITHER);
+}
+
+@Test
+void aPageThatIsOnlyKeptOpenIsNoFinishedWait() {
     AlertHistory history = new AlertHistory();
     history.follow(Page.none(new TreeMap<>()).keptOpen(0, new Page.Waited(BEAT_US, 0, BEAT_US)));
 

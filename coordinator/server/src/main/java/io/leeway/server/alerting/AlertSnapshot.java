@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageEnds;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param pagingElsewhere the ids of the other alerts that have active pages
  * @param isShared whether there are other alerts at all
  * @param rankings the queries that {@link ServerRankings} has registered, by their own ids
+ * @param unheardZones the names of the zones of which the last beat had no digest
  */
 public record AlertSnapshot(
     String coordinator,
@@ -42,7 +44,7 @@ public record AlertSnapshot(
     boolean isShared,
     Map<String, Entry> rankings,
     List<PageEnds.End> ends,
-    Roster roster) {
+    Roster roster, Set<String> unheardZones, List<ClusterLabels> clusterLabels) {
 
   /** A query, its latest answer and its active pages. */
   public record Entry(StandingQuery query, Answer answer, List<Page> pages) {
@@ -77,7 +79,7 @@ public record AlertSnapshot(
     }
     return new AlertSnapshot(
         api.id(),
-        api.problem(),
+        api.fault(),
         catalog.revision() > 0,
         instantOf(api.nowUs()),
         alerts,
@@ -85,7 +87,7 @@ public record AlertSnapshot(
         isShared,
         rankings,
         catalog.pages().ends().all(),
-        catalog.rosters().latest());
+        catalog.rosters().latest(), api.unheardZones(), catalog.pages().clusterLabels());
   }
 
   /** Returns the ids of the alerts that have pages, or are not clear. */

@@ -1,5 +1,10 @@
 package io.leeway.server.alerting;
 
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import io.leeway.catalog.state.PageChange;
+import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.coordinator.CoordinatorApi;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,9 +32,12 @@ public final class Alerting implements MeterBinder, AutoCloseable {
   private final ServerRankings rankings = new ServerRankings();
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
-  private volatile String consoleUrl;
+  private final SortedMap<String, String> labels;
+private boolean areLabelsRecorded;
+private volatile String consoleUrl;
 
   public Alerting(AlertingOptions options) {
+labels = new TreeMap<>(options.labels());
     consoleUrl = options.consoleUrl().replaceFirst("/$", "");
     notifiers =
         options.alertmanagers().stream()
@@ -81,7 +89,16 @@ public final class Alerting implements MeterBinder, AutoCloseable {
     }
   }
 
-  private void look(CoordinatorAccess coordinator) throws InterruptedException {
+  /** It is done once, so coordinators with different labels do not take turns. */
+private void recordLabels(AlertSnapshot snapshot, CoordinatorAccess coordinator) throws ExecutionException, InterruptedException {
+if (!areLabelsRecorded && !notifiers.isEmpty() && snapshot.problem() == null) {
+List<ClusterLabels> known = snapshot.clusterLabels();
+long nowUs = TimeUnit.MILLISECONDS.toMicros(snapshot.now().toEpochMilli());
+areLabelsRecorded = ClusterLabels.afterStart(known, labels, nowUs).equals(known) || coordinator.submit(new PageChange.UseLabels(labels)).get();
+}
+}
+
+private void look(CoordinatorAccess coordinator) throws InterruptedException {
     try {
       AlertSnapshot snapshot =
           notifiers.isEmpty() ? coordinator.snapshot() : coordinator.snapshotOfAllPages();
@@ -97,8 +114,8 @@ public final class Alerting implements MeterBinder, AutoCloseable {
       CompletableFuture.allOf(
               rankings.changes(snapshot).stream()
                   .map(coordinator::submit)
-                  .toArray(CompletableFuture[]::new))
-          .get();
+                  .toArray(CompletableFuture[]::new)).get();
+recordLabels(snapshot, coordinator);
     } catch (ExecutionException | RuntimeException e) {
       LOG.warn("Cannot look at the alerts, and will try again", e);
     }

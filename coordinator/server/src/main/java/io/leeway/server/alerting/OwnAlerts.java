@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import java.util.Arrays;
 import static io.leeway.server.alerting.AlertmanagerAlert.NAME_LABEL;
 import static java.util.Objects.requireNonNullElse;
 
@@ -37,11 +38,15 @@ final class OwnAlerts {
 
   private record Dark(Zone zone, Instant since) {}
 
+/** Since when this coordinator has had a problem, and which alerts were unknown before that. */
+private record Trouble(Instant since, Map<String, Undecided> before) {}
+
   private final AlertMessages messages;
   private final Duration unknownAfter;
   private Map<String, Undecided> undecided = Map.of();
   private Map<String, Dark> darkZones = Map.of();
   private @Nullable Instant withoutCatalogSince;
+private @Nullable Trouble trouble;
 
   OwnAlerts(AlertMessages messages, Duration unknownAfter) {
     this.messages = messages;
@@ -54,12 +59,13 @@ final class OwnAlerts {
   }
 
   /**
-   * Returns those that are firing. A coordinator that has a problem sends one alert about itself,
+   * Returns those that are firing. A coordinator that has long had a problem sends one alert about itself,
    * since the others can probably decide what it cannot.
    */
   List<AlertmanagerAlert> after(AlertSnapshot snapshot) {
     Instant now = snapshot.now();
-    followZones(snapshot);
+    followTrouble(snapshot);
+followZones(snapshot);
     List<AlertmanagerAlert> alerts = new ArrayList<>();
     darkZones.values().stream()
         .filter(dark -> isOverdue(dark.since(), now))
@@ -68,23 +74,41 @@ final class OwnAlerts {
         followAlerts(snapshot, !alerts.isEmpty() && snapshot.problem() == null);
     withoutCatalogSince =
         snapshot.hasCatalog() ? null : requireNonNullElse(withoutCatalogSince, now);
-    if (snapshot.problem() == null) {
-      overdue.forEach((cause, entries) -> alerts.add(ofCause(cause, entries, now)));
+    if (trouble == null) {
+overdue.forEach((cause, entries) -> alerts.add(ofCause(cause, entries, now)));
       return alerts;
     }
     boolean knowsNothing = withoutCatalogSince != null && isOverdue(withoutCatalogSince, now);
-    return overdue.isEmpty() && !knowsNothing
+    return (overdue.isEmpty() || !isOverdue(trouble.since(), now)) && !knowsNothing
         ? List.of()
         : List.of(ofCoordinator(snapshot, overdue.values().stream().mapToInt(List::size).sum()));
   }
 
-  /** Alerts with the same selectors lack the same zones, so only one of them is read. */
-  private void followZones(AlertSnapshot snapshot) {
-    Map<String, Dark> dark = new HashMap<>();
-    Set<List<Object>> read = new HashSet<>();
-    boolean isAnyAnswered = snapshot.alerts().isEmpty();
-    for (Entry alert : snapshot.alerts().values()) {
-      isAnyAnswered |= alert.answer().reason() != Reason.NO_CURRENT_ANSWER;
+  /** A coordinator's own problem says nothing of any other cause, so that time is left out afterwards. */
+private void followTrouble(AlertSnapshot snapshot) {
+if (snapshot.problem() != null) {
+trouble = requireNonNullElse(trouble, new Trouble(snapshot.now(), undecided));
+} else if (trouble != null) {
+Duration lasted = Duration.between(trouble.since(), snapshot.now());
+undecided = new HashMap<>(trouble.before());
+undecided.replaceAll((id, one) -> one.postponed(lasted));
+darkZones = new HashMap<>(darkZones);
+darkZones.replaceAll((name, one) -> new Dark(one.zone(), one.since().plus(lasted)));
+trouble = null;
+}
+}
+
+/** A zone is dark until it is heard, or every alert is answered without lacking it. Alerts with the same members lack the same zones, so only one of them is read. */
+private void followZones(AlertSnapshot snapshot) {
+if (snapshot.problem() != null) {
+return;
+}
+Map<String, Dark> dark = new HashMap<>();
+Set<List<Object>> read = new HashSet<>();
+boolean areAllAnswered = true;
+for (Entry alert : snapshot.alerts().values()) {
+Reason reason = alert.answer().reason();
+areAllAnswered &= reason != Reason.NO_CURRENT_ANSWER && reason != Reason.CATALOG_UNCONFIRMED;
       MissingMembers missing = alert.answer().result().coverage().missing();
       if (missing.reason() == Reason.ZONE_SILENT && read.add(membersOf(alert))) {
         for (MissingMembers.Part part : missing.parts()) {
@@ -95,14 +119,17 @@ final class OwnAlerts {
         }
       }
     }
-    darkZones = isAnyAnswered ? dark : darkZones;
+    if (!areAllAnswered) {
+darkZones.values().stream().filter(one -> snapshot.unheardZones().contains(one.zone().name())).forEach(one -> dark.put(one.zone().name(), one));
+}
+darkZones = dark;
   }
 
   private static List<Object> membersOf(Entry alert) {
     return List.of(
         alert.answer().members(),
         alert.query().query().expression().terms().stream()
-            .map(Term::selector)
+            .map(term -> Arrays.asList(term.selector(), term.metricOfMembers(), term.gaugeLabels()))
             .distinct()
             .toList());
   }

@@ -54,8 +54,14 @@ final class ServerRankings {
   /** How long a ranking outlives its alert, and the wait before a refused one is put again. */
   private static final Duration PAUSE = Duration.ofMinutes(1);
 
-  private final Map<String, Instant> neededAt = new HashMap<>();
-  private final Map<String, Instant> putAt = new HashMap<>();
+  /** A page whose servers only change places is written no more often than this. */
+private static final long REORDER_US = 15_000_000;
+
+/** A ranking that was put for one revision of its alert. */
+private record Put(String id, long revision) {}
+
+private final Map<String, Instant> neededAt = new HashMap<>();
+  private final Map<Put, Instant> putAt = new HashMap<>();
 
   /**
    * By alert, the answer by which servers were last named. Coordinators may differ until the next.
@@ -135,6 +141,7 @@ final class ServerRankings {
     Map<Labels, Result> results = alert.results();
     Map<Labels, Result> ranked = resultsOf(idOf(query.id()), ServerRanking::of, query, snapshot);
     List<PageChange.Row> rows = new ArrayList<>();
+boolean mayReorder = alert.answer().timestampUs() >= namedAtUs.getOrDefault(query.id(), Long.MIN_VALUE) + REORDER_US;
     for (Page page : alert.pages()) {
       Result result = results.get(page.labels());
       if (result != null
@@ -142,7 +149,7 @@ final class ServerRankings {
           && rows.size() < MAX_ROWS_PER_WRITE) {
         List<String> servers =
             serversOf(query.query(), result, ranked.get(page.labels()), page.servers());
-        if (!Set.copyOf(servers).equals(Set.copyOf(page.servers()))) {
+        if (mayReorder ? !servers.equals(page.servers()) : !Set.copyOf(servers).equals(Set.copyOf(page.servers()))) {
           rows.add(
               PageChange.Row.of(
                   query, page.stored(page.version(), Excused.NOBODY, 0).naming(servers)));
@@ -214,7 +221,7 @@ final class ServerRankings {
     if (!resultsOf(id, derive, alert, snapshot).isEmpty()) {
       neededAt.put(id, snapshot.now());
       return Optional.empty();
-    } else if (putAt.containsKey(id)
+    } else if (putAt.containsKey(new Put(id, alert.revision()))
         || Math.max(snapshot.rankings().size(), putAt.size()) >= MAX_RANKINGS) {
       return Optional.empty();
     }
@@ -222,7 +229,7 @@ final class ServerRankings {
     boolean isOfSeries =
         alert.query().expression().by().stream().anyMatch(snapshot.roster()::lacksLabel);
     Optional<Query> wanted = isOfSeries ? Optional.empty() : derive.apply(alert.query());
-    wanted.ifPresent(unused -> putAt.put(id, snapshot.now()));
+    wanted.ifPresent(unused -> putAt.put(new Put(id, alert.revision()), snapshot.now()));
     return wanted.map(
         query -> new Command.PutQuery(id, query, StandingQuery.RANKING_OWNER, Metadata.NONE));
   }

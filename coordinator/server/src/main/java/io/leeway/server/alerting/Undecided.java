@@ -52,7 +52,11 @@ record Undecided(Instant since, Reason cause, Instant causedAt, Instant warmedAt
         : new Undecided(since, cause, lastSeen, lastWarming);
   }
 
-  /** Returns by when its windows should have filled, and its "for" should have run. */
+  Undecided postponed(Duration by) {
+return new Undecided(since.plus(by), cause, causedAt.plus(by), warmedAt.plus(by));
+}
+
+/** Returns by when its windows should have filled, and its "for" should have run. */
   Instant dueAt(Query query) {
     Instant filled = Collections.min(List.of(warmedAt, since.plus(reachOf(query))));
     return filled.plus(requireNonNull(query.alert()).forUs(), ChronoUnit.MICROS);

@@ -1,5 +1,7 @@
 package io.leeway.server.alerting;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.leeway.catalog.state.ClusterLabels;
 import static io.leeway.server.alerting.Snapshots.FIRING;
 import static io.leeway.server.alerting.Snapshots.page;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,7 +46,9 @@ class MirrorTest {
   private boolean isShared;
   private int second = 110;
 
-  @Test
+  private List<ClusterLabels> clusterLabels = List.of();
+
+@Test
   void aPageIsPostedAtOnceAndThenEveryFifteenSecondsButOnlyFromAConfirmedCatalog() {
     assertThat(mirror.due(snapshot(), false)).isEmpty();
     assertThat(post(Fate.UNSENT)).hasSize(1);
@@ -222,7 +226,9 @@ class MirrorTest {
         .extracting(alert -> alert.labels().get("alertname"))
         .containsExactly("LeewayAlertUnknown");
 
-    problem = "it is cut off";
+problem = "it is cut off";
+assertThat(post(Fate.TAKEN)).isEmpty();
+second += 61;
     assertThat(post(Fate.TAKEN))
         .extracting(alert -> alert.labels().get("alertname"))
         .containsExactly("LeewayCoordinatorCannotDecide");
@@ -294,8 +300,17 @@ class MirrorTest {
         .isEqualTo(snapshot().now().plus(Duration.ofMinutes(4)));
   }
 
-  @Test
-  void noEndIsSentUnderTheLabelsOfAnOpenPage() {
+  @ParameterizedTest
+@CsvSource({"99, 0", "101, 1"})
+void aPageAlsoEndsUnderTheClusterLabelsThatItBeganWith(long untilS, int copies) {
+clusterLabels = List.of(new ClusterLabels(new TreeMap<>(Map.of("monitor", "former")), untilS * 1_000_000));
+end("another");
+
+assertThat(mirror.endsOf(ends, snapshot())).hasSize(1 + copies).filteredOn(end -> "former".equals(end.labels().get("monitor"))).hasSize(copies);
+}
+
+@Test
+void noEndIsSentUnderTheLabelsOfAnOpenPage() {
     post(Fate.TAKEN);
     end("am");
     pages = List.of(page(Map.of()));
@@ -381,6 +396,6 @@ class MirrorTest {
         isShared || !isAnswered,
         Map.of(),
         ends,
-        Roster.EMPTY);
+        Roster.EMPTY, Set.of(), clusterLabels);
   }
 }

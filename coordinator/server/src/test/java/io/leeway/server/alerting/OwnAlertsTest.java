@@ -1,5 +1,11 @@
 package io.leeway.server.alerting;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.TreeMap;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Zone;
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -27,6 +33,7 @@ class OwnAlertsTest {
   private final OwnAlerts ownAlerts =
       new OwnAlerts(new AlertMessages(Map.of(), () -> ""), Duration.ofMinutes(1));
   private int second;
+private @Nullable String problem;
 
   @Test
   void fortyAlertsWithOneCauseAreOneAlertThoughABeatHasAnother() {
@@ -86,30 +93,67 @@ class OwnAlertsTest {
         .containsExactly("warming_up");
   }
 
-  private Set<Map<String, String>> raisedWhileUnknown(Reason reason, int seconds) {
-    MissingMembers missing =
-        new MissingMembers(
-            1,
-            List.of(
-                new MissingMembers.Part(
-                    SILENT.zone(), SILENT.sources(), reason, SILENT.assumed())));
-    Result result =
-        Result.unavailable(reason)
-            .withCoverage(new Coverage(3, missing, false, 0))
-            .withAlert(AlertDecision.UNKNOWN);
-    Map<String, AlertSnapshot.Entry> alerts = new HashMap<>();
-    for (int index = 0; index < 40; index++) {
-      StandingQuery query = new StandingQuery("a" + index, QUERY, 1, 0, "");
-      alerts.put(query.id(), Snapshots.entry(query, result, List.of()));
-    }
-    Set<Map<String, String>> raised = new HashSet<>();
+  @ParameterizedTest
+@EnumSource(names = {"ZONE_SILENT", "SOURCE_SILENT"})
+void aCoordinatorThatWasCutOffGoesOnWithWhatItHadRaised(Reason reason) {
+Set<Map<String, String>> before = raisedWhileUnknown(reason, 200);
+Map<String, AlertSnapshot.Entry> unconfirmed = fortyWith(Result.unavailable(Reason.CATALOG_UNCONFIRMED).withAlert(AlertDecision.UNKNOWN));
+raisedWhile(unconfirmed, 2);
+problem = "it is cut off";
+raisedWhile(unconfirmed, 40);
+problem = null;
+
+assertThat(raisedWhile(unconfirmed, 1)).hasSize(1).isEqualTo(before);
+assertThat(raisedWhileUnknown(reason, 1)).isEqualTo(before);
+}
+
+@Test
+void aCoordinatorsProblemIsAnAlertOnlyOnceItHasLasted() {
+raisedWhileUnknown(Reason.SOURCE_SILENT, 200);
+problem = "it is cut off";
+
+assertThat(raisedWhileUnknown(Reason.SOURCE_SILENT, 60)).isEmpty();
+assertThat(raisedWhileUnknown(Reason.SOURCE_SILENT, 5)).extracting(labels -> labels.get("alertname")).containsExactly("LeewayCoordinatorCannotDecide");
+}
+
+@Test
+void eachDarkZoneIsAnAlertThoughTheirGaugesHaveEquallyManyMembers() {
+Map<String, AlertSnapshot.Entry> alerts = new HashMap<>();
+for (String gauge : List.of("gpu", "lag")) {
+Zone zone = Roster.EMPTY.withZone(1, 0, gauge, List.of(new Member("a", new TreeMap<>()))).zones().iterator().next();
+Query query = Query.parse("max(" + gauge + ") > 80").withDeclared(true);
+alerts.put(gauge, Snapshots.entry(new StandingQuery(gauge, query, 1, 0, ""), unknownWithout(zone, Reason.ZONE_SILENT), List.of()));
+}
+
+assertThat(raisedWhile(alerts, 70)).extracting(labels -> labels.get("zone")).containsExactlyInAnyOrder("gpu", "lag");
+}
+
+private Set<Map<String, String>> raisedWhileUnknown(Reason reason, int seconds) {
+return raisedWhile(fortyWith(unknownWithout(SILENT.zone(), reason)), seconds);
+}
+
+private static Result unknownWithout(Zone zone, Reason reason) {
+MissingMembers missing = new MissingMembers(1, List.of(new MissingMembers.Part(zone, SILENT.sources(), reason, SILENT.assumed())));
+return Result.unavailable(reason).withCoverage(new Coverage(3, missing, false, 0)).withAlert(AlertDecision.UNKNOWN);
+}
+
+private static Map<String, AlertSnapshot.Entry> fortyWith(Result result) {
+Map<String, AlertSnapshot.Entry> alerts = new HashMap<>();
+for (int index = 0; index < 40; index++) {
+StandingQuery query = new StandingQuery("a" + index, QUERY, 1, 0, "");
+alerts.put(query.id(), Snapshots.entry(query, result, List.of()));
+}
+return alerts;
+}
+
+private Set<Map<String, String>> raisedWhile(Map<String, AlertSnapshot.Entry> alerts, int seconds) {
+Set<Map<String, String>> raised = new HashSet<>();
     for (int left = seconds; left > 0; left--) {
       Instant now = Instant.ofEpochSecond(second++);
       ownAlerts
           .after(
               new AlertSnapshot(
-                  "c1",
-                  null,
+                  "c1", problem,
                   true,
                   now,
                   alerts,
@@ -117,7 +161,7 @@ class OwnAlertsTest {
                   false,
                   Map.of(),
                   List.of(),
-                  Roster.EMPTY))
+                  Roster.EMPTY, Set.of(SILENT.zone().name()), List.of()))
           .forEach(alert -> raised.add(alert.labels()));
     }
     return raised;

@@ -265,7 +265,7 @@ final class ScriptedCluster {
               replica.catalog().pages().ends().all().stream()
                   .filter(end -> end.query().equals(ID))
                   .toList(),
-              Roster.EMPTY);
+              Roster.EMPTY, Set.of(), List.of());
       post(mirror.due(snapshot, true), now);
       List<PageEnds.End> due = mirror.dueEnds(snapshot);
       if (!due.isEmpty()) {

@@ -66,7 +66,12 @@ class ServerRankingsTest {
         .hasSize(puts);
   }
 
-  private static String namesIn(List<Command> changes) {
+  @Test
+void serversThatHaveChangedPlacesAreNamedAgain() {
+assertThat(namesIn(rankings.changes(snapshot(0, "max(load) > 80", List.of("b", "a"), 900, 90)))).isEqualTo("a b");
+}
+
+private static String namesIn(List<Command> changes) {
     return changes.stream()
         .flatMap(
             change ->
@@ -101,6 +106,6 @@ class ServerRankingsTest {
         Map.of(ranking.id(), Snapshots.entry(ranking, result(null, leaders, missing), List.of())),
         List.of(),
         Roster.EMPTY.withZone(
-            1, 0, "ams", List.of(new Member("a", new TreeMap<>(Map.of("pool", "web"))))));
+            1, 0, "ams", List.of(new Member("a", new TreeMap<>(Map.of("pool", "web"))))), Set.of(), List.of());
   }
 }

@@ -39,7 +39,7 @@ public record Truth(
     world.network().tap(hearing);
     FleetModel fleet = new FleetModel(world.timeline());
     world.network().tap(fleet);
-    Attendance attendance = new Attendance(world.timeline());
+    Attendance attendance = new Attendance();
     world.network().tap(attendance);
     world.network().tap(new WholeReports(List.of(hearing, fleet, attendance)));
     CatalogHistory history = new CatalogHistory(world);
