@@ -1,5 +1,9 @@
 # Bug 405: a coordinator posted verdicts that had expired
 
+**Partly open.** A proxy that repeats an acknowledged end closes the next page of that group for about 2 s. Have proxies retry no post.
+
+`PageDeliveryTest.aCopyOfAnAcknowledgedEndClosesNoLaterPage` shows that, and is expected to fail.
+
 *Replaced by [pages](../pages.md).*
 
 Found by the reviews of the promises on real processes and of a failed audit over lossy links that examined bbc28c73.

@@ -142,7 +142,10 @@ public final class Relay implements StateMachine, Link.Listener {
     } else if (assignment != null && datagram instanceof Hello) {
       standbyCheck.onHello(clock.monotonicUs(), assignment.timetable());
     }
-    TimeFix now = provable.at(arrivedAtUs);
+    if (sender != null && datagram instanceof Report report) {
+sender.onArrival(report.instantUs());
+}
+TimeFix now = provable.at(arrivedAtUs);
     // A relay that has lost its owner may have been replaced by one that will not find the agent.
     boolean isStranded = !assignedOnThisLink && sender != null && sourceTable.isNews(sender);
     if (assignment != null && (!assignment.active() || isStranded) && datagram.beginsReport()) {
@@ -352,16 +355,12 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!runs.onReport(report, salt, stalls.dateArrival(nowUs))
         || source == null
         || !source.isCurrent(report.incarnation())) {
-if (source != null) {
-collectors.onUnusable(source, report.instantUs(), now);
-}
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
     Incarnation incarnation = requireNonNull(source.incarnation());
     if (incarnation.gauges().size() != report.readings().size()
         || incarnation.expressions().isOutdated(report)) {
-collectors.onUnusable(source, report.instantUs(), now);
       return;
     }
     standbyCheck.onReport(report);
@@ -370,7 +369,6 @@ collectors.onUnusable(source, report.instantUs(), now);
             ? incarnation.expressions().accept(report)
             : incarnation.expressions().refuse();
     if (readings == null) {
-collectors.onUnusable(source, report.instantUs(), now);
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
@@ -406,10 +404,7 @@ collectors.onUnusable(source, report.instantUs(), now);
       // A report that does not count may still show that a range is not to be assumed.
       recall(source);
     }
-    if (!collected || !credible) {
-collectors.onUnusable(source, report.instantUs(), now);
-}
-if (!credible) {
+    if (!credible) {
       collectors.askToDateAgain(source, report.instantUs());
     }
     if (expressions != null && source.position() >= 0) {
@@ -433,7 +428,8 @@ if (!credible) {
     memory.onFragment(fragment, now.monotonicUs());
     Report report = source.reassembler().add(fragment, salt);
     if (report != null) {
-      onReport(from, report, salt, assigned, now);
+source.onArrival(report.instantUs());
+onReport(from, report, salt, assigned, now);
     }
   }
 

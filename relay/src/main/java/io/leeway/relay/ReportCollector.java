@@ -78,10 +78,7 @@ final class ReportCollector {
   private final LongSupplier roundTripUs;
   private final Map<SourceState, SourceReport> reports = new LinkedHashMap<>();
 
-  /** The sources of which a report has arrived that could not be used. */
-private final Set<SourceState> arrived = new HashSet<>();
-
-/** The sources whose reports came after their leases had run out. */
+  /** The sources whose reports came after their leases had run out. */
   private final Set<SourceState> late = new HashSet<>();
 
   /** By position, the sources that have not reported and are still waited for. */
@@ -246,11 +243,7 @@ private final Set<SourceState> arrived = new HashSet<>();
     digestAtUs = Math.min(digestAtUs, digestDueAtUs(nowUs));
   }
 
-  void onArrival(SourceState source) {
-arrived.add(source);
-}
-
-/** The source has reported, and is awaited while its clock is checked. */
+  /** The source has reported, and is awaited while its clock is checked. */
   void onReportSetAside(SourceState source, long nowUs) {
     int position = source.position();
     giveUpDatingAtUs = atUs + ReportTimes.giveUpDatingUs(roundTripUs.getAsLong());
@@ -503,7 +496,7 @@ arrived.add(source);
           .forEach(likely::set);
     }
     BitSet unusable = new BitSet();
-filed.expected().stream().filter(position -> !filed.isPresent(position) ).filter(position -> arrived.contains(sourceAt(position)) || sourceAt(position).hasSentUntimelyReport(instantUs)).forEach(unusable::set);
+filed.expected().stream().filter(position -> !filed.isPresent(position) && sourceAt(position).hasArrived(instantUs)).forEach(unusable::set);
 Presence presence = filed.presence((BitSet) twins.clone(), unusable, complete);
     Digest digest = digests().next(presence, likely, nowUs);
     UndescribedRuns undescribed =

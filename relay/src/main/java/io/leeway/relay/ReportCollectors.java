@@ -123,20 +123,7 @@ final class ReportCollectors implements ReportCollector.Requester {
     return true;
   }
 
-  /** Notes that a report has come which cannot be used as it is. Its source is alive all the same. */
-void onUnusable(SourceState source, long instantUs, TimeFix now) {
-if (instantUs >= now.time().earliestUs() - timetable.answerLifetimeUs()) {
-openBeat(Math.min(instantUs, now.time().latestUs()), now);
-}
-ReportCollector collector = byInstant.get(instantUs);
-if (collector != null) {
-collector.onArrival(source);
-} else {
-source.onUntimelyReport(instantUs);
-}
-}
-
-/** Returns what is kept of a source's series, the latest instant first. */
+  /** Returns what is kept of a source's series, the latest instant first. */
   Stream<Readings> readingsOf(SourceState source) {
     return byInstant.descendingMap().values().stream().map(one -> one.readingsOf(source));
   }

@@ -79,7 +79,10 @@ final class SourceState {
   private long awaitedUntilUs = NEVER;
 
   private int lateReports;
-private long untimelyReportUs = Long.MIN_VALUE;
+
+/** The instants of its last few reports, the latest first. */
+private final long[] arrivedForUs = new long[8];
+
   private long excusedForUs = NEVER;
   private boolean canEcho;
   private boolean leaving;
@@ -313,13 +316,21 @@ private long untimelyReportUs = Long.MIN_VALUE;
                 || !lease.restsOnStampsAt(report.instantUs(), timetable)));
   }
 
-  /** Notes a report of an instant that is not being collected, as from a clock that is ahead. */
-void onUntimelyReport(long instantUs) {
-untimelyReportUs = instantUs;
+  /** Notes that a report has arrived, whether or not it can be used. */
+void onArrival(long instantUs) {
+if (!hasArrived(instantUs)) {
+System.arraycopy(arrivedForUs, 0, arrivedForUs, 1, arrivedForUs.length - 1);
+arrivedForUs[0] = instantUs;
+}
 }
 
-boolean hasSentUntimelyReport(long instantUs) {
-return untimelyReportUs == instantUs;
+boolean hasArrived(long instantUs) {
+for (long reportedUs : arrivedForUs) {
+if (reportedUs == instantUs) {
+return true;
+}
+}
+return false;
 }
 
 /** Counts a report, and returns whether so many in a row were late that its clock may lag. */

@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.leeway.server.Cluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -231,7 +232,29 @@ class PageDeliveryTest {
     assertThat(Duration.ofNanos(System.nanoTime() - closedNs)).isLessThan(Duration.ofSeconds(10));
   }
 
-  private void fireEndAndFireAgain() throws Exception {
+  @Test
+@ExpectedToFail("Bug 405: a page keeps its labels after an acknowledged end, so a copy of that end closes it")
+void aCopyOfAnAcknowledgedEndClosesNoLaterPage() throws Exception {
+fireEndAndFireAgain();
+
+assertThat(alertmanager.activeAfterLateEnds(HOT)).isNotEmpty();
+}
+
+@Test
+@ExpectedToFail("Bug 1613 and bug 1614: a start that arrives after its page's end revives the page")
+void aLateStartRevivesNoPage() throws Exception {
+Incident incident = fire(cluster);
+JsonNode start = await(() -> alertmanager.active(HOT), active -> !active.isEmpty()).get(0);
+incident.setLoad(100, Alert.CLEAR);
+await(() -> alertmanager.active(HOT), List::isEmpty);
+incident.host().close();
+
+alertmanager.take(start);
+
+assertThat(alertmanager.active(HOT)).isEmpty();
+}
+
+private void fireEndAndFireAgain() throws Exception {
     Incident incident = fire(cluster);
     await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
     incident.setLoad(100, Alert.CLEAR);

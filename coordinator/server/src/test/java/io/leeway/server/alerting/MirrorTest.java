@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.CsvSource;
 import io.leeway.catalog.state.ClusterLabels;
 import static io.leeway.server.alerting.Snapshots.FIRING;
@@ -307,6 +308,15 @@ clusterLabels = List.of(new ClusterLabels(new TreeMap<>(Map.of("monitor", "forme
 end("another");
 
 assertThat(mirror.endsOf(ends, snapshot())).hasSize(1 + copies).filteredOn(end -> "former".equals(end.labels().get("monitor"))).hasSize(copies);
+}
+
+@Test
+@ExpectedToFail("Bug 1622: no page is renewed without the catalog, so each lapses in a day")
+void aPageIsRenewedBeforeItLapsesWhileTheCatalogIsDown() {
+post(Fate.TAKEN);
+second += 23 * 3_600;
+
+assertThat(mirror.due(snapshot(), /* isConfirmed= */ false)).isNotEmpty();
 }
 
 @Test

@@ -1,5 +1,7 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.protocol.time.Timetable;
+import java.util.stream.IntStream;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +41,25 @@ fleet.runBeats(1);
 assertThat(fleet.activePages("q")).isEmpty();
 }
 assertThat(fleet.latest("q").result().missingSources()).containsExactly("server");
+}
+
+@ParameterizedTest
+@ValueSource(longs = {-100, 0, 50, 100, 150, 200, 300, 400, 600})
+void nobodyIsPagedAsDeadWhenARelayReturnsFromACut(long afterBeatMs) {
+IntStream.range(0, 10).forEach(n -> fleet.addServer("h" + n, "ams"));
+fleet.put("q", "leeway_source_up == 0 tolerate 1 missing");
+fleet.runBeats(4);
+for (int beats = 1; beats < 6; beats++) {
+Runnable mend = cutOff(fleet.world.relaysOf("ams").get(0));
+fleet.runBeats(beats - 1);
+long nowUs = fleet.world.timeline().nowUs();
+fleet.world.timeline().runUntil(Timetable.DEFAULT.beatAfter(nowUs) + afterBeatMs * 1_000);
+mend.run();
+for (int beat = 0; beat < 5; beat++) {
+fleet.runBeats(1);
+assertThat(fleet.activePages("q")).as("after a cut of %d beats", beats).isEmpty();
+}
+}
 }
 
 /** An alert that stays unknown is paged as that (bug 1771). */

@@ -1,0 +1,13 @@
+# Bug 1613: a paused coordinator's post revives a page for seconds
+
+**Open.** A page that has ended can fire again for a few seconds after a coordinator was paused. Alertmanager's usual `group_wait` hides that.
+
+Found by the audit.
+
+**How it showed.** An ended page fired for up to 4 s after all coordinators were paused.
+
+**Cause.** Alertmanager obeys the last request to arrive, and a paused sender cannot call its request back.
+
+**Fix.** A running sender again calls back a post whose answers have expired (bug 1030). For a paused one there is only the repeated end.
+
+**Test.** `PageDeliveryTest.aLateStartRevivesNoPage`, which is expected to fail.
