@@ -143,9 +143,9 @@ public final class Relay implements StateMachine, Link.Listener {
       standbyCheck.onHello(clock.monotonicUs(), assignment.timetable());
     }
     if (sender != null && datagram instanceof Report report) {
-sender.onArrival(report.instantUs());
-}
-TimeFix now = provable.at(arrivedAtUs);
+      sender.onArrival(report.instantUs());
+    }
+    TimeFix now = provable.at(arrivedAtUs);
     // A relay that has lost its owner may have been replaced by one that will not find the agent.
     boolean isStranded = !assignedOnThisLink && sender != null && sourceTable.isNews(sender);
     if (assignment != null && (!assignment.active() || isStranded) && datagram.beginsReport()) {
@@ -185,6 +185,7 @@ TimeFix now = provable.at(arrivedAtUs);
 
   @Override
   public void onFrame(Link link, Frame frame) {
+    collectors.onCoordinatorHeard(clock.monotonicUs());
     uplink.onFrame(link, frame, clock.monotonicUs());
   }
 
@@ -428,8 +429,8 @@ TimeFix now = provable.at(arrivedAtUs);
     memory.onFragment(fragment, now.monotonicUs());
     Report report = source.reassembler().add(fragment, salt);
     if (report != null) {
-source.onArrival(report.instantUs());
-onReport(from, report, salt, assigned, now);
+      source.onArrival(report.instantUs());
+      onReport(from, report, salt, assigned, now);
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,7 @@ final class ReportCollector {
   private final long listedByUs;
 
   private final LongSupplier roundTripUs;
+  private final LongPredicate mayHaveBeenCutOff;
   private final Map<SourceState, SourceReport> reports = new LinkedHashMap<>();
 
   /** The sources whose reports came after their leases had run out. */
@@ -114,6 +116,9 @@ final class ReportCollector {
   private @Nullable Begun begun;
   private boolean isZoneSlow;
 
+  /** Whether a crowd of leases had run out by this beat, so that nobody waits for their reports. */
+  private boolean hasCrowdLapsed;
+
   /**
    * Whether a digest is held back for the session's first plan, without which it could cover
    * nothing.
@@ -125,8 +130,15 @@ final class ReportCollector {
    *
    * @param atUs when the instant had certainly passed, on the monotonic clock
    * @param roundTripUs to the zone's owner
+   * @param mayHaveBeenCutOff whether the relay may have been, around a moment
    */
-  ReportCollector(long instantUs, long atUs, long nowUs, LongSupplier roundTripUs) {
+  ReportCollector(
+      long instantUs,
+      long atUs,
+      long nowUs,
+      LongSupplier roundTripUs,
+      LongPredicate mayHaveBeenCutOff) {
+    this.mayHaveBeenCutOff = mayHaveBeenCutOff;
     this.listedByUs = Math.max(atUs, nowUs);
     this.roundTripUs = roundTripUs;
     this.instantUs = instantUs;
@@ -177,6 +189,7 @@ final class ReportCollector {
     long delayUs = current.slots().delayUs();
     slotsEndAtUs = atUs + delayUs + ReportTimes.SPREAD_US;
     expect(current, all, delayUs + lagUs, nowUs);
+    hasCrowdLapsed = isCrowd(countAbsent() - awaited.cardinality());
     askAtUs = Math.max(nowUs, slotsEndAtUs + ReportTimes.SITE_ROUND_TRIP_US);
     if (filed.present().equals(all)) {
       digestAtUs = nowUs;
@@ -440,6 +453,10 @@ final class ReportCollector {
     return state != State.ASKING && !filed.present().equals(filed.expected());
   }
 
+  private boolean isCrowd(int sources) {
+    return areMany(sources) || 2 * sources > filed.expected().cardinality();
+  }
+
   private boolean areMany(int sources) {
     return areMany(sources, filed.expected().cardinality());
   }
@@ -496,8 +513,15 @@ final class ReportCollector {
           .forEach(likely::set);
     }
     BitSet unusable = new BitSet();
-filed.expected().stream().filter(position -> !filed.isPresent(position) && sourceAt(position).hasArrived(instantUs)).forEach(unusable::set);
-Presence presence = filed.presence((BitSet) twins.clone(), unusable, complete);
+    filed.expected().stream()
+        .filter(position -> !filed.isPresent(position) && sourceAt(position).hasArrived(instantUs))
+        .forEach(unusable::set);
+    // A relay that was cut off cannot say that the crowd which it has not heard is silent.
+    boolean wasDeaf =
+        countAbsent() > 0
+            && (hasCrowdLapsed || isCrowd(countAbsent()))
+            && mayHaveBeenCutOff.test(atUs);
+    Presence presence = filed.presence((BitSet) twins.clone(), unusable, complete && !wasDeaf);
     Digest digest = digests().next(presence, likely, nowUs);
     UndescribedRuns undescribed =
         session().runs().listAt(atUs, listedByUs, session().assignment().metrics(), nowUs);

@@ -54,6 +54,10 @@ final class ReportCollectors implements ReportCollector.Requester {
 
   private long lagUs;
 
+  /* When any coordinator was last heard, and when one was last heard after a long gap. */
+  private long inTouchAtUs = Long.MAX_VALUE;
+  private long backInTouchAtUs = Long.MIN_VALUE;
+
   /** Takes {@link ProvableTime#begun}, and the round trip to the zone's owner. */
   ReportCollectors(
       Clock clock,
@@ -121,6 +125,20 @@ final class ReportCollectors implements ReportCollector.Requester {
       collector.onReport(source, sourceReport, isLate, clock.monotonicUs());
     }
     return true;
+  }
+
+  void onCoordinatorHeard(long nowUs) {
+    backInTouchAtUs = isOutOfTouch(nowUs) ? nowUs : backInTouchAtUs;
+    inTouchAtUs = nowUs;
+  }
+
+  private boolean isOutOfTouch(long nowUs) {
+    return inTouchAtUs < nowUs - ReportTimes.OUT_OF_TOUCH_US;
+  }
+
+  /** Returns whether the relay may itself have been cut off since the beat before a moment. */
+  private boolean mayHaveBeenCutOff(long atUs) {
+    return isOutOfTouch(clock.monotonicUs()) || backInTouchAtUs > atUs - timetable.beatUs();
   }
 
   /** Returns what is kept of a source's series, the latest instant first. */
@@ -236,6 +254,12 @@ final class ReportCollectors implements ReportCollector.Requester {
   private ReportCollector collectorFor(long instantUs, TimeFix now) {
     return byInstant.computeIfAbsent(
         instantUs,
-        at -> new ReportCollector(at, now.monotonicAfter(at), clock.monotonicUs(), roundTripUs));
+        at ->
+            new ReportCollector(
+                at,
+                now.monotonicAfter(at),
+                clock.monotonicUs(),
+                roundTripUs,
+                this::mayHaveBeenCutOff));
   }
 }

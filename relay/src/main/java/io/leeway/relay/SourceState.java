@@ -80,8 +80,8 @@ final class SourceState {
 
   private int lateReports;
 
-/** The instants of its last few reports, the latest first. */
-private final long[] arrivedForUs = new long[8];
+  /** The instants of its last few reports, the latest first. */
+  private final long[] arrivedForUs = new long[8];
 
   private long excusedForUs = NEVER;
   private boolean canEcho;
@@ -317,23 +317,23 @@ private final long[] arrivedForUs = new long[8];
   }
 
   /** Notes that a report has arrived, whether or not it can be used. */
-void onArrival(long instantUs) {
-if (!hasArrived(instantUs)) {
-System.arraycopy(arrivedForUs, 0, arrivedForUs, 1, arrivedForUs.length - 1);
-arrivedForUs[0] = instantUs;
-}
-}
+  void onArrival(long instantUs) {
+    if (!hasArrived(instantUs)) {
+      System.arraycopy(arrivedForUs, 0, arrivedForUs, 1, arrivedForUs.length - 1);
+      arrivedForUs[0] = instantUs;
+    }
+  }
 
-boolean hasArrived(long instantUs) {
-for (long reportedUs : arrivedForUs) {
-if (reportedUs == instantUs) {
-return true;
-}
-}
-return false;
-}
+  boolean hasArrived(long instantUs) {
+    for (long reportedUs : arrivedForUs) {
+      if (reportedUs == instantUs) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-/** Counts a report, and returns whether so many in a row were late that its clock may lag. */
+  /** Counts a report, and returns whether so many in a row were late that its clock may lag. */
   boolean keepsLagging(@Nullable Dating dating, TimeInterval arrival) {
     boolean late = dating != null && dating.isLateBy(ClockTimes.SLIGHT_LAG_US, arrival);
     lateReports = late ? (lateReports + 1) % LATE_REPORTS_IN_A_ROW : 0;

@@ -38,7 +38,7 @@ class LateReportsTest {
   private static final long MS = 1_000;
 
   private final SourceTable sourceTable = new SourceTable();
-  private final ReportCollector collector = new ReportCollector(0, 0, 0, () -> 0);
+  private final ReportCollector collector = new ReportCollector(0, 0, 0, () -> 0, atUs -> false);
   private final List<SourceState> asked = new ArrayList<>();
   private final ReportCollector.Requester requester =
       new ReportCollector.Requester() {

@@ -178,18 +178,23 @@ public final class CoordinatorApi {
 
   /** Why clients should turn to another coordinator, or null if they need not. */
   public @Nullable String problem() {
-String fault = fault();
-CoordinatorEntry entry = catalog().placement().coordinator(id);
-return fault == null && entry != null && entry.draining() ? "it is draining" : fault;
-}
+    String fault = fault();
+    CoordinatorEntry entry = catalog().placement().coordinator(id);
+    return fault == null && entry != null && entry.draining() ? "it is draining" : fault;
+  }
 
-/** Returns the names of the zones of which the last beat had no digest. */
-public Set<String> unheardZones() {
-return catalog().rosters().latest().zones().stream().filter(zone -> !rounds.wasHeard(zone)).map(Zone::name).collect(Collectors.toSet());
-}
+  /** Returns the names of the zones of which the last beat had no digest. */
+  public Set<String> unheardZones() {
+    return catalog().rosters().latest().zones().stream()
+        .filter(zone -> !rounds.wasHeard(zone))
+        .map(Zone::name)
+        .collect(Collectors.toSet());
+  }
 
-/** Returns why this coordinator may know less than the others, or null. A drain is no such reason. */
-public @Nullable String fault() {
+  /**
+   * Returns why this coordinator may know less than the others, or null. A drain is no such reason.
+   */
+  public @Nullable String fault() {
     CoordinatorEntry entry = catalog().placement().coordinator(id);
     if (!health.isHealthy()) {
       return health.problem();

@@ -1,11 +1,11 @@
 package io.leeway.server;
 
-import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +28,8 @@ final class FakeAlertmanager implements AutoCloseable {
 
   volatile boolean isStalled;
 
-/** An end takes effect only if this clock, which is so far behind, has reached it. */
-volatile Duration clockLag = Duration.ZERO;
+  /** An end takes effect only if this clock, which is so far behind, has reached it. */
+  volatile Duration clockLag = Duration.ZERO;
 
   /**
    * Whether a post of an end is answered as by a proxy that has given up waiting, but may send it
@@ -101,9 +101,9 @@ volatile Duration clockLag = Duration.ZERO;
   /** Takes an alert as if a post of it had just arrived. */
   synchronized void take(JsonNode alert) {
     Instant endsAt = Instant.parse(alert.get("endsAt").asText());
-if (clockLag.isZero() || isActive(alert) || endsAt.plus(clockLag).isBefore(Instant.now())) {
-byLabels.put(alert.get("labels"), alert);
-}
+    if (clockLag.isZero() || isActive(alert) || endsAt.plus(clockLag).isBefore(Instant.now())) {
+      byLabels.put(alert.get("labels"), alert);
+    }
     posted.add(alert);
   }
 

@@ -1,6 +1,5 @@
 package io.leeway.server;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.leeway.server.Cluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages go from real agents to an Alertmanager that is down, slow or shared. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -233,28 +233,30 @@ class PageDeliveryTest {
   }
 
   @Test
-@ExpectedToFail("Bug 405: a page keeps its labels after an acknowledged end, so a copy of that end closes it")
-void aCopyOfAnAcknowledgedEndClosesNoLaterPage() throws Exception {
-fireEndAndFireAgain();
+  @ExpectedToFail(
+      "Bug 405: a page keeps its labels after an acknowledged end, so a copy of that end closes it")
+  void aCopyOfAnAcknowledgedEndClosesNoLaterPage() throws Exception {
+    fireEndAndFireAgain();
 
-assertThat(alertmanager.activeAfterLateEnds(HOT)).isNotEmpty();
-}
+    assertThat(alertmanager.activeAfterLateEnds(HOT)).isNotEmpty();
+  }
 
-@Test
-@ExpectedToFail("Bug 1613 and bug 1614: a start that arrives after its page's end revives the page")
-void aLateStartRevivesNoPage() throws Exception {
-Incident incident = fire(cluster);
-JsonNode start = await(() -> alertmanager.active(HOT), active -> !active.isEmpty()).get(0);
-incident.setLoad(100, Alert.CLEAR);
-await(() -> alertmanager.active(HOT), List::isEmpty);
-incident.host().close();
+  @Test
+  @ExpectedToFail(
+      "Bug 1613 and bug 1614: a start that arrives after its page's end revives the page")
+  void aLateStartRevivesNoPage() throws Exception {
+    Incident incident = fire(cluster);
+    JsonNode start = await(() -> alertmanager.active(HOT), active -> !active.isEmpty()).get(0);
+    incident.setLoad(100, Alert.CLEAR);
+    await(() -> alertmanager.active(HOT), List::isEmpty);
+    incident.host().close();
 
-alertmanager.take(start);
+    alertmanager.take(start);
 
-assertThat(alertmanager.active(HOT)).isEmpty();
-}
+    assertThat(alertmanager.active(HOT)).isEmpty();
+  }
 
-private void fireEndAndFireAgain() throws Exception {
+  private void fireEndAndFireAgain() throws Exception {
     Incident incident = fire(cluster);
     await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
     incident.setLoad(100, Alert.CLEAR);

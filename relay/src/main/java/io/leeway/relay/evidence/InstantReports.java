@@ -84,11 +84,11 @@ public final class InstantReports {
 
   /** Returns who has reported so far. */
   public Presence presence(BitSet twins, boolean complete) {
-return presence(twins, new BitSet(), complete);
-}
+    return presence(twins, new BitSet(), complete);
+  }
 
-/** Returns the same, with the absent sources whose reports could not be used. */
-public Presence presence(BitSet twins, BitSet unusable, boolean complete) {
+  /** Returns the same, with the absent sources whose reports could not be used. */
+  public Presence presence(BitSet twins, BitSet unusable, boolean complete) {
     BitSet unasked = new BitSet();
     for (int source = expected.nextClearBit(0);
         source < sources.size();

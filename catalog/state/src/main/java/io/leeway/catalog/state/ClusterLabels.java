@@ -1,35 +1,44 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.wire.WireWriter;
 import io.leeway.protocol.wire.WireReader;
-import java.util.stream.Stream;
-import java.util.SortedMap;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
- * Labels that coordinators add, or once added, to every page. A page must end under each set under which it may have been posted.
+ * Labels that coordinators add, or once added, to every page. A page must end under each set under
+ * which it may have been posted.
  *
  * @param untilUs the latest time at which a coordinator may have stopped using them
  */
 public record ClusterLabels(SortedMap<String, String> labels, long untilUs) {
-private static final long IN_USE = Long.MAX_VALUE;
-private static final int MAX_FORMER = 3;
+  private static final long IN_USE = Long.MAX_VALUE;
+  private static final int MAX_FORMER = 3;
 
-/** The coordinators that start within this time of each other are taken for one rolling restart. */
-private static final long ROLLING_US = 3_600_000_000L;
+  /**
+   * The coordinators that start within this time of each other are taken for one rolling restart.
+   */
+  private static final long ROLLING_US = 3_600_000_000L;
 
-/** Returns the sets, the latest first, after a coordinator has started with some labels. */
-public static List<ClusterLabels> afterStart(List<ClusterLabels> known, SortedMap<String, String> labels, long nowUs) {
-Stream<ClusterLabels> former = known.stream().filter(set -> !set.labels.equals(labels))
-.map(set -> set.untilUs > nowUs - ROLLING_US ? new ClusterLabels(set.labels, nowUs) : set).limit(MAX_FORMER);
-return Stream.concat(Stream.of(new ClusterLabels(labels, IN_USE)), former).toList();
-}
+  /** Returns the sets, the latest first, after a coordinator has started with some labels. */
+  public static List<ClusterLabels> afterStart(
+      List<ClusterLabels> known, SortedMap<String, String> labels, long nowUs) {
+    Stream<ClusterLabels> former =
+        known.stream()
+            .filter(set -> !set.labels.equals(labels))
+            .map(
+                set ->
+                    set.untilUs > nowUs - ROLLING_US ? new ClusterLabels(set.labels, nowUs) : set)
+            .limit(MAX_FORMER);
+    return Stream.concat(Stream.of(new ClusterLabels(labels, IN_USE)), former).toList();
+  }
 
-void write(WireWriter out) {
-out.labels(labels).signed(untilUs);
-}
+  void write(WireWriter out) {
+    out.labels(labels).signed(untilUs);
+  }
 
-static ClusterLabels read(WireReader in) {
-return new ClusterLabels(in.labels(), in.signed());
-}
+  static ClusterLabels read(WireReader in) {
+    return new ClusterLabels(in.labels(), in.signed());
+  }
 }

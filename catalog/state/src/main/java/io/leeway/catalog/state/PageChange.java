@@ -1,9 +1,9 @@
 package io.leeway.catalog.state;
 
-import java.util.SortedMap;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.SortedMap;
 
 /** A command that changes the {@link Pages}. */
 public sealed interface PageChange extends Command {
@@ -67,18 +67,18 @@ public sealed interface PageChange extends Command {
   }
 
   /** A coordinator has started that adds these labels to every page. */
-record UseLabels(SortedMap<String, String> labels) implements PageChange {
-@Override
-public void write(WireWriter out) {
-out.labels(labels);
-}
+  record UseLabels(SortedMap<String, String> labels) implements PageChange {
+    @Override
+    public void write(WireWriter out) {
+      out.labels(labels);
+    }
 
-static UseLabels read(WireReader in) {
-return new UseLabels(in.labels());
-}
-}
+    static UseLabels read(WireReader in) {
+      return new UseLabels(in.labels());
+    }
+  }
 
-/** A coordinator is about to post the ends with these versions, in a request with a random id. */
+  /** A coordinator is about to post the ends with these versions, in a request with a random id. */
   record BeginPost(long post, List<Long> versions) implements PageChange {
     @Override
     public void write(WireWriter out) {

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -11,6 +10,7 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PageEnds {
   /** Ends that have been delivered are dropped while all take more than this. */
-private static final long MAX_BYTES = 4_000_000;
+  private static final long MAX_BYTES = 4_000_000;
 
-/** The others have room for every page that can be open, and for their queries' metadata. */
-private static final long MAX_UNDELIVERED_BYTES = Pages.MAX_BYTES + MAX_BYTES;
+  /** The others have room for every page that can be open, and for their queries' metadata. */
+  private static final long MAX_UNDELIVERED_BYTES = Pages.MAX_BYTES + MAX_BYTES;
 
   /**
    * A page that has ended.
@@ -47,7 +47,6 @@ private static final long MAX_UNDELIVERED_BYTES = Pages.MAX_BYTES + MAX_BYTES;
       Page page,
       SortedSet<String> receivers,
       SortedMap<Long, Long> posts) {
-    
 
     private void write(WireWriter out) {
       page.write(out.text(query).shared(metadata, Metadata::write));
@@ -80,10 +79,10 @@ private static final long MAX_UNDELIVERED_BYTES = Pages.MAX_BYTES + MAX_BYTES;
       new TreeMap<>(Comparator.comparing(Group::query).thenComparing(Group::labels));
   private final NavigableSet<Long> delivered = new TreeSet<>();
 
-/** How many ends have each metadata, which is stored once. */
-private final Map<Metadata, Integer> sharers = new HashMap<>();
+  /** How many ends have each metadata, which is stored once. */
+  private final Map<Metadata, Integer> sharers = new HashMap<>();
 
-private long bytes;
+  private long bytes;
 
   PageEnds() {}
 
@@ -100,11 +99,12 @@ private long bytes;
   void add(StandingQuery query, Page ended, long stampUs) {
     put(new End(query.id(), query.metadata(), ended, new TreeSet<>(), new TreeMap<>()));
     while (bytes > MAX_BYTES && !delivered.isEmpty()) {
-remove(requireNonNull(byVersion.get(delivered.first())));
-}
-while (byVersion.size() > 1) {
+      remove(requireNonNull(byVersion.get(delivered.first())));
+    }
+    while (byVersion.size() > 1) {
       End oldest = requireNonNull(byVersion.firstEntry()).getValue();
-      if (bytes <= MAX_UNDELIVERED_BYTES && oldest.page.atUs() > stampUs - CatalogTimes.PAGE_VALIDITY_US) {
+      if (bytes <= MAX_UNDELIVERED_BYTES
+          && oldest.page.atUs() > stampUs - CatalogTimes.PAGE_VALIDITY_US) {
         break;
       }
       remove(oldest);
@@ -152,7 +152,7 @@ while (byVersion.size() > 1) {
         end.posts.remove(settled.post());
         if (!settled.receiver().isEmpty()) {
           end.receivers.add(settled.receiver());
-delivered.add(entry.getKey());
+          delivered.add(entry.getKey());
         }
         entry.setValue(end);
       }
@@ -184,10 +184,12 @@ delivered.add(entry.getKey());
     versionsByGroup
         .computeIfAbsent(new Group(end.query, end.page.labels()), first -> new TreeSet<>())
         .add(end.page.version());
-    bytes += end.page.bytes() + (sharers.merge(end.metadata, 1, Integer::sum) == 1 ? end.metadata.characters() : 0);
-if (!end.receivers.isEmpty()) {
-delivered.add(end.page.version());
-}
+    bytes +=
+        end.page.bytes()
+            + (sharers.merge(end.metadata, 1, Integer::sum) == 1 ? end.metadata.characters() : 0);
+    if (!end.receivers.isEmpty()) {
+      delivered.add(end.page.version());
+    }
   }
 
   private void remove(End end) {
@@ -197,7 +199,7 @@ delivered.add(end.page.version());
         (same, versions) ->
             versions.remove(end.page.version()) && versions.isEmpty() ? null : versions);
     sharers.computeIfPresent(end.metadata, (same, count) -> count == 1 ? null : count - 1);
-bytes -= end.page.bytes() + (sharers.containsKey(end.metadata) ? 0 : end.metadata.characters());
-delivered.remove(end.page.version());
+    bytes -= end.page.bytes() + (sharers.containsKey(end.metadata) ? 0 : end.metadata.characters());
+    delivered.remove(end.page.version());
   }
 }

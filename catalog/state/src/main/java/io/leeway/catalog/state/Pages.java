@@ -45,8 +45,8 @@ public final class Pages {
   private final Map<Excused, SharedList> lists = new HashMap<>();
   private final PageEnds ends = new PageEnds();
   private List<ClusterLabels> clusterLabels = List.of();
-private long bytes;
-private long bytesOfLists;
+  private long bytes;
+  private long bytesOfLists;
   private long lastVersion;
 
   /** Returns a view of a query's rows that are not gone. */
@@ -65,10 +65,10 @@ private long bytesOfLists;
   }
 
   public List<ClusterLabels> clusterLabels() {
-return clusterLabels;
-}
+    return clusterLabels;
+  }
 
-public PageEnds ends() {
+  public PageEnds ends() {
     return ends;
   }
 
@@ -100,8 +100,8 @@ public PageEnds ends() {
       ends.begin(begun, stampUs);
     } else if (change instanceof PageChange.SettlePost settled) {
       ends.settle(settled);
-} else if (change instanceof PageChange.UseLabels used) {
-clusterLabels = ClusterLabels.afterStart(clusterLabels, used.labels(), stampUs);
+    } else if (change instanceof PageChange.UseLabels used) {
+      clusterLabels = ClusterLabels.afterStart(clusterLabels, used.labels(), stampUs);
     } else if (change instanceof PageChange.Restore saved
         && !queries.containsKey(saved.query().id())) {
       saved.pages().forEach(page -> restore(saved.query(), page, stampUs));
@@ -135,7 +135,8 @@ clusterLabels = ClusterLabels.afterStart(clusterLabels, used.labels(), stampUs);
         add(
             id,
             owner,
-            row.moved(Page.Phase.CLOSING, stampUs).naming(List.of())
+            row.moved(Page.Phase.CLOSING, stampUs)
+                .naming(List.of())
                 .stored(++lastVersion, Excused.EVERYBODY, number));
       }
     }
@@ -150,7 +151,7 @@ clusterLabels = ClusterLabels.afterStart(clusterLabels, used.labels(), stampUs);
                     .text(query.getValue().owner)
                     .list(query.getValue().rows.values(), Page::write));
     ends.write(out);
-out.list(clusterLabels, ClusterLabels::write);
+    out.list(clusterLabels, ClusterLabels::write);
   }
 
   void read(WireReader in) {
@@ -161,8 +162,8 @@ out.list(clusterLabels, ClusterLabels::write);
       in.list(Page::read).forEach(row -> add(query, owner, row));
     }
     ends.read(in);
-// A snapshot of version 9 ends here.
-clusterLabels = in.hasRemaining() ? in.list(ClusterLabels::read) : List.of();
+    // A snapshot of version 9 ends here.
+    clusterLabels = in.hasRemaining() ? in.list(ClusterLabels::read) : List.of();
   }
 
   private void forEachCurrent(

@@ -166,7 +166,7 @@ final class Queries {
     latestSinceUs = Long.MIN_VALUE;
     redate(byId, revision, sinceUs);
     redate(questions, revision, sinceUs);
-redate(alertsAndRankings, revision, sinceUs);
+    redate(alertsAndRankings, revision, sinceUs);
   }
 
   private void redate(Map<String, StandingQuery> some, long revision, long sinceUs) {

@@ -112,19 +112,20 @@ class PagesTest {
     assertThat(catalog.pages().of("other")).hasSize(1);
 
     for (String site : sites) {
-open(site);
-apply(new PageChange.BeginPost(1, List.of(end(site))));
-apply(new PageChange.SettlePost(1, "am"));
-}
-assertThat(catalog.pages().ends().all()).hasSizeBetween(700, 800)
+      open(site);
+      apply(new PageChange.BeginPost(1, List.of(end(site))));
+      apply(new PageChange.SettlePost(1, "am"));
+    }
+    assertThat(catalog.pages().ends().all())
+        .hasSizeBetween(700, 800)
         .last()
         .matches(end -> end.page().labels().get("site").startsWith("999"));
 
-for (int site = 0; site < 4_000; site++) {
-open(site + "y".repeat(5_000));
-end(site + "y".repeat(5_000));
-}
-assertThat(catalog.pages().ends().all().size()).as("undelivered ends").isBetween(2_900, 3_100);
+    for (int site = 0; site < 4_000; site++) {
+      open(site + "y".repeat(5_000));
+      end(site + "y".repeat(5_000));
+    }
+    assertThat(catalog.pages().ends().all().size()).as("undelivered ends").isBetween(2_900, 3_100);
   }
 
   @Test
@@ -160,43 +161,50 @@ assertThat(catalog.pages().ends().all().size()).as("undelivered ends").isBetween
   }
 
   @Test
-void everyUndeliveredEndOfAWideRecoveryIsKept() {
-for (String id : List.of("a", "b", "c", "d")) {
-put(id, TEXT, Map.of());
-apply(new Command.PutQuery(id, Query.parse(TEXT), "", Metadata.of(Map.of(), Map.of("runbook", id.repeat(3_900)))));
-for (int site = 0; site < 450; site++) {
-write(id, Page.none(new TreeMap<>(Map.of("site", "s" + site))).opened(nowUs, DEAD, 3));
-}
-apply(new Command.DeleteQuery(id));
-}
+  void everyUndeliveredEndOfAWideRecoveryIsKept() {
+    for (String id : List.of("a", "b", "c", "d")) {
+      put(id, TEXT, Map.of());
+      apply(
+          new Command.PutQuery(
+              id,
+              Query.parse(TEXT),
+              "",
+              Metadata.of(Map.of(), Map.of("runbook", id.repeat(3_900)))));
+      for (int site = 0; site < 450; site++) {
+        write(id, Page.none(new TreeMap<>(Map.of("site", "s" + site))).opened(nowUs, DEAD, 3));
+      }
+      apply(new Command.DeleteQuery(id));
+    }
 
-assertThat(catalog.pages().ends().all().size()).isEqualTo(1_800);
-}
+    assertThat(catalog.pages().ends().all().size()).isEqualTo(1_800);
+  }
 
-@Test
-void aPageNamesNoServerOfAFormerCondition() {
-Page named = open("ams").naming(List.of("old"));
-apply(new PageChange.NameServers(List.of(PageChange.Row.of(requireNonNull(catalog.queries().get("hot")), named))));
-assertThat(row("ams").servers()).containsExactly("old");
+  @Test
+  void aPageNamesNoServerOfAFormerCondition() {
+    Page named = open("ams").naming(List.of("old"));
+    apply(
+        new PageChange.NameServers(
+            List.of(PageChange.Row.of(requireNonNull(catalog.queries().get("hot")), named))));
+    assertThat(row("ams").servers()).containsExactly("old");
 
-put("hot", "max(load{pool='y'}) by (site) > 9", Map.of());
+    put("hot", "max(load{pool='y'}) by (site) > 9", Map.of());
 
-assertThat(row("ams").servers()).isEmpty();
-}
+    assertThat(row("ams").servers()).isEmpty();
+  }
 
-@Test
-void sendersSeeTheNewDateOfAnAlertThatAFastClockPut() {
-long rightUs = nowUs;
-nowUs += 3_600_000_000L;
-put("early", TEXT, Map.of());
-nowUs = rightUs;
+  @Test
+  void sendersSeeTheNewDateOfAnAlertThatAFastClockPut() {
+    long rightUs = nowUs;
+    nowUs += 3_600_000_000L;
+    put("early", TEXT, Map.of());
+    nowUs = rightUs;
 
-apply(new TimeChange.RescheduleQueries(catalog.revision()));
+    apply(new TimeChange.RescheduleQueries(catalog.revision()));
 
-assertThat(catalog.alertsAndRankings()).containsExactlyElementsOf(catalog.queries().values());
-}
+    assertThat(catalog.alertsAndRankings()).containsExactlyElementsOf(catalog.queries().values());
+  }
 
-private Page open(String site) {
+  private Page open(String site) {
     write("hot", row(site).opened(nowUs, DEAD, 3));
     return row(site);
   }

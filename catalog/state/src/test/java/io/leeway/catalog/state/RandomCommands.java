@@ -169,7 +169,7 @@ public final class RandomCommands {
         new PageChange.NameServers(rows),
         new PageChange.BeginPost(pick(1L, 2L), ends),
         new PageChange.UseLabels(new TreeMap<>(Map.of("monitor", pick("a", "b")))),
-new PageChange.SettlePost(pick(1L, 2L), pick("", "http://am")));
+        new PageChange.SettlePost(pick(1L, 2L), pick("", "http://am")));
   }
 
   /** A client's key, which may have been used before, and may name any place in the sequence. */

@@ -18,10 +18,9 @@ import java.util.List;
  */
 public record Presence(
     BitSet present, BitSet late, BitSet twins, BitSet unasked, BitSet unusable, boolean complete) {
-public Presence(BitSet present, BitSet late, BitSet twins, BitSet unasked, boolean complete) {
-this(present, late, twins, unasked, new BitSet(), complete);
-}
-
+  public Presence(BitSet present, BitSet late, BitSet twins, BitSet unasked, boolean complete) {
+    this(present, late, twins, unasked, new BitSet(), complete);
+  }
 
   /** Returns whether each of these sources has reported or is no longer waited for. */
   public boolean hasSettled(Positions sources) {
@@ -40,6 +39,7 @@ this(present, late, twins, unasked, new BitSet(), complete);
         Runs.read(in, limit),
         Runs.read(in, limit),
         Runs.read(in, limit),
-        Runs.read(in, limit), in.flag());
+        Runs.read(in, limit),
+        in.flag());
   }
 }

@@ -78,6 +78,9 @@ public final class ReportTimes {
    */
   public static final long WITHHELD_US = 300_000_000;
 
+  /** A relay that has heard no coordinator for this long may be cut off from its agents too. */
+  public static final long OUT_OF_TOUCH_US = 1_000_000;
+
   private ReportTimes() {}
 
   /** Returns the time between two requests, which is longer once the sources' leases have ended. */

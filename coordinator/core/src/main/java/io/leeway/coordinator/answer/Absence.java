@@ -15,10 +15,11 @@ import java.util.List;
  * @param awaited whether their relay is still waiting for them
  * @param wereHeard whether they count as silent only because their reports could not be used
  */
-public record Absence(int zone, Positions sources, Reason reason, boolean awaited, boolean wereHeard) {
-public Absence(int zone, Positions sources, Reason reason, boolean awaited) {
-this(zone, sources, reason, awaited, /* wereHeard= */ false);
-}
+public record Absence(
+    int zone, Positions sources, Reason reason, boolean awaited, boolean wereHeard) {
+  public Absence(int zone, Positions sources, Reason reason, boolean awaited) {
+    this(zone, sources, reason, awaited, /* wereHeard= */ false);
+  }
 
   /** Returns the absences of all the members in some zones. */
   public static List<Absence> ofAll(

@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class AlertDecider {
   private static final long NEVER = Long.MIN_VALUE;
 
-private final AlertHistory overAll;
+  private final AlertHistory overAll;
   private final AlertHistory overTolerated;
+
   /** The latest instant at which the condition held. */
-private long heldAtUs = NEVER;
+  private long heldAtUs = NEVER;
 
   AlertDecider() {
     this.overAll = new AlertHistory();
@@ -45,12 +46,15 @@ private long heldAtUs = NEVER;
     Condition condition = requireNonNullElse(value.condition(), Condition.UNKNOWN);
     heldAtUs = value.holds() ? instantUs : heldAtUs;
     overTolerated.follow(row);
-// A wait that has run out of pauses has not been seen to fail.
-boolean isWaiting = overTolerated.waited().heldUs() > 0 || (heldAtUs > overTolerated.restartedUs() && heldAtUs > instantUs - forUs);
+    // A wait that has run out of pauses has not been seen to fail.
+    boolean isWaiting =
+        overTolerated.waited().heldUs() > 0
+            || (heldAtUs > overTolerated.restartedUs() && heldAtUs > instantUs - forUs);
     AlertState certain =
         overAll.observe(forUs, AlertState.of(condition.overAll()), instantUs, timetable);
     AlertState tolerant =
-        overTolerated.observe(forUs, verdictOn(query, value, condition, row, isWaiting), instantUs, timetable);
+        overTolerated.observe(
+            forUs, verdictOn(query, value, condition, row, isWaiting), instantUs, timetable);
     if (value.condition() == null) {
       return AlertDecision.UNKNOWN;
     }

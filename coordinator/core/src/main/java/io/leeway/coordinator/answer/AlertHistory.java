@@ -47,17 +47,30 @@ final class AlertHistory {
 
   /**
    * The beats at which it has held, how many of those came after the last pause, the pauses that
- * may be in the window, how many of those will be the next to leave it, and the last beats that broke a run.
- */
-private record Run(long held, long unbroken, long paused, long pausedEarlier, long failedAtBeat, long restartedAtBeat) {
-static final Run NONE = new Run(0, 0, 0, 0, NEVER, 0);
+   * may be in the window, how many of those will be the next to leave it, and the last beats that
+   * broke a run.
+   */
+  private record Run(
+      long held,
+      long unbroken,
+      long paused,
+      long pausedEarlier,
+      long failedAtBeat,
+      long restartedAtBeat) {
+    static final Run NONE = new Run(0, 0, 0, 0, NEVER, 0);
 
     /** Takes a null verdict for a beat that was missed. */
     Run after(@Nullable Verdict verdict, long beat, long beatsBack, boolean mayPause) {
       if (verdict == Verdict.HELD) {
         boolean endsAWindow = (held + 1) % (beatsBack + 1) == 0;
-long left = endsAWindow ? paused - pausedEarlier : paused;
-return new Run(held + 1, unbroken + 1, left, endsAWindow ? left : pausedEarlier, failedAtBeat, restartedAtBeat);
+        long left = endsAWindow ? paused - pausedEarlier : paused;
+        return new Run(
+            held + 1,
+            unbroken + 1,
+            left,
+            endsAWindow ? left : pausedEarlier,
+            failedAtBeat,
+            restartedAtBeat);
       } else if (verdict == null || verdict == Verdict.PAUSED) {
         return afterPause(1, beatsBack, mayPause);
       }
@@ -65,8 +78,10 @@ return new Run(held + 1, unbroken + 1, left, endsAWindow ? left : pausedEarlier,
     }
 
     Run afterPause(long beats, long beatsBack, boolean mayPause) {
-return mayPause && held > 0 && paused + beats <= beatsBack ? new Run(held, 0, paused + beats, pausedEarlier, failedAtBeat, restartedAtBeat) : new Run(0, 0, 0, 0, failedAtBeat, restartedAtBeat);
-}
+      return mayPause && held > 0 && paused + beats <= beatsBack
+          ? new Run(held, 0, paused + beats, pausedEarlier, failedAtBeat, restartedAtBeat)
+          : new Run(0, 0, 0, 0, failedAtBeat, restartedAtBeat);
+    }
   }
 
   private Timetable timetable = Timetable.DEFAULT;
@@ -200,8 +215,9 @@ return mayPause && held > 0 && paused + beats <= beatsBack ? new Run(held, 0, pa
   }
 
   private boolean mayPause(long beat) {
-return row != null && (row.phase() == Page.Phase.OPEN || row.sinceUs() < beat * timetable.beatUs());
-}
+    return row != null
+        && (row.phase() == Page.Phase.OPEN || row.sinceUs() < beat * timetable.beatUs());
+  }
 
   private static int slotOf(long beat) {
     return Math.floorMod(beat, REVISABLE_BEATS);

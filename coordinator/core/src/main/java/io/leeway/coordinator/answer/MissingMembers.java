@@ -39,7 +39,12 @@ public final class MissingMembers {
    * @param wereHeard whether they count as silent only because their reports could not be used
    */
   public record Part(
-      Zone zone, Positions sources, Reason reason, Assumption assumed, boolean awaited, boolean wereHeard) {
+      Zone zone,
+      Positions sources,
+      Reason reason,
+      Assumption assumed,
+      boolean awaited,
+      boolean wereHeard) {
     public Part(Zone zone, Positions sources, Reason reason, Assumption assumed) {
       this(zone, sources, reason, assumed, /* awaited= */ false, /* wereHeard= */ false);
     }
@@ -60,7 +65,12 @@ public final class MissingMembers {
               .toArray();
       Assumption ofRest = new Assumption(assumed.name(), place -> assumed.rangeOf(places[place]));
       return new Part(
-          zone, sources.where(position -> !positions.get(position)), reason, ofRest, awaited, wereHeard);
+          zone,
+          sources.where(position -> !positions.get(position)),
+          reason,
+          ofRest,
+          awaited,
+          wereHeard);
     }
 
     private Stream<String> ids() {

@@ -123,7 +123,8 @@ public final class Silence {
   public static SortedMap<String, Zone> silentAmong(MissingMembers missing) {
     SortedMap<String, Zone> silent = new TreeMap<>();
     for (MissingMembers.Part part : missing.parts()) {
-      boolean hasLapsed = part.reason() == Reason.SOURCE_SILENT && !part.awaited() && !part.wereHeard();
+      boolean hasLapsed =
+          part.reason() == Reason.SOURCE_SILENT && !part.awaited() && !part.wereHeard();
       for (int member = 0; hasLapsed && member < part.sources().size(); member++) {
         silent.put(part.id(member), part.zone());
       }
@@ -219,7 +220,9 @@ public final class Silence {
     return missing.parts().stream()
         .filter(
             part ->
-                part.reason() != Reason.NOT_ENROLLED && part.reason() != Reason.DUPLICATE_SOURCE && !part.wereHeard())
+                part.reason() != Reason.NOT_ENROLLED
+                    && part.reason() != Reason.DUPLICATE_SOURCE
+                    && !part.wereHeard())
         .flatMap(part -> IntStream.range(0, part.sources().size()).mapToObj(part::id))
         .anyMatch(server -> !excused.contains(server));
   }

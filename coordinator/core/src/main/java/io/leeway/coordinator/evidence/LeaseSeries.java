@@ -75,7 +75,8 @@ final class LeaseSeries {
     Map<Integer, BitSet> unheard = new HashMap<>();
     List<Absence> undecided = new ArrayList<>();
     for (Absence absence : evidence.absences()) {
-      boolean isSilent = absence.reason() == Reason.SOURCE_SILENT && !absence.awaited() && !absence.wereHeard();
+      boolean isSilent =
+          absence.reason() == Reason.SOURCE_SILENT && !absence.awaited() && !absence.wereHeard();
       if (isSilent) {
         mark(absence, silent);
         mark(absence, unheard);

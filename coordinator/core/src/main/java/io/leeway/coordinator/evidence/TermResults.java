@@ -181,7 +181,12 @@ final class TermResults {
       values.add(zone, absence.sources(), ranges);
       parts.add(
           new Part(
-              zone, absence.sources(), absence.reason(), term.assuming(ranges), absence.awaited(), absence.wereHeard()));
+              zone,
+              absence.sources(),
+              absence.reason(),
+              term.assuming(ranges),
+              absence.awaited(),
+              absence.wereHeard()));
       unlisted -= absence.sources().size();
       givenUp += absence.awaited() ? 0 : absence.sources().size();
     }

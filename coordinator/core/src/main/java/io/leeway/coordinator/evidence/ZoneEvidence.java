@@ -384,13 +384,13 @@ public final class ZoneEvidence {
     Presence presence = latest.presence();
     int number = zone.number();
     Positions silent = absent.where(this::isSilent);
-Positions heard = silent.within(presence.unusable());
+    Positions heard = silent.within(presence.unusable());
     boolean awaited = !presence.complete() || silent.anyIn(presence.unasked());
     List<Absence> absences =
         new ArrayList<>(
             List.of(
                 new Absence(number, silent.without(heard), Reason.SOURCE_SILENT, awaited),
-new Absence(number, heard, Reason.SOURCE_SILENT, awaited, /* wereHeard= */ true),
+                new Absence(number, heard, Reason.SOURCE_SILENT, awaited, /* wereHeard= */ true),
                 new Absence(
                     number, absent.where(this::isDuplicate), Reason.DUPLICATE_SOURCE, false)));
     absences.removeIf(absence -> absence.sources().size() == 0);

@@ -75,15 +75,19 @@ final class PageRules {
   static Page next(Page row, Sighting seen, long knownUs, Alert alert) {
     Page next = next(row, seen, knownUs, alert.forUs());
     long sinceWrittenUs = seen.instantUs() - row.atUs();
-    if (alert.keepUs() == 0 || !row.isActive() || seen.fires() || sinceWrittenUs == 0 || isAfter(row.atUs(), seen.instantUs())) {
+    if (alert.keepUs() == 0
+        || !row.isActive()
+        || seen.fires()
+        || sinceWrittenUs == 0
+        || isAfter(row.atUs(), seen.instantUs())) {
       return next;
     } else if (holds(seen)) {
       return row.phase() == Page.Phase.OPEN ? next : keptOpen(row, seen);
-} else if (sinceWrittenUs < 0 && !next.isActive()) {
-// A wrong clock dated the closing, so the page is kept from now.
-return row.moved(Page.Phase.CLOSING, seen.instantUs());
-}
-return !next.isActive() && sinceWrittenUs < alert.keepUs() ? withoutTheHeard(row, seen) : next;
+    } else if (sinceWrittenUs < 0 && !next.isActive()) {
+      // A wrong clock dated the closing, so the page is kept from now.
+      return row.moved(Page.Phase.CLOSING, seen.instantUs());
+    }
+    return !next.isActive() && sinceWrittenUs < alert.keepUs() ? withoutTheHeard(row, seen) : next;
   }
 
   /**

@@ -1,9 +1,9 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.catalog.state.Excused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertHistory.Verdict;
 import io.leeway.protocol.time.Timetable;
@@ -128,18 +128,18 @@ class AlertHistoryTest {
   }
 
   @Test
-void anAlertThatHasFiredOutlastsAnyNumberOfShortPausesButNoLongOne() {
-AlertHistory history = new AlertHistory();
-history.follow(Page.none(new TreeMap<>()).opened(0, Excused.NOBODY, 1));
-for (int beat = 0; beat < 800; beat += 8) {
-assertThat(observeLong(history, beat, "PHHHHHHH")).isEqualTo(HOLDS);
-}
+  void anAlertThatHasFiredOutlastsAnyNumberOfShortPausesButNoLongOne() {
+    AlertHistory history = new AlertHistory();
+    history.follow(Page.none(new TreeMap<>()).opened(0, Excused.NOBODY, 1));
+    for (int beat = 0; beat < 800; beat += 8) {
+      assertThat(observeLong(history, beat, "PHHHHHHH")).isEqualTo(HOLDS);
+    }
 
-assertThat(observeLong(history, 800, "P".repeat(50) + "HHHHHHH")).isEqualTo(EITHER);
-}
+    assertThat(observeLong(history, 800, "P".repeat(50) + "HHHHHHH")).isEqualTo(EITHER);
+  }
 
-@Test
-void aPageThatIsOnlyKeptOpenIsNoFinishedWait() {
+  @Test
+  void aPageThatIsOnlyKeptOpenIsNoFinishedWait() {
     AlertHistory history = new AlertHistory();
     history.follow(Page.none(new TreeMap<>()).keptOpen(0, new Page.Waited(BEAT_US, 0, BEAT_US)));
 

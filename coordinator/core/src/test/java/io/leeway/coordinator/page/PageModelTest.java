@@ -1,12 +1,10 @@
 package io.leeway.coordinator.page;
 
 import static java.util.Objects.requireNonNull;
-import io.leeway.catalog.state.Excused;
-import io.leeway.model.query.Query;
-import io.leeway.model.query.Alert;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
@@ -14,6 +12,8 @@ import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Finding;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Alert;
+import io.leeway.model.query.Query;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -104,23 +104,34 @@ class PageModelTest {
   }
 
   @Test
-void aPageThatAFastClockClosedIsKeptFromThePresent() {
-Alert kept = requireNonNull(Query.parse("max(m) > 1 for 0s keep_firing_for 1m").alert());
-Page closed = Page.none(new TreeMap<>()).opened(1, Excused.NOBODY, 2).moved(Page.Phase.CLOSING, 3_600_000_000L);
+  void aPageThatAFastClockClosedIsKeptFromThePresent() {
+    Alert kept = requireNonNull(Query.parse("max(m) > 1 for 0s keep_firing_for 1m").alert());
+    Page closed =
+        Page.none(new TreeMap<>())
+            .opened(1, Excused.NOBODY, 2)
+            .moved(Page.Phase.CLOSING, 3_600_000_000L);
 
-assertThat(PageRules.next(closed, sighting(5, EVERYONE, 0, 0), 0, kept)).isEqualTo(closed.moved(Page.Phase.CLOSING, 5));
-}
+    assertThat(PageRules.next(closed, sighting(5, EVERYONE, 0, 0), 0, kept))
+        .isEqualTo(closed.moved(Page.Phase.CLOSING, 5));
+  }
 
-@Test
-void aLaterClosingDoesNotClearAnInstantAtWhichTheConditionHeld() {
-Page closed = Page.none(new TreeMap<>()).opened(1, Excused.NOBODY, 2).moved(Page.Phase.CLOSING, 9);
-Finding holds = new Finding(Truth.TRUE, Truth.TRUE, Page.Waited.NOTHING, 0, Labels.NONE, null);
-Sighting earlier = new Sighting(8, new AlertDecision(AlertState.CLEAR, Basis.REPORTED, holds), Set::of, 2, excused -> true);
+  @Test
+  void aLaterClosingDoesNotClearAnInstantAtWhichTheConditionHeld() {
+    Page closed =
+        Page.none(new TreeMap<>()).opened(1, Excused.NOBODY, 2).moved(Page.Phase.CLOSING, 9);
+    Finding holds = new Finding(Truth.TRUE, Truth.TRUE, Page.Waited.NOTHING, 0, Labels.NONE, null);
+    Sighting earlier =
+        new Sighting(
+            8,
+            new AlertDecision(AlertState.CLEAR, Basis.REPORTED, holds),
+            Set::of,
+            2,
+            excused -> true);
 
-assertThat(PageRules.stateUnder(closed, earlier)).isEqualTo(AlertState.UNKNOWN);
-}
+    assertThat(PageRules.stateUnder(closed, earlier)).isEqualTo(AlertState.UNKNOWN);
+  }
 
-private static Sighting waiting(long instantUs, Truth holds, long heldUs, long restartedUs) {
+  private static Sighting waiting(long instantUs, Truth holds, long heldUs, long restartedUs) {
     Finding finding =
         new Finding(holds, holds, new Page.Waited(heldUs, 0, 1), restartedUs, Labels.NONE, null);
     return new Sighting(

@@ -1,7 +1,7 @@
 package io.leeway.server.alerting;
 
-import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
@@ -44,7 +44,9 @@ public record AlertSnapshot(
     boolean isShared,
     Map<String, Entry> rankings,
     List<PageEnds.End> ends,
-    Roster roster, Set<String> unheardZones, List<ClusterLabels> clusterLabels) {
+    Roster roster,
+    Set<String> unheardZones,
+    List<ClusterLabels> clusterLabels) {
 
   /** A query, its latest answer and its active pages. */
   public record Entry(StandingQuery query, Answer answer, List<Page> pages) {
@@ -87,7 +89,9 @@ public record AlertSnapshot(
         isShared,
         rankings,
         catalog.pages().ends().all(),
-        catalog.rosters().latest(), api.unheardZones(), catalog.pages().clusterLabels());
+        catalog.rosters().latest(),
+        api.unheardZones(),
+        catalog.pages().clusterLabels());
   }
 
   /** Returns the ids of the alerts that have pages, or are not clear. */

@@ -1,20 +1,20 @@
 package io.leeway.server.alerting;
 
-import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.ClusterLabels;
+import io.leeway.catalog.state.PageChange;
 import io.leeway.coordinator.CoordinatorApi;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.time.Duration;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,11 +33,11 @@ public final class Alerting implements MeterBinder, AutoCloseable {
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
   private final SortedMap<String, String> labels;
-private boolean areLabelsRecorded;
-private volatile String consoleUrl;
+  private boolean areLabelsRecorded;
+  private volatile String consoleUrl;
 
   public Alerting(AlertingOptions options) {
-labels = new TreeMap<>(options.labels());
+    labels = new TreeMap<>(options.labels());
     consoleUrl = options.consoleUrl().replaceFirst("/$", "");
     notifiers =
         options.alertmanagers().stream()
@@ -90,15 +90,18 @@ labels = new TreeMap<>(options.labels());
   }
 
   /** It is done once, so coordinators with different labels do not take turns. */
-private void recordLabels(AlertSnapshot snapshot, CoordinatorAccess coordinator) throws ExecutionException, InterruptedException {
-if (!areLabelsRecorded && !notifiers.isEmpty() && snapshot.problem() == null) {
-List<ClusterLabels> known = snapshot.clusterLabels();
-long nowUs = TimeUnit.MILLISECONDS.toMicros(snapshot.now().toEpochMilli());
-areLabelsRecorded = ClusterLabels.afterStart(known, labels, nowUs).equals(known) || coordinator.submit(new PageChange.UseLabels(labels)).get();
-}
-}
+  private void recordLabels(AlertSnapshot snapshot, CoordinatorAccess coordinator)
+      throws ExecutionException, InterruptedException {
+    if (!areLabelsRecorded && !notifiers.isEmpty() && snapshot.problem() == null) {
+      List<ClusterLabels> known = snapshot.clusterLabels();
+      long nowUs = TimeUnit.MILLISECONDS.toMicros(snapshot.now().toEpochMilli());
+      areLabelsRecorded =
+          ClusterLabels.afterStart(known, labels, nowUs).equals(known)
+              || coordinator.submit(new PageChange.UseLabels(labels)).get();
+    }
+  }
 
-private void look(CoordinatorAccess coordinator) throws InterruptedException {
+  private void look(CoordinatorAccess coordinator) throws InterruptedException {
     try {
       AlertSnapshot snapshot =
           notifiers.isEmpty() ? coordinator.snapshot() : coordinator.snapshotOfAllPages();
@@ -114,8 +117,9 @@ private void look(CoordinatorAccess coordinator) throws InterruptedException {
       CompletableFuture.allOf(
               rankings.changes(snapshot).stream()
                   .map(coordinator::submit)
-                  .toArray(CompletableFuture[]::new)).get();
-recordLabels(snapshot, coordinator);
+                  .toArray(CompletableFuture[]::new))
+          .get();
+      recordLabels(snapshot, coordinator);
     } catch (ExecutionException | RuntimeException e) {
       LOG.warn("Cannot look at the alerts, and will try again", e);
     }

@@ -1,8 +1,8 @@
 package io.leeway.server.alerting;
 
-import io.leeway.catalog.state.ClusterLabels;
 import static java.util.stream.Collectors.toSet;
 
+import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
@@ -66,8 +66,8 @@ final class Mirror {
   private final String receiver;
   private final String receiverOfRepeats;
   private final Map<String, String> clusterLabels;
-private final Supplier<String> consoleUrl;
-private final AlertMessages messages;
+  private final Supplier<String> consoleUrl;
+  private final AlertMessages messages;
   private final OwnAlerts ownAlerts;
   private final Map<Map<String, String>, Posted> posted = LabelOrder.newMap();
 
@@ -81,8 +81,8 @@ private final AlertMessages messages;
     this.receiver = receiver;
     this.receiverOfRepeats = receiver + " again";
     this.clusterLabels = options.labels();
-this.consoleUrl = consoleUrl;
-this.messages = new AlertMessages(options.labels(), consoleUrl);
+    this.consoleUrl = consoleUrl;
+    this.messages = new AlertMessages(options.labels(), consoleUrl);
     this.ownAlerts = new OwnAlerts(messages, options.unknownAfter());
   }
 
@@ -212,22 +212,36 @@ this.messages = new AlertMessages(options.labels(), consoleUrl);
    */
   List<AlertmanagerAlert> endsOf(List<PageEnds.End> ends, AlertSnapshot snapshot) {
     List<PageEnds.End> over = ends.stream().filter(hasNoOpenPage(snapshot)).toList();
-List<AlertmanagerAlert> alerts = new ArrayList<>();
-over.forEach(end -> alerts.add(startOf(end, snapshot).endingAt(snapshot.pastInstantOf(end.page().atUs()))));
-for (ClusterLabels other : snapshot.clusterLabels()) {
-if (!other.labels().equals(clusterLabels)) {
-alerts.addAll(endsUnder(other, over, snapshot));
-}
-}
-return alerts;
-}
+    List<AlertmanagerAlert> alerts = new ArrayList<>();
+    over.forEach(
+        end ->
+            alerts.add(startOf(end, snapshot).endingAt(snapshot.pastInstantOf(end.page().atUs()))));
+    for (ClusterLabels other : snapshot.clusterLabels()) {
+      if (!other.labels().equals(clusterLabels)) {
+        alerts.addAll(endsUnder(other, over, snapshot));
+      }
+    }
+    return alerts;
+  }
 
-/** Returns the ends of the copies that coordinators with other labels may have posted. */
-private List<AlertmanagerAlert> endsUnder(ClusterLabels other, List<PageEnds.End> ends, AlertSnapshot snapshot) {
-AlertMessages theirs = new AlertMessages(other.labels(), consoleUrl);
-return ends.stream().filter(end -> end.page().sinceUs() <= other.untilUs())
-.map(end -> theirs.page(end.query(), end.metadata(), end.page(), PageFacts.ofEnded(end.page()), snapshot).endingAt(snapshot.pastInstantOf(end.page().atUs()))).toList();
-}
+  /** Returns the ends of the copies that coordinators with other labels may have posted. */
+  private List<AlertmanagerAlert> endsUnder(
+      ClusterLabels other, List<PageEnds.End> ends, AlertSnapshot snapshot) {
+    AlertMessages theirs = new AlertMessages(other.labels(), consoleUrl);
+    return ends.stream()
+        .filter(end -> end.page().sinceUs() <= other.untilUs())
+        .map(
+            end ->
+                theirs
+                    .page(
+                        end.query(),
+                        end.metadata(),
+                        end.page(),
+                        PageFacts.ofEnded(end.page()),
+                        snapshot)
+                    .endingAt(snapshot.pastInstantOf(end.page().atUs())))
+        .toList();
+  }
 
   void onPosted(List<AlertmanagerAlert> alerts, Fate fate, Instant now) {
     for (AlertmanagerAlert alert : fate == Fate.UNSENT ? List.<AlertmanagerAlert>of() : alerts) {

@@ -1,6 +1,5 @@
 package io.leeway.server.alerting;
 
-import java.util.Arrays;
 import static io.leeway.server.alerting.AlertmanagerAlert.NAME_LABEL;
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,12 +7,12 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.query.Query;
-import io.leeway.model.query.Term;
 import io.leeway.model.roster.Zone;
 import io.leeway.server.alerting.AlertSnapshot.Entry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -38,15 +37,15 @@ final class OwnAlerts {
 
   private record Dark(Zone zone, Instant since) {}
 
-/** Since when this coordinator has had a problem, and which alerts were unknown before that. */
-private record Trouble(Instant since, Map<String, Undecided> before) {}
+  /** Since when this coordinator has had a problem, and which alerts were unknown before that. */
+  private record Trouble(Instant since, Map<String, Undecided> before) {}
 
   private final AlertMessages messages;
   private final Duration unknownAfter;
   private Map<String, Undecided> undecided = Map.of();
   private Map<String, Dark> darkZones = Map.of();
   private @Nullable Instant withoutCatalogSince;
-private @Nullable Trouble trouble;
+  private @Nullable Trouble trouble;
 
   OwnAlerts(AlertMessages messages, Duration unknownAfter) {
     this.messages = messages;
@@ -59,13 +58,13 @@ private @Nullable Trouble trouble;
   }
 
   /**
-   * Returns those that are firing. A coordinator that has long had a problem sends one alert about itself,
-   * since the others can probably decide what it cannot.
+   * Returns those that are firing. A coordinator that has long had a problem sends one alert about
+   * itself, since the others can probably decide what it cannot.
    */
   List<AlertmanagerAlert> after(AlertSnapshot snapshot) {
     Instant now = snapshot.now();
     followTrouble(snapshot);
-followZones(snapshot);
+    followZones(snapshot);
     List<AlertmanagerAlert> alerts = new ArrayList<>();
     darkZones.values().stream()
         .filter(dark -> isOverdue(dark.since(), now))
@@ -75,7 +74,7 @@ followZones(snapshot);
     withoutCatalogSince =
         snapshot.hasCatalog() ? null : requireNonNullElse(withoutCatalogSince, now);
     if (trouble == null) {
-overdue.forEach((cause, entries) -> alerts.add(ofCause(cause, entries, now)));
+      overdue.forEach((cause, entries) -> alerts.add(ofCause(cause, entries, now)));
       return alerts;
     }
     boolean knowsNothing = withoutCatalogSince != null && isOverdue(withoutCatalogSince, now);
@@ -84,31 +83,37 @@ overdue.forEach((cause, entries) -> alerts.add(ofCause(cause, entries, now)));
         : List.of(ofCoordinator(snapshot, overdue.values().stream().mapToInt(List::size).sum()));
   }
 
-  /** A coordinator's own problem says nothing of any other cause, so that time is left out afterwards. */
-private void followTrouble(AlertSnapshot snapshot) {
-if (snapshot.problem() != null) {
-trouble = requireNonNullElse(trouble, new Trouble(snapshot.now(), undecided));
-} else if (trouble != null) {
-Duration lasted = Duration.between(trouble.since(), snapshot.now());
-undecided = new HashMap<>(trouble.before());
-undecided.replaceAll((id, one) -> one.postponed(lasted));
-darkZones = new HashMap<>(darkZones);
-darkZones.replaceAll((name, one) -> new Dark(one.zone(), one.since().plus(lasted)));
-trouble = null;
-}
-}
+  /**
+   * A coordinator's own problem says nothing of any other cause, so that time is left out
+   * afterwards.
+   */
+  private void followTrouble(AlertSnapshot snapshot) {
+    if (snapshot.problem() != null) {
+      trouble = requireNonNullElse(trouble, new Trouble(snapshot.now(), undecided));
+    } else if (trouble != null) {
+      Duration lasted = Duration.between(trouble.since(), snapshot.now());
+      undecided = new HashMap<>(trouble.before());
+      undecided.replaceAll((id, one) -> one.postponed(lasted));
+      darkZones = new HashMap<>(darkZones);
+      darkZones.replaceAll((name, one) -> new Dark(one.zone(), one.since().plus(lasted)));
+      trouble = null;
+    }
+  }
 
-/** A zone is dark until it is heard, or every alert is answered without lacking it. Alerts with the same members lack the same zones, so only one of them is read. */
-private void followZones(AlertSnapshot snapshot) {
-if (snapshot.problem() != null) {
-return;
-}
-Map<String, Dark> dark = new HashMap<>();
-Set<List<Object>> read = new HashSet<>();
-boolean areAllAnswered = true;
-for (Entry alert : snapshot.alerts().values()) {
-Reason reason = alert.answer().reason();
-areAllAnswered &= reason != Reason.NO_CURRENT_ANSWER && reason != Reason.CATALOG_UNCONFIRMED;
+  /**
+   * A zone is dark until it is heard, or every alert is answered without lacking it. Alerts with
+   * the same members lack the same zones, so only one of them is read.
+   */
+  private void followZones(AlertSnapshot snapshot) {
+    if (snapshot.problem() != null) {
+      return;
+    }
+    Map<String, Dark> dark = new HashMap<>();
+    Set<List<Object>> read = new HashSet<>();
+    boolean areAllAnswered = true;
+    for (Entry alert : snapshot.alerts().values()) {
+      Reason reason = alert.answer().reason();
+      areAllAnswered &= reason != Reason.NO_CURRENT_ANSWER && reason != Reason.CATALOG_UNCONFIRMED;
       MissingMembers missing = alert.answer().result().coverage().missing();
       if (missing.reason() == Reason.ZONE_SILENT && read.add(membersOf(alert))) {
         for (MissingMembers.Part part : missing.parts()) {
@@ -120,9 +125,11 @@ areAllAnswered &= reason != Reason.NO_CURRENT_ANSWER && reason != Reason.CATALOG
       }
     }
     if (!areAllAnswered) {
-darkZones.values().stream().filter(one -> snapshot.unheardZones().contains(one.zone().name())).forEach(one -> dark.put(one.zone().name(), one));
-}
-darkZones = dark;
+      darkZones.values().stream()
+          .filter(one -> snapshot.unheardZones().contains(one.zone().name()))
+          .forEach(one -> dark.put(one.zone().name(), one));
+    }
+    darkZones = dark;
   }
 
   private static List<Object> membersOf(Entry alert) {

@@ -55,12 +55,12 @@ final class ServerRankings {
   private static final Duration PAUSE = Duration.ofMinutes(1);
 
   /** A page whose servers only change places is written no more often than this. */
-private static final long REORDER_US = 15_000_000;
+  private static final long REORDER_US = 15_000_000;
 
-/** A ranking that was put for one revision of its alert. */
-private record Put(String id, long revision) {}
+  /** A ranking that was put for one revision of its alert. */
+  private record Put(String id, long revision) {}
 
-private final Map<String, Instant> neededAt = new HashMap<>();
+  private final Map<String, Instant> neededAt = new HashMap<>();
   private final Map<Put, Instant> putAt = new HashMap<>();
 
   /**
@@ -141,7 +141,9 @@ private final Map<String, Instant> neededAt = new HashMap<>();
     Map<Labels, Result> results = alert.results();
     Map<Labels, Result> ranked = resultsOf(idOf(query.id()), ServerRanking::of, query, snapshot);
     List<PageChange.Row> rows = new ArrayList<>();
-boolean mayReorder = alert.answer().timestampUs() >= namedAtUs.getOrDefault(query.id(), Long.MIN_VALUE) + REORDER_US;
+    boolean mayReorder =
+        alert.answer().timestampUs()
+            >= namedAtUs.getOrDefault(query.id(), Long.MIN_VALUE) + REORDER_US;
     for (Page page : alert.pages()) {
       Result result = results.get(page.labels());
       if (result != null
@@ -149,7 +151,9 @@ boolean mayReorder = alert.answer().timestampUs() >= namedAtUs.getOrDefault(quer
           && rows.size() < MAX_ROWS_PER_WRITE) {
         List<String> servers =
             serversOf(query.query(), result, ranked.get(page.labels()), page.servers());
-        if (mayReorder ? !servers.equals(page.servers()) : !Set.copyOf(servers).equals(Set.copyOf(page.servers()))) {
+        if (mayReorder
+            ? !servers.equals(page.servers())
+            : !Set.copyOf(servers).equals(Set.copyOf(page.servers()))) {
           rows.add(
               PageChange.Row.of(
                   query, page.stored(page.version(), Excused.NOBODY, 0).naming(servers)));

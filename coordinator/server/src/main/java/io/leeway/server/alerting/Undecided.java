@@ -53,10 +53,10 @@ record Undecided(Instant since, Reason cause, Instant causedAt, Instant warmedAt
   }
 
   Undecided postponed(Duration by) {
-return new Undecided(since.plus(by), cause, causedAt.plus(by), warmedAt.plus(by));
-}
+    return new Undecided(since.plus(by), cause, causedAt.plus(by), warmedAt.plus(by));
+  }
 
-/** Returns by when its windows should have filled, and its "for" should have run. */
+  /** Returns by when its windows should have filled, and its "for" should have run. */
   Instant dueAt(Query query) {
     Instant filled = Collections.min(List.of(warmedAt, since.plus(reachOf(query))));
     return filled.plus(requireNonNull(query.alert()).forUs(), ChronoUnit.MICROS);

@@ -127,7 +127,9 @@ class ActiveAlertsTest {
         false,
         Map.of(),
         List.of(),
-        Roster.EMPTY, Set.of(), List.of());
+        Roster.EMPTY,
+        Set.of(),
+        List.of());
   }
 
   private static Answer answer(long timestampUs, AlertState ams, AlertState fra) {

@@ -1,12 +1,10 @@
 package io.leeway.server.alerting;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.leeway.catalog.state.ClusterLabels;
 import static io.leeway.server.alerting.Snapshots.FIRING;
 import static io.leeway.server.alerting.Snapshots.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
@@ -28,8 +26,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MirrorTest {
   private final Mirror mirror =
@@ -49,7 +49,7 @@ class MirrorTest {
 
   private List<ClusterLabels> clusterLabels = List.of();
 
-@Test
+  @Test
   void aPageIsPostedAtOnceAndThenEveryFifteenSecondsButOnlyFromAConfirmedCatalog() {
     assertThat(mirror.due(snapshot(), false)).isEmpty();
     assertThat(post(Fate.UNSENT)).hasSize(1);
@@ -227,9 +227,9 @@ class MirrorTest {
         .extracting(alert -> alert.labels().get("alertname"))
         .containsExactly("LeewayAlertUnknown");
 
-problem = "it is cut off";
-assertThat(post(Fate.TAKEN)).isEmpty();
-second += 61;
+    problem = "it is cut off";
+    assertThat(post(Fate.TAKEN)).isEmpty();
+    second += 61;
     assertThat(post(Fate.TAKEN))
         .extracting(alert -> alert.labels().get("alertname"))
         .containsExactly("LeewayCoordinatorCannotDecide");
@@ -302,25 +302,29 @@ second += 61;
   }
 
   @ParameterizedTest
-@CsvSource({"99, 0", "101, 1"})
-void aPageAlsoEndsUnderTheClusterLabelsThatItBeganWith(long untilS, int copies) {
-clusterLabels = List.of(new ClusterLabels(new TreeMap<>(Map.of("monitor", "former")), untilS * 1_000_000));
-end("another");
+  @CsvSource({"99, 0", "101, 1"})
+  void aPageAlsoEndsUnderTheClusterLabelsThatItBeganWith(long untilS, int copies) {
+    clusterLabels =
+        List.of(new ClusterLabels(new TreeMap<>(Map.of("monitor", "former")), untilS * 1_000_000));
+    end("another");
 
-assertThat(mirror.endsOf(ends, snapshot())).hasSize(1 + copies).filteredOn(end -> "former".equals(end.labels().get("monitor"))).hasSize(copies);
-}
+    assertThat(mirror.endsOf(ends, snapshot()))
+        .hasSize(1 + copies)
+        .filteredOn(end -> "former".equals(end.labels().get("monitor")))
+        .hasSize(copies);
+  }
 
-@Test
-@ExpectedToFail("Bug 1622: no page is renewed without the catalog, so each lapses in a day")
-void aPageIsRenewedBeforeItLapsesWhileTheCatalogIsDown() {
-post(Fate.TAKEN);
-second += 23 * 3_600;
+  @Test
+  @ExpectedToFail("Bug 1622: no page is renewed without the catalog, so each lapses in a day")
+  void aPageIsRenewedBeforeItLapsesWhileTheCatalogIsDown() {
+    post(Fate.TAKEN);
+    second += 23 * 3_600;
 
-assertThat(mirror.due(snapshot(), /* isConfirmed= */ false)).isNotEmpty();
-}
+    assertThat(mirror.due(snapshot(), /* isConfirmed= */ false)).isNotEmpty();
+  }
 
-@Test
-void noEndIsSentUnderTheLabelsOfAnOpenPage() {
+  @Test
+  void noEndIsSentUnderTheLabelsOfAnOpenPage() {
     post(Fate.TAKEN);
     end("am");
     pages = List.of(page(Map.of()));
@@ -406,6 +410,8 @@ void noEndIsSentUnderTheLabelsOfAnOpenPage() {
         isShared || !isAnswered,
         Map.of(),
         ends,
-        Roster.EMPTY, Set.of(), clusterLabels);
+        Roster.EMPTY,
+        Set.of(),
+        clusterLabels);
   }
 }

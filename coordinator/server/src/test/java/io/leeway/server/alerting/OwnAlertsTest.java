@@ -1,11 +1,5 @@
 package io.leeway.server.alerting;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.TreeMap;
-import io.leeway.model.roster.Member;
-import io.leeway.model.roster.Zone;
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -16,7 +10,9 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.ScriptedEvidence;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -24,7 +20,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class OwnAlertsTest {
   private static final Query QUERY = Query.parse("max(rate(m[5m])) > 1 for 2m");
@@ -33,7 +33,7 @@ class OwnAlertsTest {
   private final OwnAlerts ownAlerts =
       new OwnAlerts(new AlertMessages(Map.of(), () -> ""), Duration.ofMinutes(1));
   private int second;
-private @Nullable String problem;
+  private @Nullable String problem;
 
   @Test
   void fortyAlertsWithOneCauseAreOneAlertThoughABeatHasAnother() {
@@ -94,66 +94,87 @@ private @Nullable String problem;
   }
 
   @ParameterizedTest
-@EnumSource(names = {"ZONE_SILENT", "SOURCE_SILENT"})
-void aCoordinatorThatWasCutOffGoesOnWithWhatItHadRaised(Reason reason) {
-Set<Map<String, String>> before = raisedWhileUnknown(reason, 200);
-Map<String, AlertSnapshot.Entry> unconfirmed = fortyWith(Result.unavailable(Reason.CATALOG_UNCONFIRMED).withAlert(AlertDecision.UNKNOWN));
-raisedWhile(unconfirmed, 2);
-problem = "it is cut off";
-raisedWhile(unconfirmed, 40);
-problem = null;
+  @EnumSource(names = {"ZONE_SILENT", "SOURCE_SILENT"})
+  void aCoordinatorThatWasCutOffGoesOnWithWhatItHadRaised(Reason reason) {
+    Set<Map<String, String>> before = raisedWhileUnknown(reason, 200);
+    Map<String, AlertSnapshot.Entry> unconfirmed =
+        fortyWith(Result.unavailable(Reason.CATALOG_UNCONFIRMED).withAlert(AlertDecision.UNKNOWN));
+    raisedWhile(unconfirmed, 2);
+    problem = "it is cut off";
+    raisedWhile(unconfirmed, 40);
+    problem = null;
 
-assertThat(raisedWhile(unconfirmed, 1)).hasSize(1).isEqualTo(before);
-assertThat(raisedWhileUnknown(reason, 1)).isEqualTo(before);
-}
+    assertThat(raisedWhile(unconfirmed, 1)).hasSize(1).isEqualTo(before);
+    assertThat(raisedWhileUnknown(reason, 1)).isEqualTo(before);
+  }
 
-@Test
-void aCoordinatorsProblemIsAnAlertOnlyOnceItHasLasted() {
-raisedWhileUnknown(Reason.SOURCE_SILENT, 200);
-problem = "it is cut off";
+  @Test
+  void aCoordinatorsProblemIsAnAlertOnlyOnceItHasLasted() {
+    raisedWhileUnknown(Reason.SOURCE_SILENT, 200);
+    problem = "it is cut off";
 
-assertThat(raisedWhileUnknown(Reason.SOURCE_SILENT, 60)).isEmpty();
-assertThat(raisedWhileUnknown(Reason.SOURCE_SILENT, 5)).extracting(labels -> labels.get("alertname")).containsExactly("LeewayCoordinatorCannotDecide");
-}
+    assertThat(raisedWhileUnknown(Reason.SOURCE_SILENT, 60)).isEmpty();
+    assertThat(raisedWhileUnknown(Reason.SOURCE_SILENT, 5))
+        .extracting(labels -> labels.get("alertname"))
+        .containsExactly("LeewayCoordinatorCannotDecide");
+  }
 
-@Test
-void eachDarkZoneIsAnAlertThoughTheirGaugesHaveEquallyManyMembers() {
-Map<String, AlertSnapshot.Entry> alerts = new HashMap<>();
-for (String gauge : List.of("gpu", "lag")) {
-Zone zone = Roster.EMPTY.withZone(1, 0, gauge, List.of(new Member("a", new TreeMap<>()))).zones().iterator().next();
-Query query = Query.parse("max(" + gauge + ") > 80").withDeclared(true);
-alerts.put(gauge, Snapshots.entry(new StandingQuery(gauge, query, 1, 0, ""), unknownWithout(zone, Reason.ZONE_SILENT), List.of()));
-}
+  @Test
+  void eachDarkZoneIsAnAlertThoughTheirGaugesHaveEquallyManyMembers() {
+    Map<String, AlertSnapshot.Entry> alerts = new HashMap<>();
+    for (String gauge : List.of("gpu", "lag")) {
+      Zone zone =
+          Roster.EMPTY
+              .withZone(1, 0, gauge, List.of(new Member("a", new TreeMap<>())))
+              .zones()
+              .iterator()
+              .next();
+      Query query = Query.parse("max(" + gauge + ") > 80").withDeclared(true);
+      alerts.put(
+          gauge,
+          Snapshots.entry(
+              new StandingQuery(gauge, query, 1, 0, ""),
+              unknownWithout(zone, Reason.ZONE_SILENT),
+              List.of()));
+    }
 
-assertThat(raisedWhile(alerts, 70)).extracting(labels -> labels.get("zone")).containsExactlyInAnyOrder("gpu", "lag");
-}
+    assertThat(raisedWhile(alerts, 70))
+        .extracting(labels -> labels.get("zone"))
+        .containsExactlyInAnyOrder("gpu", "lag");
+  }
 
-private Set<Map<String, String>> raisedWhileUnknown(Reason reason, int seconds) {
-return raisedWhile(fortyWith(unknownWithout(SILENT.zone(), reason)), seconds);
-}
+  private Set<Map<String, String>> raisedWhileUnknown(Reason reason, int seconds) {
+    return raisedWhile(fortyWith(unknownWithout(SILENT.zone(), reason)), seconds);
+  }
 
-private static Result unknownWithout(Zone zone, Reason reason) {
-MissingMembers missing = new MissingMembers(1, List.of(new MissingMembers.Part(zone, SILENT.sources(), reason, SILENT.assumed())));
-return Result.unavailable(reason).withCoverage(new Coverage(3, missing, false, 0)).withAlert(AlertDecision.UNKNOWN);
-}
+  private static Result unknownWithout(Zone zone, Reason reason) {
+    MissingMembers missing =
+        new MissingMembers(
+            1, List.of(new MissingMembers.Part(zone, SILENT.sources(), reason, SILENT.assumed())));
+    return Result.unavailable(reason)
+        .withCoverage(new Coverage(3, missing, false, 0))
+        .withAlert(AlertDecision.UNKNOWN);
+  }
 
-private static Map<String, AlertSnapshot.Entry> fortyWith(Result result) {
-Map<String, AlertSnapshot.Entry> alerts = new HashMap<>();
-for (int index = 0; index < 40; index++) {
-StandingQuery query = new StandingQuery("a" + index, QUERY, 1, 0, "");
-alerts.put(query.id(), Snapshots.entry(query, result, List.of()));
-}
-return alerts;
-}
+  private static Map<String, AlertSnapshot.Entry> fortyWith(Result result) {
+    Map<String, AlertSnapshot.Entry> alerts = new HashMap<>();
+    for (int index = 0; index < 40; index++) {
+      StandingQuery query = new StandingQuery("a" + index, QUERY, 1, 0, "");
+      alerts.put(query.id(), Snapshots.entry(query, result, List.of()));
+    }
+    return alerts;
+  }
 
-private Set<Map<String, String>> raisedWhile(Map<String, AlertSnapshot.Entry> alerts, int seconds) {
-Set<Map<String, String>> raised = new HashSet<>();
+  private Set<Map<String, String>> raisedWhile(
+      Map<String, AlertSnapshot.Entry> alerts, int seconds) {
+    Set<Map<String, String>> raised = new HashSet<>();
     for (int left = seconds; left > 0; left--) {
       Instant now = Instant.ofEpochSecond(second++);
       ownAlerts
           .after(
               new AlertSnapshot(
-                  "c1", problem,
+                  "c1",
+                  problem,
                   true,
                   now,
                   alerts,
@@ -161,7 +182,9 @@ Set<Map<String, String>> raised = new HashSet<>();
                   false,
                   Map.of(),
                   List.of(),
-                  Roster.EMPTY, Set.of(SILENT.zone().name()), List.of()))
+                  Roster.EMPTY,
+                  Set.of(SILENT.zone().name()),
+                  List.of()))
           .forEach(alert -> raised.add(alert.labels()));
     }
     return raised;

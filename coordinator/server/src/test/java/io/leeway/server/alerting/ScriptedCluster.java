@@ -265,7 +265,9 @@ final class ScriptedCluster {
               replica.catalog().pages().ends().all().stream()
                   .filter(end -> end.query().equals(ID))
                   .toList(),
-              Roster.EMPTY, Set.of(), List.of());
+              Roster.EMPTY,
+              Set.of(),
+              List.of());
       post(mirror.due(snapshot, true), now);
       List<PageEnds.End> due = mirror.dueEnds(snapshot);
       if (!due.isEmpty()) {

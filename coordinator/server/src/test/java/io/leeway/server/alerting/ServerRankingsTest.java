@@ -67,11 +67,12 @@ class ServerRankingsTest {
   }
 
   @Test
-void serversThatHaveChangedPlacesAreNamedAgain() {
-assertThat(namesIn(rankings.changes(snapshot(0, "max(load) > 80", List.of("b", "a"), 900, 90)))).isEqualTo("a b");
-}
+  void serversThatHaveChangedPlacesAreNamedAgain() {
+    assertThat(namesIn(rankings.changes(snapshot(0, "max(load) > 80", List.of("b", "a"), 900, 90))))
+        .isEqualTo("a b");
+  }
 
-private static String namesIn(List<Command> changes) {
+  private static String namesIn(List<Command> changes) {
     return changes.stream()
         .flatMap(
             change ->
@@ -106,6 +107,8 @@ private static String namesIn(List<Command> changes) {
         Map.of(ranking.id(), Snapshots.entry(ranking, result(null, leaders, missing), List.of())),
         List.of(),
         Roster.EMPTY.withZone(
-            1, 0, "ams", List.of(new Member("a", new TreeMap<>(Map.of("pool", "web"))))), Set.of(), List.of());
+            1, 0, "ams", List.of(new Member("a", new TreeMap<>(Map.of("pool", "web"))))),
+        Set.of(),
+        List.of());
   }
 }

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class TrueAlerts implements Invariant {
   private static final long UNBROKEN_US = 10_000_000;
 
-private final Truth truth;
+  private final Truth truth;
 
   /** By query and group, whether the last answer for each instant was evidence for the alert. */
   private final Map<List<Object>, NavigableMap<Long, Boolean>> answered = new HashMap<>();
@@ -116,7 +116,8 @@ private final Truth truth;
   }
 
   /**
-   * Returns whether it held at a window's worth of beats, between which it was never seen to fail. At most one window's worth may be left out, and none of the last 10 s.
+   * Returns whether it held at a window's worth of beats, between which it was never seen to fail.
+   * At most one window's worth may be left out, and none of the last 10 s.
    */
   static boolean hasHeldAroundGaps(
       Truth truth,
@@ -129,9 +130,10 @@ private final Truth truth;
     for (Timetable timetable : truth.catalogHistory().timetablesSince(timestampUs)) {
       long needed = window(alert, timestampUs, timetable).count();
       long spare = needed - 1;
-long unbrokenFromUs = timetable.beatAtOrBefore(timestampUs - Math.min(alert.forUs(), UNBROKEN_US));
-long atUs = timestampUs;
-for (; needed > 0 && atUs >= sinceUs; atUs = timetable.beatAtOrBefore(atUs - 1)) {
+      long unbrokenFromUs =
+          timetable.beatAtOrBefore(timestampUs - Math.min(alert.forUs(), UNBROKEN_US));
+      long atUs = timestampUs;
+      for (; needed > 0 && atUs >= sinceUs; atUs = timetable.beatAtOrBefore(atUs - 1)) {
         if (holds.test(atUs)) {
           needed--;
         } else if (atUs >= unbrokenFromUs || wasSeen.test(atUs) || spare-- == 0) {

@@ -2,30 +2,22 @@ package io.leeway.simulation.truth;
 
 import io.leeway.link.evidence.Digest;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.datagram.ReportRequest;
-import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.RelayHost;
-import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.Wiretap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Which servers' reports of each instant reached which relays, as seen on the wire. */
 public final class Attendance implements Wiretap {
-  
 
   private record ZoneAt(String zone, long instantUs) {}
 
-  
-
   private record RelayAt(Biography.RelayLife relay, long instantUs) {}
 
-  
   private final Map<Long, Set<String>> heardAnywhere = new HashMap<>();
   private final Map<RelayAt, Set<String>> heardByRelay = new HashMap<>();
 
@@ -67,8 +59,6 @@ public final class Attendance implements Wiretap {
     Set<String> heard = heardInTime.get(new ZoneAt(zone, instantUs));
     return heard != null && !heard.contains(source);
   }
-
-  
 
   private Set<String> heardBy(RelayHost relay, long instantUs) {
     return heardByRelay.computeIfAbsent(

@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
@@ -20,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page outlasts any silence, and ends when its own trouble does. */
 class PagesEndOnEvidenceTest {
@@ -148,33 +148,34 @@ class PagesEndOnEvidenceTest {
   }
 
   @Test
-@ExpectedToFail("Bug 1623: a new session has no last values, so an innocent dead server holds a page open")
-void anInnocentDeathHoldsNoPageOpenThroughARestartOfItsRelay() {
-SourceHost culprit = serverAt("culprit", "ams", 95);
-SourceHost innocent = serverAt("innocent", "ams", 50);
-fleet.put("q", "max(temp) > 80 tolerate 1 missing");
-fleet.runBeats(4);
-innocent.kill();
-fleet.runBeats(2);
-fleet.world.relaysOf("ams").forEach(Host::kill);
-fleet.world.relaysOf("ams").forEach(Host::start);
-show(culprit, 50);
-fleet.runBeats(15);
+  @ExpectedToFail(
+      "Bug 1623: a new session has no last values, so an innocent dead server holds a page open")
+  void anInnocentDeathHoldsNoPageOpenThroughARestartOfItsRelay() {
+    SourceHost culprit = serverAt("culprit", "ams", 95);
+    SourceHost innocent = serverAt("innocent", "ams", 50);
+    fleet.put("q", "max(temp) > 80 tolerate 1 missing");
+    fleet.runBeats(4);
+    innocent.kill();
+    fleet.runBeats(2);
+    fleet.world.relaysOf("ams").forEach(Host::kill);
+    fleet.world.relaysOf("ams").forEach(Host::start);
+    show(culprit, 50);
+    fleet.runBeats(15);
 
-assertThat(pages()).isEmpty();
-}
+    assertThat(pages()).isEmpty();
+  }
 
-@Test
-@ExpectedToFail("Bug 1624: only the series that an answer lists get pages")
-void everySeriesOfAWideIncidentHasAPage() {
-IntStream.range(0, 130).forEach(n -> serverAt("h" + n, "ams", 100 + 10 * n));
-fleet.put("q", "temp > 80");
-fleet.runBeats(8);
+  @Test
+  @ExpectedToFail("Bug 1624: only the series that an answer lists get pages")
+  void everySeriesOfAWideIncidentHasAPage() {
+    IntStream.range(0, 130).forEach(n -> serverAt("h" + n, "ams", 100 + 10 * n));
+    fleet.put("q", "temp > 80");
+    fleet.runBeats(8);
 
-assertThat(pages().size()).isEqualTo(130);
-}
+    assertThat(pages().size()).isEqualTo(130);
+  }
 
-private void fillTheRoom() {
+  private void fillTheRoom() {
     for (String broker : List.of("a", "b")) {
       fleet.show(
           fleet.addServer(broker, "ams"),

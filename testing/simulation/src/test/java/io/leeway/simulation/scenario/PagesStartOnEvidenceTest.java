@@ -1,123 +1,125 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.protocol.time.Timetable;
-import java.util.stream.IntStream;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.AlertState;
-import io.leeway.simulation.world.SourceHost;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.leeway.model.metric.Metric;
+
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page starts when its trouble has lasted, and for no other reason. */
 class PagesStartOnEvidenceTest {
-private final ExporterFleet fleet = new ExporterFleet(1);
-private final SourceHost server = fleet.addServer("server", "ams");
+  private final ExporterFleet fleet = new ExporterFleet(1);
+  private final SourceHost server = fleet.addServer("server", "ams");
 
-PagesStartOnEvidenceTest() {
-fleet.show(fleet.addServer("other", "ams"), "temp", "part", Map.of("cpu", 50.0));
-show(50);
-}
+  PagesStartOnEvidenceTest() {
+    fleet.show(fleet.addServer("other", "ams"), "temp", "part", Map.of("cpu", 50.0));
+    show(50);
+  }
 
-@ParameterizedTest
-@ValueSource(strings = {"leeway_source_up == 0", "up == 0 for 0s or silent"})
-void aServerWhoseReportsCannotBeDatedIsNotPagedAsDead(String condition) {
-fleet.show(server, "up", "job", Map.of("node", 1.0));
-fleet.put("q", condition + " tolerate 1 missing");
-fleet.runBeats(4);
-fleet.world.network().impair((from, to) -> to == server, Conditions.CUT);
-server.clock().slew(20_000);
+  @ParameterizedTest
+  @ValueSource(strings = {"leeway_source_up == 0", "up == 0 for 0s or silent"})
+  void aServerWhoseReportsCannotBeDatedIsNotPagedAsDead(String condition) {
+    fleet.show(server, "up", "job", Map.of("node", 1.0));
+    fleet.put("q", condition + " tolerate 1 missing");
+    fleet.runBeats(4);
+    fleet.world.network().impair((from, to) -> to == server, Conditions.CUT);
+    server.clock().slew(20_000);
 
-for (int beat = 0; beat < 4; beat++) {
-fleet.runBeats(1);
-assertThat(fleet.activePages("q")).isEmpty();
-}
-assertThat(fleet.latest("q").result().missingSources()).containsExactly("server");
-}
+    for (int beat = 0; beat < 4; beat++) {
+      fleet.runBeats(1);
+      assertThat(fleet.activePages("q")).isEmpty();
+    }
+    assertThat(fleet.latest("q").result().missingSources()).containsExactly("server");
+  }
 
-@ParameterizedTest
-@ValueSource(longs = {-100, 0, 50, 100, 150, 200, 300, 400, 600})
-void nobodyIsPagedAsDeadWhenARelayReturnsFromACut(long afterBeatMs) {
-IntStream.range(0, 10).forEach(n -> fleet.addServer("h" + n, "ams"));
-fleet.put("q", "leeway_source_up == 0 tolerate 1 missing");
-fleet.runBeats(4);
-for (int beats = 1; beats < 6; beats++) {
-Runnable mend = cutOff(fleet.world.relaysOf("ams").get(0));
-fleet.runBeats(beats - 1);
-long nowUs = fleet.world.timeline().nowUs();
-fleet.world.timeline().runUntil(Timetable.DEFAULT.beatAfter(nowUs) + afterBeatMs * 1_000);
-mend.run();
-for (int beat = 0; beat < 5; beat++) {
-fleet.runBeats(1);
-assertThat(fleet.activePages("q")).as("after a cut of %d beats", beats).isEmpty();
-}
-}
-}
+  @ParameterizedTest
+  @CsvSource({"-100, 10", "0, 10", "50, 10", "100, 10", "300, 10", "600, 10", "100, 0", "300, 5"})
+  void nobodyIsPagedAsDeadWhenARelayReturnsFromACut(long afterBeatMs, int moreServers) {
+    IntStream.range(0, moreServers).forEach(n -> fleet.addServer("h" + n, "ams"));
+    fleet.put("q", "leeway_source_up == 0 tolerate 1 missing");
+    fleet.runBeats(4);
+    for (int beats = 1; beats < 6; beats++) {
+      Runnable mend = cutOff(fleet.world.relaysOf("ams").get(0));
+      fleet.runBeats(beats - 1);
+      long nowUs = fleet.world.timeline().nowUs();
+      fleet.world.timeline().runUntil(Timetable.DEFAULT.beatAfter(nowUs) + afterBeatMs * 1_000);
+      mend.run();
+      for (int beat = 0; beat < 5; beat++) {
+        fleet.runBeats(1);
+        assertThat(fleet.activePages("q")).as("after a cut of %d beats", beats).isEmpty();
+      }
+    }
+  }
 
-/** An alert that stays unknown is paged as that (bug 1771). */
-@Test
-void anAlertWhoseExporterKeepsFailingIsNeverClearWhileItHoldsWheneverItIsRead() {
-fleet.put("q", "temp > 80 for 20s tolerate 1 missing");
-crashLoop(3);
+  /** An alert that stays unknown is paged as that (bug 1771). */
+  @Test
+  void anAlertWhoseExporterKeepsFailingIsNeverClearWhileItHoldsWheneverItIsRead() {
+    fleet.put("q", "temp > 80 for 20s tolerate 1 missing");
+    crashLoop(3);
 
-assertThat(crashLoop(10)).doesNotContain(AlertState.CLEAR);
-}
+    assertThat(crashLoop(10)).doesNotContain(AlertState.CLEAR);
+  }
 
-@Test
-@ExpectedToFail("Bug 1503: a wait whose evidence has a gap every 10 s never ends")
-void anAlertFiresThoughItsServerIsCutOffForOneBeatInFive() {
-fleet.put("q", "temp > 80 for 20s tolerate 1 missing");
-show(95);
-for (int turn = 0; turn < 10; turn++) {
-fleet.runBeats(4);
-Runnable mend = cutOff(server);
-fleet.runBeats(1);
-mend.run();
-}
+  @Test
+  @ExpectedToFail("Bug 1503: a wait whose evidence has a gap every 10 s never ends")
+  void anAlertFiresThoughItsServerIsCutOffForOneBeatInFive() {
+    fleet.put("q", "temp > 80 for 20s tolerate 1 missing");
+    show(95);
+    for (int turn = 0; turn < 10; turn++) {
+      fleet.runBeats(4);
+      Runnable mend = cutOff(server);
+      fleet.runBeats(1);
+      mend.run();
+    }
 
-assertThat(fleet.activePages("q")).hasSize(1);
-}
+    assertThat(fleet.activePages("q")).hasSize(1);
+  }
 
-@Test
-@ExpectedToFail("Bug 1620: a wait leaves out beats at which only the agent saw the condition fail")
-void anAlertDoesNotFireAcrossADipThatOnlyItsAgentSaw() {
-fleet.put("q", "temp > 80 for 30s tolerate 1 missing");
-show(95);
-fleet.runBeats(10);
-Runnable mend = cutOff(server);
-show(50);
-fleet.runBeats(2);
-show(95);
-mend.run();
-fleet.runBeats(12);
+  @Test
+  @ExpectedToFail(
+      "Bug 1620: a wait leaves out beats at which only the agent saw the condition fail")
+  void anAlertDoesNotFireAcrossADipThatOnlyItsAgentSaw() {
+    fleet.put("q", "temp > 80 for 30s tolerate 1 missing");
+    show(95);
+    fleet.runBeats(10);
+    Runnable mend = cutOff(server);
+    show(50);
+    fleet.runBeats(2);
+    show(95);
+    mend.run();
+    fleet.runBeats(12);
 
-assertThat(fleet.activePages("q")).isEmpty();
-}
+    assertThat(fleet.activePages("q")).isEmpty();
+  }
 
-private Runnable cutOff(Host host) {
-return fleet.world.network().impair((from, to) -> from == host || to == host, Conditions.CUT);
-}
+  private Runnable cutOff(Host host) {
+    return fleet.world.network().impair((from, to) -> from == host || to == host, Conditions.CUT);
+  }
 
-private List<AlertState> crashLoop(int turns) {
-List<Answer> answers = new ArrayList<>();
-for (int turn = 0; turn < turns; turn++) {
-show(95);
-answers.addAll(fleet.answers("q", 3));
-fleet.stopShowing(server);
-answers.addAll(fleet.answers("q", 4));
-}
-return answers.stream().map(answer -> answer.result().alert()).toList();
-}
+  private List<AlertState> crashLoop(int turns) {
+    List<Answer> answers = new ArrayList<>();
+    for (int turn = 0; turn < turns; turn++) {
+      show(95);
+      answers.addAll(fleet.answers("q", 3));
+      fleet.stopShowing(server);
+      answers.addAll(fleet.answers("q", 4));
+    }
+    return answers.stream().map(answer -> answer.result().alert()).toList();
+  }
 
-private void show(double value) {
-fleet.show(server, "temp", "part", Map.of("cpu", value));
-}
+  private void show(double value) {
+    fleet.show(server, "temp", "part", Map.of("cpu", value));
+  }
 }
