@@ -19,7 +19,10 @@ import java.util.stream.Stream;
  * differs, and is begun again if someone else has written meanwhile.
  */
 final class Rounds {
-  /** Each other command that runs at the same time may cost a round or two. */
+  /**
+   * Each other command that runs at the same time may cost a round or two. Each change that is made
+   * earns another.
+   */
   private static final int MAX_ROUNDS = 100;
 
   /**
@@ -52,7 +55,7 @@ final class Rounds {
       return;
     }
     Plan plan = begin.get();
-    for (int count = 0; count < MAX_ROUNDS; count++) {
+    for (int count = 0; count < MAX_ROUNDS + made.size(); count++) {
       Round round = read.get();
       round.steps().keySet().forEach(change -> stopIfUndone(change, round));
       if (make(round, plan) && (round.steps().isEmpty() || !round.dependsOnOthers())) {

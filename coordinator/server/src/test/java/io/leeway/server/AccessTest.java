@@ -45,6 +45,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who is let in to a coordinator that has security, and to do what. */
 @SuppressWarnings("NullAway.Init")
@@ -74,6 +76,21 @@ class AccessTest {
   @AfterAll
   static void stop() throws Exception {
     cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PUT /v1/plan", "DELETE /v1/queries/repeated"})
+  void aTokenThatRepeatsOneWriteLeavesTimeForOthersToMakeTheirs(String write) throws Exception {
+    String token = issue("repeater-" + write.length(), Access.WRITE);
+
+    for (int count = 0; count < 50; count++) {
+      assertThat(status(write, token)).isIn(200, 404);
+    }
+
+    await(() -> status(write, token), status -> status == 503);
+    assertThat(status(write, issue("other-" + write.length(), Access.WRITE))).isIn(200, 404);
+    assertThat(status("DELETE /v1/queries/another", token)).isIn(200, 404);
+    await(() -> status(write, token), status -> status != 503);
   }
 
   @Test

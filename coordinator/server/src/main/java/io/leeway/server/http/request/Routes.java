@@ -75,6 +75,7 @@ public final class Routes {
   private final FairQueue workers;
   private final LoopShares loopShares = new LoopShares(Clock.SYSTEM);
   private final RequestRates rates = new RequestRates(Clock.SYSTEM);
+  private final Rewrites rewrites = new Rewrites(Clock.SYSTEM);
   private @Nullable LoopbackSites sites;
 
   public Routes(
@@ -117,7 +118,14 @@ public final class Routes {
             context ->
                 Future.succeededFuture(context)
                     .map(asked -> admit(method, path, asked))
-                    .compose(request -> inTurn(request, () -> endpoint.apply(request).mapEmpty()))
+                    .compose(
+                        request ->
+                            inTurn(
+                                request,
+                                () -> {
+                                  limitRewrites(request, method, path);
+                                  return endpoint.apply(request).mapEmpty();
+                                }))
                     .onFailure(failure -> refuse(context, failure)));
   }
 
@@ -151,6 +159,13 @@ public final class Routes {
         authorizer == null ? Caller.UNCHECKED : authorizer.admit(method, path, context.request());
     connections.identify(context.request().connection(), caller.owner());
     return new ApiRequest(context, caller, connections, loopShares);
+  }
+
+  private void limitRewrites(ApiRequest request, HttpMethod method, String path) {
+    if (method.equals(HttpMethod.PUT) || method.equals(HttpMethod.DELETE)) {
+      // An id that is too long is refused later, and must take no memory here.
+      rewrites.require(request.owner(), "%s %.100s".formatted(path, request.pathPart("id")));
+    }
   }
 
   private Future<Void> inTurn(ApiRequest request, Supplier<Future<Void>> endpoint) {
