@@ -99,4 +99,14 @@ Neither the product nor the check was changed for these. Their causes were read 
 | 4111150 `--large` | `107022109` | `Recovery` | One coordinator's answer to an alert expired, it seems while its page was being written over long links. |
 | 4002625 `--large` | `38ab8dc7f` | `Recovery` | A read between beats was true but `clock_uncertain`, with no fault of a clock. It was not traced to its end. |
 
-Seeds 4005404, 4010509, 4010993, 4020251, 4020270 and 4020312 were not run again after the checks that they failed had been changed.
+## Checks that had been eased
+
+| check | now |
+| --- | --- |
+| `Recovery.isTooWideByRounding` | Rounding excuses a width only if it alone exceeds the bound. |
+| the planted bug in `KeyTable`'s hint | No beat reaches it, so `KeyTableTest` checks the hint directly. |
+| `MissingMembersTest` | It waits for `value_unknown` again. Its input now fails repeatedly, as a real one does. The first form failed once, before the query existed, and an agent evaluates only when an input is read. |
+| `LatePartialsTest` | The delay stays at 1.15 s. At 0.7 s the first answer is already usable, so there is no second one to test. |
+| `anExpressionThatIsAloneIsTrueToo` | It has ten times `SEEDS` again. |
+
+Seeds 4005404, 4010509, 4010993, 4020251, 4020270 and 4020312 pass, plain and with `--hardship RULES`.

@@ -6,7 +6,7 @@ Found by an independent test of values and verdicts.
 
 **Cause.** Such servers make two groups of members, `{pool=""}` and `{}`. Pages were handed out by labels without their empty values, so both got the page. The group that did not list the value reported it as gone, and that verdict came last.
 
-**Fix.** `AnswerAssembler.shareOut` hands each page to its one owner, by the exact labels of the members.
+**Fix.** `AnswerAssembler.shareOut` hands each page to its one owner, by the exact labels of the members. `Verdicts` also checks each answer last of all, and gives `internal_error` if a verdict contradicts its interval.
 
 **Test.** `empty-label-of-both-kinds.test`.
 

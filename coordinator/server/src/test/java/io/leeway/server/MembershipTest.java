@@ -222,6 +222,22 @@ class MembershipTest {
     }
   }
 
+  @Test
+  void aDeclarationThatWouldChangeWhatAQueryMeansByIdIsRefused() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      LeewayClient client = cluster.client(cluster.coordinator("c1"));
+      Metric memory = new Metric("memory", "", 0, 100, 1);
+      client.putQuery("database", "sum(memory{id='/docker/db'}) within 1");
+
+      assertThatThrownBy(() -> client.putMetric(memory)).hasMessageContaining("[database]");
+
+      client.putQuery("database", "sum(memory{cgroup='/docker/db'}) within 1");
+      client.putMetric(memory);
+      client.putQuery("server", "sum(memory{id='s1'}) within 1");
+      client.putMetric(new Metric("memory", "", 0, 200, 1));
+    }
+  }
+
   private static LeewayClient populate(Cluster cluster, CoordinatorHost host) throws Exception {
     LeewayClient client = cluster.client(host);
     client.putMetric(Cluster.LOAD);

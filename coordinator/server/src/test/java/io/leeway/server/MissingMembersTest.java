@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.Agent;
+import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.client.Answer;
 import io.leeway.client.Basis;
@@ -77,10 +78,15 @@ class MissingMembersTest {
       CoordinatorHost host = cluster.coordinator("c1");
       LeewayClient client = cluster.client(host);
       Agent agent = cluster.agent("s1", cluster.relay("ams", host).address(), 500);
-      agent.series().addFeed(FeedConfig.of(Duration.ofSeconds(2)));
+      Feed feed = agent.series().addFeed(FeedConfig.of(Duration.ofSeconds(2)));
       agent.noteInput("prometheus http://127.0.0.1:9121/metrics", true);
       client.putQuery("total", "sum(redis_keys) within 1%");
-      await(() -> client.answer("total"), seen -> seen.missingSources().contains("s1"));
+      await(
+          () -> {
+            feed.fail();
+            return client.answer("total");
+          },
+          seen -> seen.missingSources().contains("s1") && "value_unknown".equals(seen.reason()));
 
       await(
           () -> failingInputs(client), List.of("prometheus http://127.0.0.1:9121/metrics")::equals);

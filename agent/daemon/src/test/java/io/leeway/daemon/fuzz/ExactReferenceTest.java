@@ -122,7 +122,7 @@ class ExactReferenceTest {
   void anExpressionThatIsAloneIsTrueToo() {
     isAlone = true;
     playWithAndWithoutSplits(
-        3 * SEEDS,
+        10 * SEEDS,
         seed -> {
           Wild wild = new Wild(seed, false);
           SeriesProbe agent = new SeriesProbe();

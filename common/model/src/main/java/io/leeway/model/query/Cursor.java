@@ -3,6 +3,7 @@ package io.leeway.model.query;
 import io.leeway.protocol.datagram.Names;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -62,6 +63,16 @@ final class Cursor {
   /** PromQL's keywords may be in any case. */
   boolean seesKeyword(String word) {
     return nextWord().equalsIgnoreCase(word);
+  }
+
+  /** Returns whether these words come next, and then the end or one of some keywords. */
+  boolean seesClause(List<String> words, List<String> following) {
+    int start = position;
+    boolean present =
+        words.stream().allMatch(this::takeKeyword)
+            && (atEnd() || following.stream().anyMatch(this::seesKeyword));
+    position = start;
+    return present;
   }
 
   boolean seesNumber() {

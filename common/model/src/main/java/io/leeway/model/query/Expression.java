@@ -1,8 +1,13 @@
 package io.leeway.model.query;
 
+import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.HistogramQuantile;
+import io.leeway.model.formula.Join;
+import io.leeway.model.formula.Leaders;
 import io.leeway.model.formula.Ranking;
+import io.leeway.model.formula.SetOperation;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -338,5 +343,24 @@ public final class Expression {
         .filter(Formula.Absent.class::isInstance)
         .flatMap(Formula::parts)
         .anyMatch(part -> part instanceof Formula.Leaf leaf && leaf.term() == term);
+  }
+
+  /** Returns whether its formula has a test, so that a value which is shown may not count. */
+  public boolean mayDropValues() {
+    return parts().stream()
+        .anyMatch(
+            part ->
+                part instanceof SetOperation
+                    || part instanceof Leaders
+                    || (part instanceof Arithmetic it
+                        && it.operator().kind() == Operator.Kind.FILTER)
+                    || (part instanceof Join join
+                        && join.operator().kind() == Operator.Kind.FILTER));
+  }
+
+  /** Returns whether it names the label whose meaning depends on its metrics being declared. */
+  public boolean namesId() {
+    return Shapes.namedLabels(syntax()).contains(Schema.ID)
+        && syntax().parts().noneMatch(part -> Shapes.replaces(part, Schema.ID));
   }
 }

@@ -55,6 +55,11 @@ final class ExpressionParser {
           Matcher.Operator.DIFFERS,
           Matcher.Operator.MISMATCHES);
 
+  private static final List<String> OR_SILENT = List.of("or", "silent");
+  private static final List<String> BEFORE_OR_SILENT = List.of("for", "keep_firing_for");
+  private static final List<String> AFTER_OR_SILENT =
+      List.of("within", "width", "tolerate", "allow", "every", "without");
+
   private final Cursor cursor;
 
   /** Whether some version has accepted the text, so that its patterns need no check. */
@@ -76,7 +81,7 @@ final class ExpressionParser {
   private Syntax expression(Precedence least) {
     Syntax left = operand();
     for (Operator next = nextOperator();
-        next != null && Precedence.of(next).compareTo(least) >= 0;
+        next != null && Precedence.of(next).compareTo(least) >= 0 && !seesOrSilentAfter(left);
         next = nextOperator()) {
       cursor.skip(next.symbol());
       boolean bool = next.kind() == Operator.Kind.FILTER && cursor.takeKeyword("bool");
@@ -87,6 +92,15 @@ final class ExpressionParser {
       left = new Infix(left.column(), operator, left, right, matching);
     }
     return left;
+  }
+
+  /** After a condition, those words are a clause. An accepted query may mean a metric by them. */
+  private boolean seesOrSilentAfter(Syntax left) {
+    return cursor.seesClause(OR_SILENT, AFTER_OR_SILENT)
+        ? (wasAccepted ? Liveness.saysTargetIsDown(left) : Shapes.isCondition(left))
+        : !wasAccepted
+            && cursor.seesClause(OR_SILENT, BEFORE_OR_SILENT)
+            && Shapes.isCondition(left);
   }
 
   private @Nullable Operator nextOperator() {

@@ -2,6 +2,7 @@ package io.leeway.model.roster;
 
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Pick;
+import io.leeway.model.query.Term;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -278,5 +279,18 @@ public final class Roster {
         .toList()
         .forEach(zone -> numbers.set(zone.number()));
     return numbers;
+  }
+
+  /** Returns the ids of the servers in maintenance that any of some terms would have as members. */
+  public Set<String> inMaintenance(List<Term> terms) {
+    Set<String> ids = new HashSet<>();
+    for (Zone zone : zones()) {
+      for (String id : zone.maintenance().keySet()) {
+        if (terms.stream().anyMatch(zone.member(zone.positionOf(id))::isMemberOf)) {
+          ids.add(id);
+        }
+      }
+    }
+    return ids;
   }
 }

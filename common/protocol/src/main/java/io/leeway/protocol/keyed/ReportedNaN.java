@@ -44,9 +44,14 @@ public enum ReportedNaN {
     return mayBeIn(value) && RECEIVED.contains(downwards(value));
   }
 
-  /** Returns whether such a value may be NaN. */
+  /**
+   * Returns whether such a value may be NaN. A min that starts beyond a NaN is a huge number,
+   * rounded up.
+   */
   public boolean mayBeIn(Range value) {
-    return Double.isInfinite(this == BELOW_ALL ? value.lo() : value.hi());
+    return this == BELOW_ALL
+        ? Double.isInfinite(value.lo())
+        : Double.isInfinite(value.hi()) && value.lo() <= -SENT.hi();
   }
 
   private Range downwards(Range value) {

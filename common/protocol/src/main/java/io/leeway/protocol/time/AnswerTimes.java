@@ -64,6 +64,14 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
   /** Relays are asked about a query's filters only this often, however many consoles are open. */
   public static final long FILTER_SURVEY_US = 15_000_000;
 
+  /**
+   * After a start, servers have this long to be heard before series count as absent without them.
+   */
+  public static final long FIRST_REPORTS_US = 15_000_000;
+
+  /** A tolerance passes over a failed exporter for this long, which is enough for a deploy. */
+  public static final long LASTING_FAILURE_US = 60_000_000;
+
   public AnswerTimes {
     relayRoundTripUs = designedFor(relayRoundTripUs);
     peerRoundTripUs = designedFor(peerRoundTripUs);

@@ -15,6 +15,7 @@ import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ public final class AnswerAssembler {
   private final Expression expression;
   private final long instantUs;
   private final long expiresUs;
+  private final BitSet unlistedData = new BitSet(0);
 
   public AnswerAssembler(StandingQuery standing, long instantUs, long expiresUs) {
     this.standing = standing;
@@ -44,13 +46,18 @@ public final class AnswerAssembler {
     this.expiresUs = expiresUs;
   }
 
+  /** Notes that a term has data in a group that is not listed, so its name is not misspelt. */
+  public void noteUnlistedData(int term) {
+    unlistedData.set(term);
+  }
+
   /** For an instant whose roster and queries are confirmed. */
   public Answer confirmed(List<Part> parts, Timetable timetable, Pages pages) {
     Query query = standing.query();
     if (query.alert() == null) {
       return assemble(parts, Part::evaluation);
     }
-    if (parts.isEmpty() && query.manner().allowsNoSeries()) {
+    if (parts.isEmpty() && (query.manner().allowsNoSeries() || hasData(parts))) {
       Result none = Result.ofUnlisted(Truth.FALSE, Truth.FALSE, Coverage.NONE);
       AlertDecision clear = AlertDecision.of(AlertState.CLEAR, Basis.ALL);
       return answer(none.withAlert(clear), List.of(), UnlistedAlerts.NONE);
@@ -147,7 +154,9 @@ public final class AnswerAssembler {
             || parts.stream().anyMatch(part -> !part.evaluation().values().isEmpty());
     for (int term = 0; term < expression.uses().size(); term++) {
       int index = term;
-      boolean has = parts.stream().anyMatch(part -> part.evaluation().hasData(index));
+      boolean has =
+          unlistedData.get(term)
+              || parts.stream().anyMatch(part -> part.evaluation().hasData(index));
       if (!has && expression.uses().get(term).need() == Need.REQUIRED) {
         return false;
       }

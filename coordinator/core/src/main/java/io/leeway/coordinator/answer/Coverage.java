@@ -78,7 +78,8 @@ public record Coverage(
       }
       tolerated &= tolerance.allows(term.missingMembers().count(), term.members());
     }
-    return new Coverage(inAny, missing, tolerated, 0, partial, 0);
+    return new Coverage(
+        inAny, missing, tolerated, 0, Math.min(partial, inAny - missing.count()), 0);
   }
 
   /**

@@ -215,18 +215,22 @@ final class FormulaResult {
     return new Value(labels, open.withReason(requireNonNull(result.reason())), condition);
   }
 
-  /** Returns whether an empty result is a verdict, since each term that needs series has some. */
+  /**
+   * Returns whether an empty result is a verdict, since each term that needs series has some. Of
+   * groups, the assembler checks that over all of them.
+   */
   private boolean mayBeEmpty() {
     if (query.manner().allowsNoSeries()) {
       return true;
     }
     return operands.stream().allMatch(operand -> !operand.isBlank() || isSilentSide(operand))
-        && parts.stream()
-            .noneMatch(
-                part ->
-                    part instanceof Formula.Leaf leaf
-                        && expression.uses().get(leaf.term()).need() == Need.REQUIRED
-                        && !operands.get(leaf.term()).overAll().hasSeries());
+        && ((expression.hasLabels() && expression.formula() instanceof SetOperation)
+            || parts.stream()
+                .noneMatch(
+                    part ->
+                        part instanceof Formula.Leaf leaf
+                            && expression.uses().get(leaf.term()).need() == Need.REQUIRED
+                            && !operands.get(leaf.term()).overAll().hasSeries()));
   }
 
   private Result resultOf(Labels labels) {

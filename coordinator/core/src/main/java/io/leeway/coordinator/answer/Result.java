@@ -228,6 +228,13 @@ public record Result(
         : this;
   }
 
+  /**
+   * Returns the same result, which lacks only servers in maintenance if its missing are tolerated.
+   */
+  public Result blamingMaintenance() {
+    return reason != null && coverage.tolerated() ? withReason(Reason.NO_MEMBERS) : this;
+  }
+
   Result withBucket(@Nullable Range edges) {
     return new Result(
         status,

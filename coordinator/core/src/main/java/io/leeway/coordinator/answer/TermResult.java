@@ -4,6 +4,7 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +116,14 @@ public record TermResult(
         missing() == 0 ? reported : alone(overAll.get(key)),
         reported,
         counts);
+  }
+
+  /** Returns the same result of a term without series, which may yet have any. */
+  public TermResult withAnySeries(boolean hasKeys) {
+    KeyedValue any = KeyedValue.perhaps(Key.NONE, Range.ALL.lo(), Range.ALL.hi());
+    KeyedSummary values = hasKeys ? new KeyedSummary(List.of(), any) : KeyedSummary.of(any);
+    return new TermResult(
+        instantUs, members, summary, missingMembers, isSettled, values, values, counts);
   }
 
   private static KeyedSummary alone(@Nullable KeyedValue value) {

@@ -23,6 +23,7 @@ import io.leeway.model.query.Need;
 import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
+import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSetCache;
@@ -43,6 +44,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -301,6 +303,7 @@ public final class Certifier {
               ? new Overlaps(expression, all, withMovers::resultOf, meter)
               : null;
       boolean hasGuests = overlaps != null;
+      AnswerAssembler assembler = new AnswerAssembler(standing, instantUs, expiresUs());
       for (Group group : all) {
         List<TermResult> merged =
             overlaps == null
@@ -308,6 +311,9 @@ public final class Certifier {
                 : overlaps.resultsOf(
                     group, withMovers.lenders.computeIfAbsent(group, overlaps::lendersTo));
         if (expression.isGrouped() && hasNothing(expression, group, merged)) {
+          IntStream.range(0, group.terms().size())
+              .filter(term -> resultOf(group.terms().get(term)).overReported().size() > 0)
+              .forEach(assembler::noteUnlistedData);
           continue;
         }
         AnswerAssembler.Part own = partOf(group, ownEvaluationOf(standing.query(), group, meter));
@@ -328,7 +334,7 @@ public final class Certifier {
           parts.add(own);
         }
       }
-      AnswerAssembler assembler = new AnswerAssembler(standing, instantUs, expiresUs());
+
       Answer answer =
           confirmed
               ? assembler.confirmed(
@@ -366,7 +372,7 @@ public final class Certifier {
       // A lone term may have others beside it that only show that there are series.
       if (query.expression().formula() instanceof Formula.Leaf
           && group.labels().size() == query.expression().by().size()) {
-        return true;
+        return lacksAllThatCountsLack(query.expression(), group);
       }
       boolean lacksAny = false;
       for (ResolvedTerm term : group.terms()) {
@@ -379,6 +385,25 @@ public final class Certifier {
           && Reporters.agree(
               group.terms().stream().map(this::resultOf).toList(),
               group.terms().stream().map(term -> term.resolveMembers(answeredBy)).toList());
+    }
+
+    /**
+     * A value over those that reported must not include a server that the answer names as missing.
+     */
+    private boolean lacksAllThatCountsLack(Expression expression, Group group) {
+      for (int index = 1; index < expression.termsBeforeGuards(); index++) {
+        MissingMembers ofCount = resultOf(group.terms().get(index)).missingMembers();
+        if (ofCount.count() > 0 && !(expression.terms().get(0).reduction() instanceof TopK)) {
+          MissingMembers ofValue = resultOf(group.terms().get(0)).missingMembers();
+          if (!ofCount.areListedAs(ofValue)
+              && !Servers.of(ofCount, any -> true)
+                  .without(Servers.of(ofValue, any -> true))
+                  .isEmpty()) {
+            return false;
+          }
+        }
+      }
+      return true;
     }
 
     public TermResult resultOf(ResolvedTerm term) {
@@ -608,8 +633,12 @@ public final class Certifier {
       }
       Holders.Lack lack = holders.observe(asked, terms);
       Query tolerant = isDiluted || lack.isOfAll() ? asked.withoutTolerance() : asked;
+      RestingHolders resting = group.groupQuery().resting();
+      List<TermResult> doubted =
+          resting == null ? terms : resting.doubted(expression, terms, answeredBy, lack.isOfAll());
       Evaluation evaluation =
-          Evaluation.of(tolerant, terms, members, agree, meter).notTolerating(lack.groups());
+          Evaluation.of(tolerant, doubted, members, agree, meter).notTolerating(lack.groups());
+      evaluation = doubted.equals(terms) ? evaluation : evaluation.map(Result::blamingMaintenance);
       boolean hasFailed = group.groupQuery().unjudged().observe(asked, terms.get(0));
       boolean mayHideReboot = Unjudged.mayHideReboot(asked, terms);
       evaluation = hasFailed || mayHideReboot ? evaluation.clearingOnlyOverAll() : evaluation;

@@ -2,6 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.model.formula.Formula;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
@@ -18,6 +19,7 @@ public final class GroupQuery {
   private @Nullable Query whole;
   private @Nullable Query asked;
   private int widest = -1;
+  private @Nullable RestingHolders resting;
   private final Unjudged unjudged = new Unjudged();
   private Holders ownHolders = new Holders();
   private Holders holdersWithLoans = new Holders();
@@ -38,7 +40,11 @@ public final class GroupQuery {
           throw new IllegalArgumentException(term + " is not what the query asks for");
         }
       }
-      if (whole != null && !whole.expression().equals(query.expression())) {
+      if (whole == null || !whole.expression().equals(query.expression())) {
+        boolean testsAbsence =
+            query.alert() != null
+                && expression.parts().stream().anyMatch(Formula.Absent.class::isInstance);
+        resting = testsAbsence ? new RestingHolders() : null;
         ownHolders = new Holders();
         holdersWithLoans = new Holders();
       }
@@ -56,6 +62,11 @@ public final class GroupQuery {
 
   Unjudged unjudged() {
     return unjudged;
+  }
+
+  /** Returns null unless the query is an alert with an {@code absent}. */
+  @Nullable RestingHolders resting() {
+    return resting;
   }
 
   Holders ownHolders() {

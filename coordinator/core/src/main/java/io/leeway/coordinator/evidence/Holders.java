@@ -13,6 +13,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.time.AnswerTimes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,10 +27,6 @@ import java.util.stream.IntStream;
  * holders.
  */
 final class Holders {
-  /**
-   * After a start, servers have this long to be heard before series count as absent without them.
-   */
-  private static final long FIRST_REPORTS_US = 15_000_000;
 
   /**
    * What lacks more holders than the query tolerates.
@@ -143,7 +140,7 @@ final class Holders {
       return Servers.NONE;
     }
     boolean isSought = expression.testsAbsenceOf(index);
-    if (isSought && seen.instantUs() < seen.firstUs() + FIRST_REPORTS_US) {
+    if (isSought && seen.instantUs() < seen.firstUs() + AnswerTimes.FIRST_REPORTS_US) {
       return seen.unheard();
     }
     return isSought || !hasSeries

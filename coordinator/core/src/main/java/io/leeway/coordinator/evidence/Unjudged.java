@@ -5,12 +5,11 @@ import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
 import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.time.AnswerTimes;
 import java.util.List;
 
 /** Finds the living servers that a tolerance must not pass over when it clears an alert. */
 final class Unjudged {
-  /** An exporter may fail for this long, as it does in a deploy. */
-  private static final long LASTING_US = 60_000_000;
 
   /** These have had no value at any instant since {@link #sinceUs}. */
   private Servers failing = Servers.NONE;
@@ -42,7 +41,7 @@ final class Unjudged {
       Servers now = Servers.of(listing.missingMembers(), Reason.VALUE_UNKNOWN::equals);
       failing = failing.within(now);
       lasting = lasting.within(now);
-      if (failing.isEmpty() || listing.instantUs() >= sinceUs + LASTING_US) {
+      if (failing.isEmpty() || listing.instantUs() >= sinceUs + AnswerTimes.LASTING_FAILURE_US) {
         lasting = failing;
         failing = now;
         sinceUs = listing.instantUs();

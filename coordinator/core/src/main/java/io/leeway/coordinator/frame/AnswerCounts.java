@@ -1,5 +1,6 @@
 package io.leeway.coordinator.frame;
 
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.link.Frame;
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
  * How many of some queries have a current answer of each kind. As a frame, they are the queries of
  * which the sender is the home.
  *
- * @param usable those that may be acted on, bounded or not
+ * @param usable those that may be acted on, bounded or not. An alert may be once it is decided
  */
 public record AnswerCounts(int bounded, int widened, int usable) implements Frame {
 
@@ -46,9 +47,10 @@ public record AnswerCounts(int bounded, int widened, int usable) implements Fram
   }
 
   private static AnswerCounts ofOne(Answer answer) {
+    AlertState alert = answer.result().alert();
     return new AnswerCounts(
         answer.status() == Status.BOUNDED ? 1 : 0,
         answer.status() == Status.WIDENED ? 1 : 0,
-        answer.result().actOn() == null ? 0 : 1);
+        answer.mayBeActedOn() || alert == AlertState.CLEAR || alert == AlertState.FIRING ? 1 : 0);
   }
 }

@@ -13,6 +13,7 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Finding;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Verdicts;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.ResultForm;
@@ -96,7 +97,7 @@ final class AlertPages {
                         .equals(Finding.NONE))) {
       absentees.stopFollowing();
       roomlessSinceUs = Map.of();
-      return new Review(answer, List.of());
+      return new Review(Verdicts.checked(query, answer), List.of());
     } else if (!query.query().tolerance().isNone()) {
       absentees.follow(answer, catalog);
     }
@@ -148,7 +149,7 @@ final class AlertPages {
       awaitSilent(silent);
       writeFirings();
       return new Review(
-          told,
+          Verdicts.checked(query, told),
           answer.reason() == Reason.CATALOG_UNCONFIRMED ? List.of() : List.copyOf(writes.values()));
     }
 

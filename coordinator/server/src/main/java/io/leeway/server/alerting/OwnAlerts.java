@@ -42,6 +42,7 @@ final class OwnAlerts {
 
   private final AlertMessages messages;
   private final Duration unknownAfter;
+  private final PlannedAbsences planned = new PlannedAbsences();
   private Map<String, Undecided> undecided = Map.of();
   private Map<String, Dark> darkZones = Map.of();
   private @Nullable Instant withoutCatalogSince;
@@ -65,6 +66,7 @@ final class OwnAlerts {
     Instant now = snapshot.now();
     followTrouble(snapshot);
     followZones(snapshot);
+    planned.follow(snapshot.roster(), now);
     List<AlertmanagerAlert> alerts = new ArrayList<>();
     darkZones.values().stream()
         .filter(dark -> isOverdue(dark.since(), now))
@@ -154,8 +156,10 @@ final class OwnAlerts {
       }
       Query query = alert.query().query();
       Undecided last =
-          undecided.getOrDefault(alert.query().id(), new Undecided(now, Reason.TOO_WIDE, now, now));
+          undecided.getOrDefault(
+              alert.query().id(), new Undecided(now, Reason.TOO_WIDE, now, now, now));
       Undecided current = last.after(causes, isOverdue(last.dueAt(query), now), now);
+      current = planned.explain(alert, current) ? current.excusedUntil(now) : current;
       next.put(alert.query().id(), current);
       if (isOverdue(current.dueAt(query), now)
           && (current.cause() != Reason.ZONE_SILENT || !isZonePaged)) {

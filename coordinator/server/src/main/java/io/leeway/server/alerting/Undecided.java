@@ -24,8 +24,10 @@ import java.util.stream.Stream;
  *
  * @param causedAt when that cause was last seen
  * @param warmedAt when a window was last found to be filling, or else {@code since}
+ * @param excusedAt when maintenance last explained it, or else {@code since}
  */
-record Undecided(Instant since, Reason cause, Instant causedAt, Instant warmedAt) {
+record Undecided(
+    Instant since, Reason cause, Instant causedAt, Instant warmedAt, Instant excusedAt) {
   /** A cause outlasts this long a spell of others, so that one odd beat starts no new page. */
   private static final Duration CAUSE_MEMORY = Duration.ofSeconds(15);
 
@@ -48,17 +50,22 @@ record Undecided(Instant since, Reason cause, Instant causedAt, Instant warmedAt
     // A zone that has gone dark will soon have a page of its own.
     boolean hasPassed = lastSeen.plus(CAUSE_MEMORY).isBefore(now) && gravest != Reason.ZONE_SILENT;
     return isOutdone || hasPassed
-        ? new Undecided(since, gravest, now, lastWarming)
-        : new Undecided(since, cause, lastSeen, lastWarming);
+        ? new Undecided(since, gravest, now, lastWarming, excusedAt)
+        : new Undecided(since, cause, lastSeen, lastWarming, excusedAt);
+  }
+
+  Undecided excusedUntil(Instant now) {
+    return new Undecided(since, cause, causedAt, now, now);
   }
 
   Undecided postponed(Duration by) {
-    return new Undecided(since.plus(by), cause, causedAt.plus(by), warmedAt.plus(by));
+    return new Undecided(
+        since.plus(by), cause, causedAt.plus(by), warmedAt.plus(by), excusedAt.plus(by));
   }
 
   /** Returns by when its windows should have filled, and its "for" should have run. */
   Instant dueAt(Query query) {
-    Instant filled = Collections.min(List.of(warmedAt, since.plus(reachOf(query))));
+    Instant filled = Collections.min(List.of(warmedAt, excusedAt.plus(reachOf(query))));
     return filled.plus(requireNonNull(query.alert()).forUs(), ChronoUnit.MICROS);
   }
 

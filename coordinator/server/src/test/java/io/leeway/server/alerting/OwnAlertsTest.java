@@ -34,6 +34,7 @@ class OwnAlertsTest {
       new OwnAlerts(new AlertMessages(Map.of(), () -> ""), Duration.ofMinutes(1));
   private int second;
   private @Nullable String problem;
+  private Roster roster = Roster.EMPTY;
 
   @Test
   void fortyAlertsWithOneCauseAreOneAlertThoughABeatHasAnother() {
@@ -143,6 +144,20 @@ class OwnAlertsTest {
         .containsExactlyInAnyOrder("gpu", "lag");
   }
 
+  @Test
+  void anAlertWhoseOnlyServerIsInMaintenanceIsNoAlertUntilThatEnds() {
+    List<Member> servers = List.of(new Member("web", new TreeMap<>()));
+    roster = Roster.EMPTY.withZone(1, 0, "ams", servers, Map.of("web", Long.MAX_VALUE));
+    assertThat(raisedWhileUnknown(Reason.NO_SERIES, 900)).isEmpty();
+
+    roster = roster.withZone(2, 0, "ams", servers, Map.of());
+    assertThat(raisedWhileUnknown(Reason.NO_SERIES, 170)).isEmpty();
+    assertThat(raisedWhileUnknown(Reason.NO_SERIES, 20)).hasSize(1);
+
+    roster = roster.withZone(3, 0, "ams", servers, Map.of("web", Long.MAX_VALUE));
+    assertThat(raisedWhileUnknown(Reason.NO_SERIES, 1)).hasSize(1);
+  }
+
   private Set<Map<String, String>> raisedWhileUnknown(Reason reason, int seconds) {
     return raisedWhile(fortyWith(unknownWithout(SILENT.zone(), reason)), seconds);
   }
@@ -182,7 +197,7 @@ class OwnAlertsTest {
                   false,
                   Map.of(),
                   List.of(),
-                  Roster.EMPTY,
+                  roster,
                   Set.of(SILENT.zone().name()),
                   List.of()))
           .forEach(alert -> raised.add(alert.labels()));

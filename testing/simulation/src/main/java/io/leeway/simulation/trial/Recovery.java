@@ -279,9 +279,11 @@ final class Recovery {
         && !rounded.isEmpty()
         && context.truth().moments(query, instantUs).stream()
             .anyMatch(
-                moment ->
-                    range.width() - result.allowedWidth()
-                        <= moment.widthFromRounding(rounded, ROUNDING_OF_SERIES));
+                moment -> {
+                  double rounding = moment.widthFromRounding(rounded, ROUNDING_OF_SERIES);
+                  return rounding > result.allowedWidth()
+                      && range.width() - result.allowedWidth() <= rounding;
+                });
   }
 
   /** Whether it has no members and tests a label that no server has, and that series may have. */

@@ -183,6 +183,20 @@ class QueryScriptsTest {
         """);
   }
 
+  @Test
+  @ExpectedToFail("Bug 1625: an infinite series is reported as any value")
+  void anInfiniteSeriesFiresAnAlert() {
+    run(
+        "infinite series",
+        """
+        page a lag=Infinity
+        source a site=ams
+        query late max(lag) > 5
+        beat 5
+        expect late: firing
+        """);
+  }
+
   private static void run(String name, String text) {
     Script script = new Script();
     List<String> lines = text.lines().toList();

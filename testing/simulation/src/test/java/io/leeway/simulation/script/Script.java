@@ -4,6 +4,7 @@ import static java.lang.Double.parseDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
@@ -19,6 +20,8 @@ import java.util.regex.Pattern;
 /** The commands of a script, each carried out on a simulated cluster. */
 final class Script {
   private static final Pattern SERIES = Pattern.compile("([^{=]+)(?:\\{([^=]+)=(.*)})?=(.+)");
+
+  private static final long REST_US = 60_000_000;
 
   private final Installation cluster = new Installation();
   private String refusal = "";
@@ -48,6 +51,8 @@ final class Script {
               .forEach((id, value) -> cluster.spike(id, words[1], parseDouble(value)));
       case "cut" -> arguments.forEach(cluster::cut);
       case "fail" -> arguments.forEach(cluster::failExporter);
+      case "rest" ->
+          cluster.submit(new FleetChange.StartMaintenance("rest", arguments, null, REST_US, ""));
       case "mend" -> arguments.forEach(cluster::mend);
       case "retire" -> cluster.retire(arguments);
       case "pages" ->

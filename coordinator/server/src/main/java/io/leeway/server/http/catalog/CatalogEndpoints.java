@@ -277,7 +277,40 @@ public final class CatalogEndpoints {
                     body.number("resolution")))
         .compose(
             metric ->
-                gateway.write(request, new Command.DeclareMetric(metric)).map(Reply.json(metric)));
+                gateway
+                    .ask(api -> changedByDeclaring(name, api.catalog()))
+                    .compose(
+                        changed ->
+                            changed.isEmpty()
+                                ? gateway
+                                    .write(request, new Command.DeclareMetric(metric))
+                                    .map(Reply.json(metric))
+                                : Future.failedFuture(
+                                    ApiException.badRequest(
+                                        "declaring %s would make the label id mean the server in the queries %s; leave it undeclared, or write instance there if they mean the server"
+                                            .formatted(name, changed)))));
+  }
+
+  /**
+   * Returns the first few queries that name the label id, which only a declaration makes the
+   * server's.
+   */
+  private static List<String> changedByDeclaring(String metric, Catalog catalog) {
+    List<String> declared =
+        catalog.rosters().latest().declaredMetrics().stream().map(Metric::name).toList();
+    return catalog.queries().values().stream()
+        .filter(
+            standing -> {
+              Expression expression = standing.query().expression();
+              return expression.metrics().stream()
+                      .filter(name -> !declared.contains(name))
+                      .toList()
+                      .equals(List.of(metric))
+                  && expression.namesId();
+            })
+        .map(StandingQuery::id)
+        .limit(10)
+        .toList();
   }
 
   private Future<Reply> deleteMetric(ApiRequest request) {

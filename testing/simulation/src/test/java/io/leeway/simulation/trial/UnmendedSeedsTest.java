@@ -1,0 +1,62 @@
+package io.leeway.simulation.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumSet;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Seeds whose values or bounds fail a check. One that starts to pass may only have a new run, since
+ * any change of the code can give it one.
+ */
+class UnmendedSeedsTest {
+  @Test
+  @ExpectedToFail("Bug 1655: a median stays too wide after the faults have ended")
+  void aMedianIsBoundedAgain() {
+    assertPasses(4_111_032, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1655: a read between beats blames clocks that have no fault")
+  void aReadBetweenBeatsIsBounded() {
+    assertPasses(4_002_625, ClusterSize.LARGE, Inputs.GAUGES);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1663: a formula's interval allows for a dead twin in only one term")
+  void aFormulaAllowsForADeadTwin() {
+    assertPasses(4_060_293, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1663: a ratio does not list a group that has no divisor")
+  void aRatioListsEveryGroup() {
+    assertPasses(4_131_006, ClusterSize.SMALL, Inputs.GAUGES, Hardship.RULES);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2032: a silent server's range is open above, although it kept to its limit")
+  void aSilentServerIsAssumedWithinItsLimit() {
+    assertPasses(6_104_029, ClusterSize.SMALL, Inputs.GAUGES, Hardship.RULES);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2033: a silent server without a label counts as a sum's data")
+  void aRatioWithoutANumeratorIsUndecided() {
+    assertPasses(
+        5_044,
+        ClusterSize.SMALL,
+        Inputs.GAUGES_AND_SERIES,
+        Hardship.RULES,
+        Hardship.WRONG_CLOCKS,
+        Hardship.FROZEN_CLOCKS,
+        Hardship.FROZEN_RELAYS,
+        Hardship.ALERTS_AND_RATIOS);
+  }
+
+  private static void assertPasses(long seed, ClusterSize size, Inputs inputs, Hardship... others) {
+    assertThat(Trial.run(seed, size, inputs, EnumSet.of(Hardship.CHURN, others), null).failures())
+        .isEmpty();
+  }
+}
