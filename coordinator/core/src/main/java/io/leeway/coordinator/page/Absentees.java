@@ -84,8 +84,7 @@ final class Absentees {
       return null;
     }
     Recalled.LastValue last =
-        recalls.find(
-            answer.query(), answer.timestampUs(), home.number(), new Recall.Item(server, key));
+        recalls.findInTurn(answer.query(), answer.timestampUs(), home.number(), new Recall.Item(server, key));
     return last == null || (last.count() == 0 && mayHaveMoved) ? null : last;
   }
 

@@ -44,7 +44,8 @@ public final class Recalls {
   private final String self;
   private final Links links;
   private final Map<Long, Map<Integer, OfZone>> byInstant = new LinkedHashMap<>();
-  private boolean hasUnsent;
+  private final Map<Integer, RecallTurns> turnsByZone = new HashMap<>();
+ private boolean hasUnsent;
 
   public Recalls(String self, Links links) {
     this.self = self;
@@ -65,6 +66,14 @@ public final class Recalls {
       known.queries.add(query);
     }
     return known.values.get(item);
+  }
+
+  /** The same for a value that can wait for a later answer, if its relay is much in demand. */
+  Recalled.@Nullable LastValue findInTurn(String query, long instantUs, int zone, Recall.Item item) {
+    OfZone known = byInstant.getOrDefault(instantUs, Map.of()).get(zone);
+    boolean mayAsk = (known != null && known.asked.contains(item))
+        || turnsByZone.computeIfAbsent(zone, first -> new RecallTurns()).mayAsk(query, instantUs);
+    return mayAsk ? find(query, instantUs, zone, item) : null;
   }
 
   void send(Placement placement) {
