@@ -84,7 +84,8 @@ final class Absentees {
       return null;
     }
     Recalled.LastValue last =
-        recalls.findInTurn(answer.query(), answer.timestampUs(), home.number(), new Recall.Item(server, key));
+        recalls.findInTurn(
+            answer.query(), answer.timestampUs(), home.number(), new Recall.Item(server, key));
     return last == null || (last.count() == 0 && mayHaveMoved) ? null : last;
   }
 

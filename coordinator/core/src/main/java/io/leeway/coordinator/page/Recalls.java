@@ -45,7 +45,7 @@ public final class Recalls {
   private final Links links;
   private final Map<Long, Map<Integer, OfZone>> byInstant = new LinkedHashMap<>();
   private final Map<Integer, RecallTurns> turnsByZone = new HashMap<>();
- private boolean hasUnsent;
+  private boolean hasUnsent;
 
   public Recalls(String self, Links links) {
     this.self = self;
@@ -69,10 +69,14 @@ public final class Recalls {
   }
 
   /** The same for a value that can wait for a later answer, if its relay is much in demand. */
-  Recalled.@Nullable LastValue findInTurn(String query, long instantUs, int zone, Recall.Item item) {
+  Recalled.@Nullable LastValue findInTurn(
+      String query, long instantUs, int zone, Recall.Item item) {
     OfZone known = byInstant.getOrDefault(instantUs, Map.of()).get(zone);
-    boolean mayAsk = (known != null && known.asked.contains(item))
-        || turnsByZone.computeIfAbsent(zone, first -> new RecallTurns()).mayAsk(query, instantUs);
+    boolean mayAsk =
+        (known != null && known.asked.contains(item))
+            || turnsByZone
+                .computeIfAbsent(zone, first -> new RecallTurns())
+                .mayAsk(query, instantUs);
     return mayAsk ? find(query, instantUs, zone, item) : null;
   }
 

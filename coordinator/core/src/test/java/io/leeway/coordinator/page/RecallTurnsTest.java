@@ -26,7 +26,8 @@ class RecallTurnsTest {
 
   private List<String> servedAt(long instantUs, int servers) {
     return Stream.of("a", "b", "c", "d", "e")
-        .filter(query -> IntStream.range(0, servers).allMatch(server -> turns.mayAsk(query, instantUs)))
+        .filter(
+            query -> IntStream.range(0, servers).allMatch(server -> turns.mayAsk(query, instantUs)))
         .toList();
   }
 }

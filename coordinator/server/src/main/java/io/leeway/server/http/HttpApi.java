@@ -179,6 +179,11 @@ public final class HttpApi implements AutoCloseable {
     }
   }
 
+  /** Completes on the loop, once the history has every answer that the loop has seen. */
+  private Future<Void> whenHistoryIsWritten() {
+    return Future.fromCompletionStage(CompletableFuture.runAsync(() -> {}, historian), context);
+  }
+
   /** Receives the answers and notices of the coordinator. */
   public AnswerListener answerListener() {
     return new QuestionsApart(
@@ -221,7 +226,9 @@ public final class HttpApi implements AutoCloseable {
     ConsoleFiles.addTo(table);
     new ScrapeEndpoints(gateway, redundancy, meters, streams, clock).addTo(table);
     new QuestionEndpoints(new Asker(gateway, table), warnings, clock).addTo(table);
-    new PrometheusEndpoints(gateway, table, history, questionHistory, clock).addRoutes(onsets);
+    new PrometheusEndpoints(
+            gateway, table, history, this::whenHistoryIsWritten, questionHistory, clock)
+        .addRoutes(onsets);
     Reply description = description();
     table.add(HttpMethod.GET, "/v1/openapi.yaml", request -> Future.succeededFuture(description));
     if (sites != null) {

@@ -9,6 +9,7 @@ import io.leeway.catalog.state.WriteKey;
 import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.SharingTimes;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiException.Code;
@@ -60,11 +61,10 @@ public final class CoordinatorGateway {
   private final SingleFlight<Boolean> allKept =
       new SingleFlight<>(
           () ->
-              ask(
-                  coordinatorApi -> {
-                    coordinatorApi.keepAnswering(Set.of());
-                    return true;
-                  }));
+              visit(
+                  (coordinatorApi, reply) ->
+                      coordinatorApi.whenAnswered(Set.of(), () -> reply.accept(true))));
+  private long allKeptUntilUs = Long.MIN_VALUE;
   private int waiting;
 
   public CoordinatorGateway(
@@ -169,9 +169,12 @@ public final class CoordinatorGateway {
         : readAnswers(ids);
   }
 
-  /** Has every query answered here for the next few minutes. */
-  public void keepAnsweringAll() {
-    allKept.ask();
+  /** Has every query answered here for the next few minutes, and completes once they are. */
+  public Future<Boolean> keepAnsweringAll() {
+    long nowUs = Clock.SYSTEM.monotonicUs();
+    return nowUs < allKeptUntilUs
+        ? Future.succeededFuture(true)
+        : allKept.ask().onSuccess(kept -> allKeptUntilUs = nowUs + SharingTimes.KEEP_WATCHED_US);
   }
 
   /**

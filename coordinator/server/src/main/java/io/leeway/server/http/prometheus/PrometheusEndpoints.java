@@ -18,6 +18,7 @@ import io.leeway.server.series.Steps;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -57,9 +58,10 @@ public final class PrometheusEndpoints {
       CoordinatorGateway gateway,
       Routes routes,
       History history,
+      Supplier<Future<Void>> historyWritten,
       QuestionHistory questions,
       ApiClock clock) {
-    this.routes = new PrometheusRoutes(routes, gateway);
+    this.routes = new PrometheusRoutes(routes, gateway, historyWritten);
     this.history = history;
     this.questions = questions;
     this.asker = new Asker(gateway, routes);

@@ -13,9 +13,11 @@ import io.leeway.server.series.Selection;
 import io.vertx.core.Future;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /** Adds endpoints that take Prometheus's parameters, and fail in its style. */
-record PrometheusRoutes(Routes routes, CoordinatorGateway gateway) {
+record PrometheusRoutes(
+    Routes routes, CoordinatorGateway gateway, Supplier<Future<Void>> historyWritten) {
   /** About two seconds of a worker, in which a request can test every series of a full history. */
   static final long MAX_STEPS = 20_000_000;
 
@@ -36,8 +38,11 @@ record PrometheusRoutes(Routes routes, CoordinatorGateway gateway) {
 
   /** Reads the history, which has only the queries that are answered here. */
   <T> Future<T> fromHistory(ApiRequest request, Callable<T> read) {
-    gateway.keepAnsweringAll();
-    return gateway.confirmUnlessAny(query -> true).compose(ready -> offLoop(request, read));
+    return gateway
+        .confirmUnlessAny(query -> true)
+        .compose(ready -> gateway.keepAnsweringAll())
+        .compose(kept -> historyWritten.get())
+        .compose(written -> offLoop(request, read));
   }
 
   private Future<Reply> serve(
