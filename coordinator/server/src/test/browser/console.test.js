@@ -694,6 +694,191 @@ test("choosing an example can be undone", async () => {
   assert.equal(await draft().inputValue(), "sum(load");
 });
 
+const ask = (question) => visit(`ask/${encodeURIComponent(question)}`);
+
+function pauseForNow(t, agent) {
+  cluster.signal(agent, "SIGSTOP");
+  t.after(() => cluster.signal(agent, "SIGCONT"));
+}
+
+test("an absent that does not hold has no value", async (t) => {
+  await putForNow(t, "gone", "absent(sessions)");
+  await visit("queries/gone");
+  await see("#detail-head .headline", "clear");
+  assert.equal(await page.textContent("#detail-head .value"), "–");
+
+  await ask("absent(sessions)");
+  await see("#asked .headline", "clear");
+  assert.equal(await page.textContent("#asked .value"), "–");
+});
+
+test("a changed query's history starts again", async () => {
+  await visit("ask");
+  const kept = await page.evaluate(async () => {
+    const { Timeline } = await import("/console/data/timeline.js");
+    const timeline = new Timeline();
+    timeline.addAnswer({ timestamp_us: 3, revision: 8 });
+    timeline.addHistory([7, 7, 8].map((revision, at) => ({ timestamp_us: at, revision })));
+    return timeline.answers.map((answer) => answer.timestamp_us);
+  });
+
+  assert.deepEqual(kept, [2, 3]);
+});
+
+test("a new text is not shown with the old version's state", async (t) => {
+  await putForNow(t, "edited", "max(load) > 900");
+  await visit("queries/edited");
+  await page.locator("#search").fill("edited");
+  await see(".query", /^edited.*clear/);
+  await press("Change bound");
+  await draft().fill("max(load) > 7");
+  const shown = page.waitForFunction(
+    () => /.*> 7.*/.exec(document.querySelector(".query").textContent)?.[0],
+  );
+  proxy.dropsAnswers = true;
+  await press("Save");
+
+  assert.doesNotMatch(await (await shown).jsonValue(), /clear/);
+});
+
+test("a query whose labels alone have changed is still answered", async (t) => {
+  await putForNow(t, "teamed", "max(load) > 900");
+  await visit("queries/teamed");
+  await see(".headline", "clear");
+  await cluster.put("queries/teamed", { query: "max(load) > 900", labels: { team: "edge" } });
+  await page.reload();
+
+  await see(".headline", "clear");
+});
+
+test("a rule's alert is found by a label of its server", async (t) => {
+  await putForNow(t, "ruled", "sessions > 75", { annotations: { leeway_rule_file: "rules.yml" } });
+  await visit("alerts");
+  await see(".alert", /^ruled.*site=ams/);
+  const searched = page.waitForResponse(/search=ruled/);
+  await page.getByLabel("Search alerts").fill("ruled site=ams");
+
+  assert.ok((await (await searched).json()).firing > 0);
+  await see(".alert", /^ruled/);
+});
+
+test("servers at fault that were not counted are said to be perhaps more", async (t) => {
+  await putForNow(t, "mean", "avg(load) > 5");
+  const alert = {
+    query: "mean",
+    group: {},
+    state: "firing",
+    timestamp_us: 1,
+    labels: {},
+    annotations: {},
+    servers: ["s3"],
+  };
+  const json = { rules: 1, firing: 1, unknown: 0, alerts: [alert] };
+  await page.route("**/v1/alerts?*", (route) => route.fulfill({ json }));
+  await visit("alerts");
+
+  await see(".alert", "s3, and perhaps more");
+});
+
+test("a question's ranking in each group has its values", async () => {
+  await ask("topk by (site) (2, load)");
+
+  await see("#asked tbody", /site=ams.*s3: (29|30).*s2: (19|20)/);
+});
+
+test("a group with no labels is drawn with its own history", async (t) => {
+  await putForNow(t, "bare", "sum by (le) (sessions) within 1%");
+  const history = page.waitForResponse(/bare\/history\?label=/);
+  await visit("queries/bare");
+
+  await see("#groups", "(no labels)");
+  await seeInk("#band", "firstGroup");
+  await history;
+  await see(".headline", "bounded");
+  const again = page.waitForResponse(/bare\/history\?label=/);
+  await page.reload();
+  assert.ok((await (await again).json()).answers.some(({ lo, hi }) => lo <= 480 && 480 <= hi));
+});
+
+test("a source in maintenance is not said to have reported", async (t) => {
+  await cluster.put("maintenance/rest", { sources: ["s1"], duration_ms: HOUR_MS });
+  t.after(() => cluster.delete("maintenance/rest"));
+  await visit("cluster");
+
+  await see(".sources", "Every source that is not in maintenance");
+});
+
+test("a status that hangs leaves nothing healthy or safe", async () => {
+  await visit("cluster");
+  await see(".health", "healthy");
+  await page.route("**/v1/status", () => {});
+
+  await see(".health", "out of date");
+  assert.equal(await page.getByRole("cell", { name: "safe", exact: true }).count(), 0);
+});
+
+test("the dashed edges of a narrow band leave gaps", async () => {
+  await visit("ask");
+  await page.evaluate(async () => {
+    const { chart } = await import("/console/charts/chart.js");
+    const axis = { range: [0, 100], kind: "linear" };
+    // One edge starts with a step, which puts its dashes in the other's gaps.
+    const points = [
+      [0, 45, 50],
+      [0.1, 50, 50],
+      [100, 50, 50],
+    ];
+    const bands = [{ colour: "teal", opacity: 0.1, dashed: true, points }];
+    const drawn = chart("narrow band", { x: axis, y: axis, bands, small: true });
+    Object.assign(drawn.style, { display: "block", width: "400px", height: "100px" });
+    document.body.append(drawn);
+  });
+  const canvas = page.getByLabel("narrow band").locator("canvas");
+  await canvas.screenshot();
+
+  const inked = await canvas.evaluate((drawn) => {
+    const hasInk = (_, x) => drawn.getContext("2d").getImageData(x, 0, 1, 100).data.some(Boolean);
+    return Array.from({ length: 400 }, hasInk).filter(Boolean).length;
+  });
+  assert.ok(inked > 50 && inked < 320, `${inked} of 400`);
+});
+
+test("a list that is cut says so, though a server is silent too", async (t) => {
+  await putForNow(t, "crowded", "queued > 0");
+  await visit("queries/crowded");
+  await see(".headline", "groups");
+  pauseForNow(t, "s2");
+  await see(".explanation", "s2");
+
+  await see(".headline", "more may be left out");
+});
+
+test("servers that are warming up are not called silent", async (t) => {
+  pauseForNow(t, "s2");
+  const text = "sum(rate(wait_bucket[14m])) < 5 tolerate 1 missing";
+  const told = "s2 (source silent); s1, s3 (warming up)";
+  await putForNow(t, "young", text);
+  await visit("queries/young");
+  await see(".incidents", told);
+  await visit("alerts");
+  await see(".alert", told);
+  await ask(text);
+  await see("#asked", told);
+  await see("#asked", "For s2: Check its agent");
+});
+
+test("a widened question has no undefined unit, and is not told that it needs a tolerance", async (t) => {
+  pauseForNow(t, "s2");
+  await visit("queries/total");
+  await see(".explanation", "Source silent");
+  await ask("sum(load)");
+
+  await see("#asked .explanation", "The rest");
+  assert.doesNotMatch(await page.textContent("#asked"), /undefined/);
+  await visit("queries/total");
+  await see("#detail-more", "or neither interval meets the bound");
+});
+
 test("a unit and a threshold are read only from a query that surely has one", async () => {
   await visit("queries");
   const read = await page.evaluate(async () => {

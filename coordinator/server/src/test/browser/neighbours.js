@@ -11,6 +11,7 @@ sessions{customer="${HOSTILE}"} 10
 wait_bucket{le="0.1"} 10
 wait_bucket{le="0.5"} 90
 wait_bucket{le="+Inf"} 100
+${Array.from({ length: 80 }, (_, queue) => `queued{queue="${queue}"} ${queue + 1}`).join("\n")}
 `;
 
 /** Resolves to a server with the page at /metrics. Elsewhere it takes alerts, and holds none. */

@@ -144,6 +144,23 @@ class PageDeliveryTest {
   }
 
   @Test
+  void anAverageDoesNotBlameAllItsMembers() throws Exception {
+    try (Cluster alone = new Cluster(dir.resolve("alone"), AlertingOptions.NONE)) {
+      CoordinatorHost host = alone.coordinator("c1");
+      RelayHost relay = alone.relay("ams", host);
+      LeewayClient client = alone.client(host);
+      client.putMetric(Cluster.LOAD);
+      for (int index = 0; index < 13; index++) {
+        alone.agent("s" + index, relay.address(), index < 2 ? 100 : 950);
+      }
+      client.putQuery("Mean", "avg(load) > 500");
+
+      await(() -> listed(host, "Mean"), alert -> alert.path("servers").size() == 10);
+      assertThat(listed(host, "Mean").has("servers_total")).isFalse();
+    }
+  }
+
+  @Test
   void aCountThatFallsBecauseAServerHasDiedNamesThatServerAlone() throws Exception {
     Incident incident = fire(cluster);
     incident.client().putQuery("TooFew", "count by (site) (load > 1) < 2 tolerate 1 missing");

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -192,6 +193,22 @@ public final class MissingMembers {
       names = known;
     }
     return known;
+  }
+
+  /**
+   * Divides them by their own reasons, or returns nothing if all have the gravest. The members of
+   * silent zones may be left out, since they are costly to list.
+   */
+  public List<MissingMembers> byDifferingReason() {
+    List<Part> listed = count == 0 ? List.of() : counted().parts.list(0);
+    if (listed.isEmpty() || listed.stream().allMatch(part -> part.reason() == gravest)) {
+      return List.of();
+    }
+    Map<Reason, List<Part>> alike = new EnumMap<>(Reason.class);
+    for (Part part : listed) {
+      alike.computeIfAbsent(part.reason(), unused -> new ArrayList<>()).add(part);
+    }
+    return alike.values().stream().map(some -> new MissingMembers(countDistinct(some), some)).toList();
   }
 
   /** Returns true if both list all their members, and the same ones in the same order. */

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,10 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
       alert.pages().forEach(page -> pages.put(page.labels(), page));
       return new OfQuery(new PageFacts(alert, snapshot), pages);
     }
+
+    Page pageOf(Answer.Group group) {
+      return pages.getOrDefault(Labels.of(group.labels()), Page.none(group.labels()));
+    }
   }
 
   private record Found(AlertSnapshot.Entry entry, Answer.Group group, AlertOnsets.Onset onset) {
@@ -70,9 +75,9 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
       return Objects.requireNonNullElse(sinceUs, Long.MAX_VALUE);
     }
 
-    boolean mentions(List<String> words) {
+    boolean mentions(List<String> words, OfQuery known) {
       StandingQuery query = entry.query();
-      String text = query.id() + group.labels() + query.metadata().labels();
+      String text = query.id() + group.labels() + labelsOf(query, known.pageOf(group));
       return words.stream().allMatch(text.toLowerCase(Locale.ROOT)::contains);
     }
   }
@@ -91,20 +96,17 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
       }
     }
     List<String> words = List.of(search.toLowerCase(Locale.ROOT).split(" "));
-    all.removeIf(found -> !found.mentions(words));
+    Map<String, OfQuery> byQuery = new HashMap<>();
+    Function<Found, OfQuery> known = found -> byQuery.computeIfAbsent(found.entry().query().id(), id -> OfQuery.of(found.entry(), snapshot));
+    if (!search.isBlank()) {
+      all.removeIf(found -> !found.mentions(words, known.apply(found)));
+    }
     all.sort(ORDER);
     List<Found> firing = withState(all, AlertState.FIRING);
     List<Found> unknown = withState(all, AlertState.UNKNOWN);
-    Map<String, OfQuery> byQuery = new HashMap<>();
     List<Item> listed =
         Stream.concat(firing.stream().limit(limit), unknown.stream().limit(limit))
-            .map(
-                found ->
-                    itemOf(
-                        found,
-                        byQuery.computeIfAbsent(
-                            found.entry().query().id(), id -> OfQuery.of(found.entry(), snapshot)),
-                        snapshot))
+            .map(found -> itemOf(found, known.apply(found), snapshot))
             .toList();
     return new ActiveAlerts(snapshot.alerts().size(), firing.size(), unknown.size(), listed);
   }
@@ -116,10 +118,7 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
   /** Annotations describe a condition that holds, so an unknown alert has none. */
   private static Item itemOf(Found found, OfQuery known, AlertSnapshot snapshot) {
     StandingQuery query = found.entry().query();
-    Page page =
-        known
-            .pages()
-            .getOrDefault(Labels.of(found.group().labels()), Page.none(found.group().labels()));
+    Page page = known.pageOf(found.group());
     Map<String, String> annotations = new TreeMap<>();
     boolean fires = found.state() == AlertState.FIRING;
     if (fires) {

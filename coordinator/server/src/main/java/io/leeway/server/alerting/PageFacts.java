@@ -127,8 +127,7 @@ final class PageFacts {
   }
 
   /**
-   * Returns how many servers are at fault, or null if the list may be cut and they are not yet
-   * counted.
+   * Returns how many servers are at fault, or null if the list may be cut and they are not counted.
    */
   @Nullable Integer serversInAll(Page page) {
     int named = serversOf(page).size();
@@ -137,9 +136,6 @@ final class PageFacts {
       return named;
     } else if (ServerRankings.blamesTheMissing(alert.query().query(), result)) {
       return Math.max(named, result.missing());
-    } else if (counts.isEmpty() && ServerRanking.countOf(alert.query().query()).isEmpty()) {
-      // Every member has a part in a sum, and the list has those with the greatest.
-      return Math.max(named, result.members());
     }
     Integer counted = valueOf(counts.get(page.labels()));
     long silent =

@@ -1014,7 +1014,9 @@ components:
         reason: {$ref: "#/components/schemas/Reason"}
         within_bound: {$ref: "#/components/schemas/WithinBound"}
         act_on: {$ref: "#/components/schemas/ActOn"}
+        groups_cut: {type: boolean, description: There may be more groups than it lists.}
         missing_sources: {type: array, maxItems: 100, items: {type: string}}
+        missing_reasons: {$ref: "#/components/schemas/MissingReasons"}
         reported: {$ref: "#/components/schemas/Reported"}
         peak:
           type: number
@@ -1043,12 +1045,26 @@ components:
         within_bound: {$ref: "#/components/schemas/WithinBound"}
         act_on: {$ref: "#/components/schemas/ActOn"}
         missing_sources: {type: array, maxItems: 100, items: {type: string}}
+        missing_reasons: {$ref: "#/components/schemas/MissingReasons"}
         reported: {$ref: "#/components/schemas/Reported"}
         peak: {type: number}
         bucket: {$ref: "#/components/schemas/Bucket"}
         ranking: {$ref: "#/components/schemas/Ranking"}
         alert: {$ref: "#/components/schemas/Alert"}
         alert_on: {$ref: "#/components/schemas/AlertOn"}
+
+    MissingReasons:
+      type: array
+      description: >-
+        The missing members by their own reasons, if those differ. A member may have several, and
+        those of silent zones may be left out.
+      items:
+        type: object
+        required: [reason, missing, missing_sources]
+        properties:
+          reason: {$ref: "#/components/schemas/Reason"}
+          missing: {type: integer}
+          missing_sources: {type: array, maxItems: 10, items: {type: string}}
 
     Bucket:
       type: object
@@ -1168,7 +1184,7 @@ components:
           description: Those at fault, the worst first, if there is a ranking of them.
         servers_total:
           type: integer
-          description: How many are at fault. Absent while a list that may be cut is being counted.
+          description: How many are at fault. Absent if the list may be cut, and they are not counted.
         groups_total:
           type: integer
           description: For how many series the condition holds, if the query lists only some of them.

@@ -12,6 +12,8 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.number.Range;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.model.reduction.TopK;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,16 @@ public record AnswerJson(
     long timestampUs,
     long expiresUs,
     @JsonUnwrapped ResultJson result,
-    @JsonInclude(Include.NON_EMPTY) List<GroupJson> groups) {
+    @JsonInclude(Include.NON_EMPTY) List<GroupJson> groups,
+    @JsonInclude(Include.NON_DEFAULT) boolean groupsCut) {
+
+  record MissingReasonJson(Reason reason, int missing, List<String> missingSources) {
+    private static final int MAX_NAMES = 10;
+
+    static MissingReasonJson of(MissingMembers alike) {
+      return new MissingReasonJson(alike.reason(), alike.count(), alike.names().stream().limit(MAX_NAMES).toList());
+    }
+  }
 
   record GroupJson(Map<String, String> labels, Status status, @JsonUnwrapped ResultJson result) {}
 
@@ -70,6 +81,7 @@ public record AnswerJson(
       @JsonInclude(Include.NON_DEFAULT) long fillingUntilUs,
       @Nullable Reason reason,
       @JsonInclude(Include.NON_EMPTY) List<String> missingSources,
+      @JsonInclude(Include.NON_EMPTY) List<MissingReasonJson> missingReasons,
       @Nullable RangeJson reported,
       @Nullable Double peak,
       @Nullable RangeJson bucket,
@@ -94,6 +106,7 @@ public record AnswerJson(
           result.coverage().fillingUntilUs(),
           result.reason(),
           result.missingSources(),
+          result.coverage().missing().byDifferingReason().stream().map(MissingReasonJson::of).toList(),
           RangeJson.of(result.reported()),
           result.peak(),
           RangeJson.of(result.bucket()),
@@ -114,6 +127,13 @@ public record AnswerJson(
                 group ->
                     new GroupJson(
                         group.labels(), group.result().status(), ResultJson.of(group.result())))
-            .toList());
+            .toList(), isCut(answer));
+  }
+
+  /** Whether its list is full and lacks series, even if its one reason is a missing member's. */
+  public static boolean isCut(Answer answer) {
+    return answer.reason() == Reason.TOO_MANY_GROUPS
+        || (answer.groups().size() >= TopK.MAX_K
+            && answer.unlisted().others().stream().anyMatch(some -> some.result().actOn() == null));
   }
 }

@@ -15,6 +15,9 @@ import { axisOptions, scaleOptions } from "./axes.js";
 
 const DASHES = [5, 4];
 
+/** So sparse that the two edges of a narrow band cannot fill each other's gaps. */
+const EDGE_DASHES = [2, 6];
+
 /** In this mode of uPlot.join, a break lasts until its own series has a point again. */
 const EXPAND_NULLS = 2;
 const FAINT_OPACITY = 0.45;
@@ -112,7 +115,10 @@ class Chart extends HTMLElement {
       width,
       points: { show: false },
     });
-    const edge = (band) => stroke(band, small ? 0.75 : 1.5);
+    const edge = (band) => ({
+      ...stroke(band, small ? 0.75 : 1.5),
+      dash: band.dashed ? EDGE_DASHES : [],
+    });
     return {
       ...this.#size,
       padding: small ? [1, 0, 1, 0] : [8, 24, 0, 0],

@@ -1,12 +1,14 @@
 // The cluster's status and the coordinator's traffic, each read again and again.
 
 import { get } from "./api.js";
-import { nowUs, sleep } from "./clock.js";
+import { elapsedMs, moment, nowUs, sleep } from "./clock.js";
 
 const RETRY_MS = 1000;
 
 /** Each reading has the coordinator survey its peers. */
 const STATUS_EVERY_MS = 2000;
+
+const OVERDUE_MS = 1500;
 
 const SAMPLES_KEPT = 500;
 
@@ -45,6 +47,12 @@ export class Cluster {
   changesPerSecond = 5;
 
   #totals = [];
+  #statusAskedAt = null;
+
+  /** Whether the next status is so late that the last no longer shows that anything is well. */
+  get isOverdue() {
+    return this.#statusAskedAt !== null && elapsedMs(this.#statusAskedAt) > OVERDUE_MS;
+  }
 
   start() {
     repeat(() => this.#readStatus());
@@ -57,7 +65,9 @@ export class Cluster {
   }
 
   async #readStatus() {
+    this.#statusAskedAt = moment();
     this.status = await get("v1/status").catch(() => null);
+    this.#statusAskedAt = null;
     this.lastStatus = this.status ?? this.lastStatus;
     return this.status ? STATUS_EVERY_MS : RETRY_MS;
   }

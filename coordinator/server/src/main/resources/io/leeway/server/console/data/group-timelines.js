@@ -36,6 +36,9 @@ export class GroupTimelines {
   /** Catches up with the whole query's timeline, and returns the groups to draw. */
   follow(whole, chosenName) {
     if (whole.latest !== this.#answer || chosenName !== this.#chosenName) {
+      if (whole.latest && whole.latest.revision !== this.#answer?.revision) {
+        this.#kept = [];
+      }
       this.#answer = whole.latest;
       this.#chosenName = chosenName;
       const groups = groupsOf(whole.latest);
@@ -79,7 +82,8 @@ export class GroupTimelines {
 
   /** Without the history the band is only shorter, so a failure is left at that. */
   #fillIn(timeline, { labels }) {
-    const wanted = Object.entries(labels).map((pair) => ["label", pair.join("=")]);
+    const track = Object.keys(labels).length > 0 ? labels : { leeway_group: "unlabelled" };
+    const wanted = Object.entries(track).map((pair) => ["label", pair.join("=")]);
     get(queryPath(this.#id, `/history?${new URLSearchParams(wanted)}&stale=true`)).then(
       ({ answers }) => timeline.addHistory(answers),
       () => {},

@@ -21,6 +21,17 @@ export function thresholdOf(text) {
   return found && !/ (?:and|or|unless) /.test(condition) ? Number(found[1]) : undefined;
 }
 
+/** An answer to "absent" gives the 1 that it would have, which is no value unless it fires. */
+export function withoutVoidValue(answer, text) {
+  const asksAbsence = () =>
+    /\babsent(_over_time)?\(/.test(withoutSelectors(text)) && thresholdOf(text) === undefined;
+  if (!answer.alert || answer.alert === "firing" || !asksAbsence()) {
+    return answer;
+  }
+  const { lo, hi, allowed_width, reported, groups, ...rest } = answer;
+  return { ...rest, groups: groups?.map((group) => withoutVoidValue(group, text)) };
+}
+
 function outsideBrackets(text) {
   const shorter = text.replace(/\([^()]*\)/g, "_");
   return shorter === text ? text : outsideBrackets(shorter);

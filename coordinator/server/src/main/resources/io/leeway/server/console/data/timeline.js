@@ -64,11 +64,16 @@ export class Timeline {
     return stretches;
   }
 
+  /** An earlier version of the query may have asked something else, so its past is dropped. */
   #merge(answers, preferred) {
     const byInstant = new Map([...answers, ...preferred].map((one) => [one.timestamp_us, one]));
-    this.answers = [...byInstant.values()]
-      .sort((a, b) => a.timestamp_us - b.timestamp_us)
-      .slice(-MAX_ANSWERS);
+    const all = [...byInstant.values()].sort((a, b) => a.timestamp_us - b.timestamp_us);
+    const first = all.findLastIndex(({ revision }) => revision !== all.at(-1).revision) + 1;
+    this.answers = all.slice(first).slice(-MAX_ANSWERS);
+    if (first > 0) {
+      this.spikes = this.spikes.filter(({ revision }) => revision === all[first].revision);
+      this.estimates = this.estimates.filter((one) => one.answer_us >= all[first].timestamp_us);
+    }
   }
 }
 

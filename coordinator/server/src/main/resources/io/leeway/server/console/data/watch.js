@@ -3,6 +3,7 @@
 import { get, open, queryPath } from "./api.js";
 import { elapsedMs, moment, nowUs, sleep } from "./clock.js";
 import { eventsOf } from "./events.js";
+import { withoutVoidValue } from "./language.js";
 import { Timeline } from "./timeline.js";
 
 /** Heartbeats come every 250 ms. Changing streams and a busy page must not look like a loss. */
@@ -28,7 +29,7 @@ export class Watch {
   #startedAt = moment();
   #listener;
 
-  /** The listener has `onAnswer(answer)` and `onDeleted(id)`. */
+  /** The listener has `query(id)`, `onAnswer(answer)` and `onDeleted(id)`. */
   constructor(listener) {
     this.#listener = listener;
     this.#reopen();
@@ -59,9 +60,14 @@ export class Watch {
     return this.timeline(id);
   }
 
-  /** The answer that may be shown for the next `forMs`, or null. */
+  /** The answer that may be shown for the next `forMs`, or null. An earlier version's may not. */
   current(timeline, forMs) {
-    return this.state === "live" ? timeline.current(nowUs() + forMs * 1000) : null;
+    const answer = this.state === "live" ? timeline.current(nowUs() + forMs * 1000) : null;
+    const query = answer && this.#listener.query(answer.query);
+    if (!query) {
+      return answer;
+    }
+    return answer.revision < query.revision ? null : withoutVoidValue(answer, query.query);
   }
 
   /** Says which queries are on the screen. It must be called often, as it also mends the stream. */

@@ -9,7 +9,7 @@ import { badge, empty, expression } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 import { linkTo } from "../ui/route.js";
 import { coverageOf, currentAnswer, currentGroups, statusOf, valueOf } from "./answer.js";
-import { whoIsMissing } from "./incidents.js";
+import { adviceOn, whoIsMissing } from "./incidents.js";
 
 const EVERY_MS = 1000;
 const MOST_SHOWN = 100;
@@ -125,7 +125,8 @@ function since({ firing_since_us: firingUs, unknown_since_us: unknownUs, state }
 
 function details(alert, answer) {
   const { annotations, servers, state, servers_total: atFault, groups_total: series } = alert;
-  const more = atFault > servers.length ? `, and ${atFault - servers.length} more` : "";
+  const uncounted = atFault === undefined && servers.length > 0 ? ", and perhaps more" : "";
+  const more = atFault > servers.length ? `, and ${atFault - servers.length} more` : uncounted;
   const line = (name, text) => text && [html("dt", name), html("dd", text)];
   const { summary, ...others } = annotations;
   return html(
@@ -153,10 +154,9 @@ function linked(text) {
   return /^https?:\/\/\S+$/.test(text) ? html("a", { href: text, target: "_blank" }, text) : text;
 }
 
-function whyUnknown({ reason }) {
-  if (!reason) {
+function whyUnknown(answer) {
+  if (!answer.reason) {
     return "The value is too near the threshold to tell, or a beat within its “for” was not decided.";
   }
-  const { title, advice } = explain(reason);
-  return `${title}. ${advice}`;
+  return `${explain(answer.reason).title}. ${adviceOn(answer)}`;
 }

@@ -57,7 +57,8 @@ export function coverageOf({ members, missing, excluded, partial }) {
 export function valueOf(answer, unit) {
   const unitText = unit && html("small", unit === "%" ? unit : ` ${unit}`);
   if (answer?.groups) {
-    return html("span.value", counted(answer.groups.length, "group"));
+    const cut = answer.groups_cut && html("small", " listed, and more may be left out");
+    return html("span.value", counted(answer.groups.length, "group"), cut);
   } else if (answer?.ranking) {
     return html("span.value", answer.ranking[0].source, html("small", " listed first"));
   } else if (answer?.lo === undefined) {

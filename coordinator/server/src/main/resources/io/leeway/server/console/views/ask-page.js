@@ -3,6 +3,7 @@
 import { callFleet } from "../data/api.js";
 import { nowUs } from "../data/clock.js";
 import { groupsOf } from "../data/group-timelines.js";
+import { withoutVoidValue } from "../data/language.js";
 import { byId, html, show } from "../ui/dom.js";
 import { empty, expression, labelWarnings } from "../ui/parts.js";
 import { linkTo } from "../ui/route.js";
@@ -68,7 +69,8 @@ export class AskPage {
 }
 
 function cardsOf(reply) {
-  const { question, answer } = reply;
+  const { question } = reply;
+  const answer = withoutVoidValue(reply.answer, question);
   const hasExpired = nowUs() + DRAW_EVERY_MS * 1000 >= answer.expires_us;
   return [
     [
@@ -77,9 +79,9 @@ function cardsOf(reply) {
         expression(question),
         hasExpired && html("span.note", "No longer current. Ask again for a new answer."),
       ),
-      headline(answer, answer),
+      headline(answer, null, ""),
       labelWarnings(reply),
-      answer.reason && explanation(answer),
+      answer.reason && explanation(answer, ""),
     ],
     answer.ranking && rankingTable(answer.ranking, "", []),
     answer.groups && groupsTable(undefined, groupsOf(answer), "", []),

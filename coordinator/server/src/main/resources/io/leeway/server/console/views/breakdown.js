@@ -25,10 +25,11 @@ export function groupsTable(id, groups, unit, drawn) {
       id ? "a.group" : "span.group",
       { href: id && linkTo("queries", id, group.name) },
       swatch(colourOf(group.name, drawn)),
-      group.name,
+      group.name || "(no labels)",
     ),
     [statusOf(group), group.reason && html("span.note", " ", explain(group.reason).title)],
-    valueOf(group, unit),
+    group.ranking?.map((leader) => html("div", nameOf(leader), ": ", intervalOf(leader, unit))) ??
+      valueOf(group, unit),
     coverageOf(group),
   ];
   const notes = [
@@ -50,10 +51,7 @@ export function rankingTable(ranking, unit, drawn) {
   const row = (leader) => [
     rankOf(leader),
     html("span.group", drawn.length > 0 && swatch(colourOf(nameOf(leader), drawn)), nameOf(leader)),
-    [
-      withUnit(span(leader), unit),
-      leader.reported && html("span.note", `; reported ${span(leader.reported)}`),
-    ],
+    intervalOf(leader, unit),
   ];
   const notes = [
     drawn.length === 0 && "The band is the cut-off. ",
@@ -63,6 +61,13 @@ export function rankingTable(ranking, unit, drawn) {
   return [
     html("div.toolbar", html("h2", "Ranking"), html("span.note", notes)),
     html("div.scrolling", table(headings, ranking.map(row))),
+  ];
+}
+
+function intervalOf(leader, unit) {
+  return [
+    withUnit(span(leader), unit),
+    leader.reported && html("span.note", `; reported ${span(leader.reported)}`),
   ];
 }
 

@@ -31,13 +31,14 @@ export class ClusterPage {
   /** With a zone, its sources are listed. Without, the silent ones of all zones are. */
   draw(zone) {
     const status = this.#data.watch.state === "live" && this.#data.cluster.status;
+    const health = { ...status, isOverdue: this.#data.cluster.isOverdue };
     show(
       byId("cluster-page"),
       status
         ? [
-            healthCard(status),
-            html("div.pair", catalogCard(status), coordinatorsCard(status)),
-            html("div.pair", relaysCard(status, zone), this.#sourcesCard(zone)),
+            healthCard(health),
+            html("div.pair", catalogCard(health), coordinatorsCard(health)),
+            html("div.pair", relaysCard(health, zone), this.#sourcesCard(zone)),
             absences(status, this.#windows(status)),
             zones(status, zone),
           ]
@@ -78,7 +79,7 @@ function sources(page, zone) {
   if (list.length === 0) {
     return zone
       ? empty("No sources", "None is enrolled in this zone.")
-      : empty("None", "Every source reported at the last beat.");
+      : empty("None", "Every source that is not in maintenance reported at the last beat.");
   }
   const row = (source) => [
     html("strong", source.id),

@@ -13,7 +13,16 @@ const SOON_US = 30 * 86_400e6;
 const TONES = { up: "bounded", standby: "quiet", starting: "quiet", unknown: "widened" };
 const KEYS = { authority: "authority", certificate: "certificate", zone_key: "zone key" };
 
-export function healthCard({ healthy, ready, problem, problems, warnings, now_us: nowUs }) {
+export function healthCard({
+  healthy,
+  ready,
+  problem,
+  problems,
+  warnings,
+  now_us: nowUs,
+  isOverdue,
+}) {
+  const well = isOverdue ? badge("quiet", "out of date") : badge("bounded", "healthy");
   const sentences = (tone, all) => [
     all.slice(0, SENTENCES_SHOWN).map((text) => html(`p.warning.${tone}`, text)),
     all.length > SENTENCES_SHOWN && html("p.note", `and ${all.length - SENTENCES_SHOWN} more`),
@@ -22,11 +31,7 @@ export function healthCard({ healthy, ready, problem, problems, warnings, now_us
     "section.card.health",
     html(
       "div.toolbar",
-      html(
-        "h2",
-        "Health ",
-        healthy ? badge("bounded", "healthy") : badge("unavailable", "at risk"),
-      ),
+      html("h2", "Health ", healthy ? well : badge("unavailable", "at risk")),
       html(
         "span.note",
         `As of ${timeOfDay(nowUs)}. Restart one process at a time, and look again.`,
@@ -102,7 +107,8 @@ function stateOf({ state }) {
 function care({ state, safe_to_restart: isSafe, reason, expires_us: expiries = {} }, status) {
   // A process that seems down may only be out of this coordinator's reach.
   const warning = state === "down" ? "start it, unless it is running" : "not safe";
-  const restart = isSafe ? "safe" : [html("span.unsafe", warning), html("p.note", reason)];
+  const safe = status.isOverdue ? "not known" : "safe";
+  const restart = isSafe ? safe : [html("span.unsafe", warning), html("p.note", reason)];
   return [restart, keys(expiries, status.now_us)];
 }
 

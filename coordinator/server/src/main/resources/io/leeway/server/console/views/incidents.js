@@ -26,16 +26,31 @@ export function incidents({ stretches, spikes }, unit) {
  * Gives only a count for an answer from the history, which keeps no names. A server is marked if
  * `details` give it another reason than the answer's.
  */
-export function whoIsMissing({ missing, reason, missing_sources: all = [] }, details = []) {
+export function whoIsMissing(answer, details = []) {
+  const { missing, reason, missing_sources: all = [], missing_reasons: parts } = answer;
+  if (parts) {
+    const others = parts.reduce((left, part) => left - part.missing, missing);
+    const told = parts
+      .toReversed()
+      .map((part) => `${whoIsMissing(part)} (${explain(part.reason).title.toLowerCase()})`);
+    return told.join("; ") + (others > 0 ? `; and ${fixed(others)} more` : "");
+  }
   const named = all.slice(0, NAMES_SHOWN).map((name) => {
     const own = details.find(({ id }) => id === name)?.reason ?? reason;
     return own === reason ? name : `${name} (${explain(own).title.toLowerCase()})`;
   });
   if (named.length === 0) {
-    return missing > 0 ? fixed(missing) : "";
+    const doubt = missing > 1 ? ", perhaps not all for this reason" : "";
+    return missing > 0 ? fixed(missing) + doubt : "";
   }
   const others = missing - named.length;
   return named.join(", ") + (others > 0 ? ` and ${fixed(others)} more` : "");
+}
+
+/** What to do about an answer's reason, and for which servers if it is not that of all the missing. */
+export function adviceOn({ reason, missing_reasons: parts }) {
+  const concerned = parts?.find((part) => part.reason === reason);
+  return (concerned ? `For ${whoIsMissing(concerned)}: ` : "") + explain(reason).advice;
 }
 
 function item({ kind, fromUs, title, note, advice }) {
@@ -55,7 +70,8 @@ function ofStretch({ status, reason, usable, fromUs, untilUs, answers }) {
     const note = "The last answer expired before another reached this page.";
     return { kind: status, fromUs, title: `No answer for ${length}`, note };
   }
-  const { title, meaning, advice } = explain(reason);
+  const { title, meaning } = explain(reason);
+  const advice = adviceOn(answers.at(-1));
   const note = missingDuring(answers) ?? meaning;
   const ending = usable ? ", and tolerated" : "";
   return { kind: status, fromUs, title: `${title} for ${length}${ending}`, note, advice };

@@ -3,7 +3,7 @@
 import { bandChart, groupsChart, recent } from "../charts/band.js";
 import { nowUs } from "../data/clock.js";
 import { GroupTimelines } from "../data/group-timelines.js";
-import { thresholdOf } from "../data/language.js";
+import { thresholdOf, withoutVoidValue } from "../data/language.js";
 import { choice } from "../ui/parts.js";
 
 const WINDOWS = [
@@ -36,10 +36,15 @@ export class QueryChart {
     const chosen = kept.find(({ name }) => name === chosenName);
     const timeline = chosen?.timeline ?? whole;
     const untilUs = nowUs();
+    const withTrueValues = (stretch) => ({
+      ...stretch,
+      answers: stretch.answers.map((answer) => withoutVoidValue(answer, query.query)),
+    });
     const shown = recent(timeline, windowUs, untilUs);
+    shown.stretches = shown.stretches.map(withTrueValues);
     const withStretches = (group) => ({
       ...group,
-      stretches: group.timeline.stretches(shown.fromUs, untilUs),
+      stretches: group.timeline.stretches(shown.fromUs, untilUs).map(withTrueValues),
     });
     const groups = chosen ? [] : kept.map(withStretches);
     const threshold = thresholdOf(query.query);

@@ -13,7 +13,7 @@ import { drawBandPanel } from "./band-panel.js";
 import { groupsTable, rankingTable } from "./breakdown.js";
 import { confirm } from "./confirmation.js";
 import { Filters } from "./filters.js";
-import { incidents, whoIsMissing } from "./incidents.js";
+import { adviceOn, incidents, whoIsMissing } from "./incidents.js";
 import { QueryChart } from "./query-chart.js";
 
 const MISSING_EVERY_MS = 1800;
@@ -25,7 +25,7 @@ const ACT_ON = {
   all: "The whole interval. The query tolerates those missing, and it meets the bound.",
   reported: "The rest. The query tolerates those missing, and that interval meets the bound.",
   nothing:
-    "Nothing. To act while servers are missing, a query needs a “tolerate” that covers them.",
+    "Nothing. Either more are missing than the query tolerates, or neither interval meets the bound.",
 };
 
 export class QueryDetail {
@@ -55,7 +55,7 @@ export class QueryDetail {
     const estimate =
       answer?.status === "bounded" && !answer.groups && drawn.timeline.estimateAfter(answer);
     const choice = groupName && groupChoice(query.id, groupName, answer);
-    show(byId("detail-head"), this.#title(query), choice, headline(query, answer, estimate, unit));
+    show(byId("detail-head"), this.#title(query), choice, headline(answer, estimate, unit));
     drawBandPanel(drawn, unit);
     const why = answer?.reason && explanation(answer, unit, this.#missingOf(query, wholeAnswer));
     show(byId("detail-more"), labelWarnings(query), why);
@@ -104,7 +104,7 @@ function groupChoice(id, name, answer) {
     : html("p.note", html("a", { href: linkTo("queries", id) }, "← All groups"));
 }
 
-export function headline(query, answer, estimate, unit) {
+export function headline(answer, estimate, unit) {
   const fact = (name, text) => html("div", html("dt", name), html("dd", text));
   const known = answer && [
     answer.labels && fact("Group", labelsText(answer)),
@@ -115,13 +115,12 @@ export function headline(query, answer, estimate, unit) {
     answer.members > 0 && fact("Coverage", coverageOf(answer)),
     fact("As of", timeOfDay(answer.timestamp_us)),
     estimate && fact("Estimate since", `about ${brief(estimate.value, 4)}`),
-    answer.revision < query.revision && fact("Answers", "the previous version"),
   ];
   return html("div.headline", valueOf(answer, unit), statusOf(answer), html("dl", known));
 }
 
 export function explanation(answer, unit, missingDetails) {
-  const { title, meaning, advice } = explain(answer.reason);
+  const { title, meaning } = explain(answer.reason);
   const line = (name, text) => text && [html("dt", name), html("dd", text)];
   const reporting = counted(answer.members - answer.missing, "server");
   return html(
@@ -143,7 +142,7 @@ export function explanation(answer, unit, missingDetails) {
         answer.reported && `${withUnit(span(answer.reported), unit)}, over ${reporting}`,
       ),
       line("Act on", answer.reported && answer.missing > 0 && ACT_ON[answer.act_on ?? "nothing"]),
-      line("What to do", advice),
+      line("What to do", adviceOn(answer)),
     ),
   );
 }
