@@ -44,6 +44,27 @@ export class Cluster {
     return { url: `https://${this.#address("http")}`, token };
   }
 
+  /** Starts a cluster with no sources, whose catalog has the members catalog1 to catalog3. */
+  async startReplicated() {
+    this.#firstPort = await freePorts(PORT.count + 8);
+    const offsets = [PORT.catalog, PORT.count, PORT.count + 4];
+    const members = offsets.map((offset) => `127.0.0.1:${this.#firstPort + offset}`).join(",");
+    for (const id of [1, 2, 3]) {
+      const data = `--data=${join(this.#folder, `catalog${id}`)}`;
+      this.#run(
+        `catalog${id}`,
+        "catalog",
+        `--id=${id}`,
+        `--members=${members}`,
+        data,
+        "--bootstrap",
+      );
+    }
+    const addresses = [`--listen=${this.#address("links")}`, `--http=${this.#address("http")}`];
+    this.#run("c1", "coordinator", "--id=c1", `--catalog=${members}`, ...addresses);
+    await until(async () => (await fetch(`${this.url}/readyz`)).ok);
+  }
+
   /** Starts an agent for each entry of `loads`, and resolves when its value has been counted. */
   async start(loads) {
     this.#firstPort = await freePorts(PORT.count);

@@ -879,6 +879,45 @@ test("a widened question has no undefined unit, and is not told that it needs a 
   await see("#detail-more", "or neither interval meets the bound");
 });
 
+test("one of three catalog members is safe to restart only while the others are up", async (t) => {
+  const replicated = new Cluster();
+  t.after(() => replicated.stop());
+  await replicated.startReplicated();
+  origin = replicated.url;
+  await visit("cluster");
+  const members = (state) =>
+    page.locator(".processes tr", { hasText: new RegExp(`^127[\\d.:]+${state}`) });
+  await members("upsafe").nth(2).waitFor();
+  replicated.signal("catalog3", "SIGKILL");
+
+  await members("upnot safe").nth(1).waitFor();
+  await see(".health", "at risk");
+});
+
+test("a token that stops being accepted is asked for again", async () => {
+  await visit("queries/total");
+  await see(".headline", "bounded");
+  await page.route("**/v1/**", (route) => route.fulfill({ status: 401, json: {} }));
+
+  await see("#sign-in", "needs a token");
+  await see("#connection", "Not signed in");
+});
+
+test("a tab that was hidden comes back without its old answer, and is then live", async () => {
+  const headlineOnceHidden = (value) =>
+    page.evaluate((value) => {
+      Object.defineProperty(document, "hidden", { value, configurable: true });
+      document.dispatchEvent(new Event("visibilitychange"));
+      return document.querySelector(".headline").textContent;
+    }, value);
+  await visit("queries/total");
+  await see(".headline", "bounded");
+  await headlineOnceHidden(true);
+
+  assert.equal(await headlineOnceHidden(false), "–no current answer");
+  await see(".headline", "bounded");
+});
+
 test("a unit and a threshold are read only from a query that surely has one", async () => {
   await visit("queries");
   const read = await page.evaluate(async () => {
