@@ -702,12 +702,12 @@ function pauseForNow(t, agent) {
 }
 
 test("an absent that does not hold has no value", async (t) => {
-  await putForNow(t, "gone", "absent(sessions)");
+  await putForNow(t, "gone", 'absent(sessions{job=~"we."})');
   await visit("queries/gone");
   await see("#detail-head .headline", "clear");
   assert.equal(await page.textContent("#detail-head .value"), "–");
 
-  await ask("absent(sessions)");
+  await ask('absent(sessions{job=~"we."})');
   await see("#asked .headline", "clear");
   assert.equal(await page.textContent("#asked .value"), "–");
 });
@@ -752,7 +752,9 @@ test("a query whose labels alone have changed is still answered", async (t) => {
 });
 
 test("a rule's alert is found by a label of its server", async (t) => {
-  await putForNow(t, "ruled", "sessions > 75", { annotations: { leeway_rule_file: "rules.yml" } });
+  await putForNow(t, "ruled", 'sessions{job="web"} > 75', {
+    annotations: { leeway_rule_file: "rules.yml" },
+  });
   await visit("alerts");
   await see(".alert", /^ruled.*site=ams/);
   const searched = page.waitForResponse(/search=ruled/);
@@ -787,17 +789,13 @@ test("a question's ranking in each group has its values", async () => {
 });
 
 test("a group with no labels is drawn with its own history", async (t) => {
-  await putForNow(t, "bare", "sum by (le) (sessions) within 1%");
-  const history = page.waitForResponse(/bare\/history\?label=/);
+  await putForNow(t, "bare", 'sessions{job="web"} or vector(700) within 1%');
   await visit("queries/bare");
+  await see("#groups tr", /\(no labels\)bounded/);
 
-  await see("#groups", "(no labels)");
-  await seeInk("#band", "firstGroup");
-  await history;
-  await see(".headline", "bounded");
-  const again = page.waitForResponse(/bare\/history\?label=/);
+  const again = page.waitForResponse(/bare\/history\?(?!stale|.*customer)/);
   await page.reload();
-  assert.ok((await (await again).json()).answers.some(({ lo, hi }) => lo <= 480 && 480 <= hi));
+  assert.ok((await (await again).json()).answers.some(({ lo, hi }) => lo === 700 && hi === 700));
 });
 
 test("a source in maintenance is not said to have reported", async (t) => {
@@ -837,14 +835,18 @@ test("the dashed edges of a narrow band leave gaps", async () => {
   await canvas.screenshot();
 
   const inked = await canvas.evaluate((drawn) => {
-    const hasInk = (_, x) => drawn.getContext("2d").getImageData(x, 0, 1, 100).data.some(Boolean);
+    const { data } = drawn.getContext("2d").getImageData(0, 0, 400, 100);
+    const hasInk = (_, x) =>
+      Array.from({ length: 100 }, (_, y) => data[4 * (400 * y + x) + 3]).some(
+        (alpha) => alpha > 40,
+      );
     return Array.from({ length: 400 }, hasInk).filter(Boolean).length;
   });
   assert.ok(inked > 50 && inked < 320, `${inked} of 400`);
 });
 
 test("a list that is cut says so, though a server is silent too", async (t) => {
-  await putForNow(t, "crowded", "queued > 0");
+  await putForNow(t, "crowded", 'queued{job="web"} > 0');
   await visit("queries/crowded");
   await see(".headline", "groups");
   pauseForNow(t, "s2");

@@ -208,7 +208,9 @@ public final class MissingMembers {
     for (Part part : listed) {
       alike.computeIfAbsent(part.reason(), unused -> new ArrayList<>()).add(part);
     }
-    return alike.values().stream().map(some -> new MissingMembers(countDistinct(some), some)).toList();
+    return alike.values().stream()
+        .map(some -> new MissingMembers(countDistinct(some), some))
+        .toList();
   }
 
   /** Returns true if both list all their members, and the same ones in the same order. */

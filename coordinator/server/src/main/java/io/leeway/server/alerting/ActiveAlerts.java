@@ -97,7 +97,10 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
     }
     List<String> words = List.of(search.toLowerCase(Locale.ROOT).split(" "));
     Map<String, OfQuery> byQuery = new HashMap<>();
-    Function<Found, OfQuery> known = found -> byQuery.computeIfAbsent(found.entry().query().id(), id -> OfQuery.of(found.entry(), snapshot));
+    Function<Found, OfQuery> known =
+        found ->
+            byQuery.computeIfAbsent(
+                found.entry().query().id(), id -> OfQuery.of(found.entry(), snapshot));
     if (!search.isBlank()) {
       all.removeIf(found -> !found.mentions(words, known.apply(found)));
     }

@@ -7,13 +7,13 @@ import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.protocol.number.Range;
-import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,8 @@ public record AnswerJson(
     private static final int MAX_NAMES = 10;
 
     static MissingReasonJson of(MissingMembers alike) {
-      return new MissingReasonJson(alike.reason(), alike.count(), alike.names().stream().limit(MAX_NAMES).toList());
+      return new MissingReasonJson(
+          alike.reason(), alike.count(), alike.names().stream().limit(MAX_NAMES).toList());
     }
   }
 
@@ -106,7 +107,9 @@ public record AnswerJson(
           result.coverage().fillingUntilUs(),
           result.reason(),
           result.missingSources(),
-          result.coverage().missing().byDifferingReason().stream().map(MissingReasonJson::of).toList(),
+          result.coverage().missing().byDifferingReason().stream()
+              .map(MissingReasonJson::of)
+              .toList(),
           RangeJson.of(result.reported()),
           result.peak(),
           RangeJson.of(result.bucket()),
@@ -127,7 +130,8 @@ public record AnswerJson(
                 group ->
                     new GroupJson(
                         group.labels(), group.result().status(), ResultJson.of(group.result())))
-            .toList(), isCut(answer));
+            .toList(),
+        isCut(answer));
   }
 
   /** Whether its list is full and lacks series, even if its one reason is a missing member's. */

@@ -9,6 +9,7 @@ import io.leeway.protocol.time.Timetable;
 import io.leeway.server.alerting.ActiveAlerts;
 import io.leeway.server.alerting.AlertOnsets;
 import io.leeway.server.alerting.AlertSnapshot;
+import io.leeway.server.http.answers.AnswerJson;
 import io.leeway.server.http.question.Shortcomings;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes.Reply;
@@ -70,7 +71,7 @@ record RuleEndpoints(PrometheusRoutes routes, AlertOnsets onsets) {
     }
     snapshot.alerts().values().stream()
         .map(AlertSnapshot.Entry::answer)
-        .filter(answer -> Shortcomings.isCut(answer) && !areUnlistedClear(answer))
+        .filter(answer -> AnswerJson.isCut(answer) && !areUnlistedClear(answer))
         .map(answer -> answer.query() + " may hold for more series than are listed")
         .sorted()
         .forEach(warnings::add);

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.model.reduction.TopK;
+import io.leeway.server.http.answers.AnswerJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -33,7 +33,7 @@ public final class Shortcomings {
                     .formatted(spell(requireNonNull(answer.reason())));
           });
     }
-    if (answer.reason() != Reason.TOO_MANY_GROUPS && isCut(answer)) {
+    if (answer.reason() != Reason.TOO_MANY_GROUPS && AnswerJson.isCut(answer)) {
       sentences.add(
           "there may be more series than an answer lists (too_many_groups): select fewer, or aggregate them");
     }
@@ -50,13 +50,6 @@ public final class Shortcomings {
                   answer.missing() > NAMES_SHOWN ? ", ..." : ""));
     }
     return sentences;
-  }
-
-  /** Whether its list is full and lacks series, even if its one reason is a missing member's. */
-  public static boolean isCut(Answer answer) {
-    return answer.reason() == Reason.TOO_MANY_GROUPS
-        || (answer.groups().size() >= TopK.MAX_K
-            && answer.unlisted().others().stream().anyMatch(some -> some.result().actOn() == null));
   }
 
   private static String spell(Reason reason) {
