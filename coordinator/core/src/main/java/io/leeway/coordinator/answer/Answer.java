@@ -126,6 +126,11 @@ public record Answer(
         rest);
   }
 
+  /** Returns only what it says of the query as a whole. */
+  public Answer withoutGroups() {
+    return new Answer(query, revision, timestampUs, expiresUs, result, List.of());
+  }
+
   public Status status() {
     return result.status();
   }

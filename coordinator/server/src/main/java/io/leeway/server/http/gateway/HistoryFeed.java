@@ -42,7 +42,7 @@ public final class HistoryFeed implements AnswerListener {
           backlog < MAX_WEIGHT / 2
               || answer.groups().isEmpty()
               || AnswerFeed.weightOf(answer) <= (MAX_WEIGHT - backlog) / PARTS_OF_ROOM;
-      Answer passed = fits ? answer : withoutGroups(answer);
+      Answer passed = fits ? answer : answer.withoutGroups();
       kept.add(passed);
       backlog += AnswerFeed.weightOf(passed);
       if (!fits) {
@@ -61,15 +61,5 @@ public final class HistoryFeed implements AnswerListener {
   @Override
   public void onDeleted(String query) {
     historian.execute(() -> history.onDeleted(query));
-  }
-
-  private static Answer withoutGroups(Answer answer) {
-    return new Answer(
-        answer.query(),
-        answer.revision(),
-        answer.timestampUs(),
-        answer.expiresUs(),
-        answer.result(),
-        List.of());
   }
 }
