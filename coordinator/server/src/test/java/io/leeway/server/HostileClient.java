@@ -48,7 +48,8 @@ final class HostileClient {
           new Attack(
               "refused puts with made-up labels",
               300,
-              n -> put("refused", "sum(load" + madeUpLabels(1_000 + n) + ") by (id) within 1")),
+              n ->
+                  put("refused-" + n, "sum(load" + madeUpLabels(1_000 + n) + ") by (id) within 1")),
           new Attack(
               "explain with ever new sets of members",
               24,
@@ -66,11 +67,12 @@ final class HostileClient {
               8,
               n -> put("changing", "sum(load{id=~\"(.*){60}" + n + "\"}) within 1")),
           new Attack("explain with Unicode classes", 32, n -> explain(withUnicodeClasses())),
-          new Attack("puts with Unicode classes", 32, n -> put("refused", withUnicodeClasses())),
+          new Attack(
+              "puts with Unicode classes", 32, n -> put("refused-" + n, withUnicodeClasses())),
           new Attack(
               "deep nests",
               32,
-              n -> put("refused", "absent_over_time(".repeat(96) + "load" + ")".repeat(96))),
+              n -> put("refused-" + n, "absent_over_time(".repeat(96) + "load" + ")".repeat(96))),
           new Attack(
               "watches of ids with one hash code",
               4,
@@ -118,7 +120,10 @@ final class HostileClient {
       new Attack(
           "long puts that are refused",
           25_000,
-          n -> put("refused", "sum(undeclared{site=\"" + "x".repeat(16_000) + n + "\"}) within 1"));
+          n ->
+              put(
+                  "refused-" + n,
+                  "sum(undeclared{site=\"" + "x".repeat(16_000) + n + "\"}) within 1"));
 
   /** Each is legal, and has a thousand groups. */
   static final Attack COSTLY_QUERIES =
