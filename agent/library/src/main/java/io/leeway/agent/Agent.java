@@ -69,9 +69,7 @@ public final class Agent implements AutoCloseable {
       throws IOException {
     AgentLoop loop = new AgentLoop(bindAddress(config), THREAD_NAME);
     return new Agent(
-        loop,
-        config,
-        loop.add(config.withHostsClock(), Clock.SYSTEM, datagram -> !awaitsKey(config), addFeeds));
+        loop, config, loop.add(config, Clock.SYSTEM, datagram -> !awaitsKey(config), addFeeds));
   }
 
   /**
@@ -88,9 +86,7 @@ public final class Agent implements AutoCloseable {
     AgentLoop nextLoop = new AgentLoop(bindAddress(next), THREAD_NAME);
     close();
     return new Agent(
-        nextLoop,
-        next,
-        nextLoop.addSuccessor(source, next.withHostsClock(), datagram -> !awaitsKey(next)));
+        nextLoop, next, nextLoop.addSuccessor(source, next, datagram -> !awaitsKey(next)));
   }
 
   /** Where a program's own inputs add their feeds. */

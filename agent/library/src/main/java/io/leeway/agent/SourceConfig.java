@@ -2,7 +2,6 @@ package io.leeway.agent;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.leeway.protocol.chrony.ChronyMonitor;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Limits;
@@ -90,21 +89,6 @@ public record SourceConfig(
     return relays.stream()
         .map(relay -> new InetSocketAddress(relay.getHostString(), relay.getPort()))
         .toList();
-  }
-
-  /** Returns the same config, with chronyd's error if it has none and this host has chrony. */
-  SourceConfig withHostsClock() {
-    return new SourceConfig(
-        id,
-        labels,
-        relays,
-        gauges,
-        limits,
-        ChronyMonitor.unlessGiven(clockError),
-        maxAgeUs,
-        historySlots,
-        keys,
-        insecureNetwork);
   }
 
   public static Builder builder(String id) {

@@ -11,7 +11,6 @@ import io.leeway.daemon.config.DaemonConfig;
 import io.leeway.daemon.input.Input;
 import io.leeway.network.Addresses;
 import io.leeway.network.TrafficMeter;
-import io.leeway.protocol.chrony.ChronyMonitor;
 import io.leeway.protocol.join.JoinExchange.Purpose;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.relay.RelayConfig;
@@ -195,10 +194,7 @@ public final class AgentCommand implements Callable<Integer> {
 
   private static RelayConfig relayConfig(DaemonConfig.Relay relay, DaemonConfig config) {
     return new RelayConfig(
-        relay.zone(),
-        config.source().id(),
-        relay.coordinators(),
-        ChronyMonitor.unlessGiven(config.source().clockError()));
+        relay.zone(), config.source().id(), relay.coordinators(), config.source().clockError());
   }
 
   private void describe(DaemonConfig config) {

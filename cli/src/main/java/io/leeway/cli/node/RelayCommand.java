@@ -4,7 +4,6 @@ import io.leeway.cli.Exit;
 import io.leeway.cli.Leeway;
 import io.leeway.network.Addresses;
 import io.leeway.network.TrafficMeter;
-import io.leeway.protocol.chrony.ChronyMonitor;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.relay.RelayConfig;
 import io.leeway.relay.host.RelayHost;
@@ -66,7 +65,7 @@ public final class RelayCommand implements Callable<Integer> {
       paramLabel = "DURATION|chrony",
       description =
           "How far this host's clock can be from true time: a promise such as 1ms, chrony or none."
-              + " Default: chrony if it is installed. Otherwise the time is taken from the"
+              + " Default: none, with which the time is taken from the"
               + " coordinator, to within a round trip.")
   ClockError clockError = ClockError.UNKNOWN;
 
@@ -138,8 +137,7 @@ public final class RelayCommand implements Callable<Integer> {
   }
 
   private ConfigReloader.Starter<Running> starter(TrafficMeter meter) throws IOException {
-    RelayConfig config =
-        new RelayConfig(zone, id(), coordinators, ChronyMonitor.unlessGiven(clockError));
+    RelayConfig config = new RelayConfig(zone, id(), coordinators, clockError);
     Credentials credentials = security.credentials(Role.RELAY, List.of(listen));
     RelayHost.check(config, credentials);
     return () -> {

@@ -9,12 +9,8 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +22,6 @@ public final class ChronyMonitor implements ClockError {
   private static final System.Logger LOG = System.getLogger(ChronyMonitor.class.getName());
   private static final InetSocketAddress CHRONYD = new InetSocketAddress("127.0.0.1", 323);
   private static final int INTERVAL_MS = 1_000;
-
-  /** One of these is there wherever chrony is installed, even before chronyd has started. */
-  private static final List<String> CONFIG_FILES =
-      List.of("etc/chrony.conf", "etc/chrony/chrony.conf");
 
   /**
    * Shorter than the time for which a stepped wall clock is distrusted, so that a reading from
@@ -60,18 +52,6 @@ public final class ChronyMonitor implements ClockError {
       thread.start();
     }
     return ofHost;
-  }
-
-  /** Returns the error that a relay or an agent was given, or else chronyd's if the host has it. */
-  public static ClockError unlessGiven(ClockError given) {
-    return unlessGiven(given, Path.of("/"), ChronyMonitor::ofHost);
-  }
-
-  static ClockError unlessGiven(ClockError given, Path root, Supplier<ClockError> monitor) {
-    boolean isMeasured =
-        given.equals(ClockError.UNKNOWN)
-            && CONFIG_FILES.stream().map(root::resolve).anyMatch(Files::exists);
-    return isMeasured ? monitor.get() : given;
   }
 
   @Override

@@ -32,7 +32,7 @@ public final class Notation {
     if (text.equals("chrony")) {
       return ChronyMonitor.ofHost();
     } else if (text.equals("none")) {
-      return ClockError.IGNORED;
+      return ClockError.UNKNOWN;
     }
     try {
       return ClockError.declared(duration(text));

@@ -10,11 +10,8 @@ import java.util.OptionalLong;
  * host's time service.
  */
 public interface ClockError {
-  /** Nothing has been said, so the wall clock is used only on a host whose chronyd measures it. */
+  /** Nothing is known of the wall clock, so it is not used to tell the time. */
   ClockError UNKNOWN = OptionalLong::empty;
-
-  /** The wall clock is not to be used to tell the time, whatever chronyd says of it. */
-  ClockError IGNORED = OptionalLong::empty;
 
   /** The bound at this moment, or empty while there is none. Never blocks. Any thread may call. */
   OptionalLong boundUs();

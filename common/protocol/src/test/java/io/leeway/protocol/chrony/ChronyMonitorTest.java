@@ -2,7 +2,6 @@ package io.leeway.protocol.chrony;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.protocol.time.ClockError;
 import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.time.WallClock;
 import java.io.IOException;
@@ -10,14 +9,10 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The replies were captured from chronyd 4.3. */
 class ChronyMonitorTest {
@@ -50,21 +45,6 @@ class ChronyMonitorTest {
   @AfterEach
   void stop() {
     chronyd.close();
-  }
-
-  @Test
-  void aHostWithChronyUsesItUnlessItIsToldOtherwise(@TempDir Path root) throws IOException {
-    assertThat(ChronyMonitor.unlessGiven(ClockError.UNKNOWN, root, () -> monitor))
-        .isSameAs(ClockError.UNKNOWN);
-
-    Files.createFile(Files.createDirectories(root.resolve("etc/chrony")).resolve("chrony.conf"));
-    refreshWith(SYNCHRONISED);
-
-    assertThat(ChronyMonitor.unlessGiven(ClockError.UNKNOWN, root, () -> monitor).boundUs())
-        .hasValue(5 + 1);
-    for (ClockError given : List.of(ClockError.IGNORED, new ClockError.Declared(7))) {
-      assertThat(ChronyMonitor.unlessGiven(given, root, () -> monitor)).isSameAs(given);
-    }
   }
 
   @Test
