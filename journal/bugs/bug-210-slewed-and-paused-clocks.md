@@ -1,5 +1,7 @@
 # Bug 210: a slewed clock or a paused virtual machine gave wrong bounded answers
 
+**Partly open.** A declared clock that is wrong by less than the round trips that check it, or any clock that gains over 200 ppm, can make bounded answers wrong. Declare no `clock_error` on a relay or an agent whose host may be paused, and limit chronyd's `maxslewrate`.
+
 **How it showed.** After a pause of 150 ms, a sum was bounded at 351 for a true 120, and answers stayed wrong for 16 s. A correction of half a second
 at chronyd's default rate did the same. Notices named spans in which nothing had happened.
 
@@ -87,3 +89,13 @@ So data that jumps across its whole range five times a second pays dearly.
 as in [bug 930](bug-930-dating-outlasts-the-wait.md). It was not built.
 
 **What is left** is within the argument above: an error that hides in a relay's round trip, a clock that gains by less than its relay's uncertainty, and a declared clock that is wrong by less than the round trips that check it.
+
+## chronyd as the default
+
+An independent test paused a far agent's machine for 0.1 s just after its start, with default settings. 30 s later, every bounded answer was still 100 ms off, since the agent believed a chronyd that had not polled since.
+
+**Fix.** Relays and agents use chronyd only with `clock_error = "chrony"`.
+
+**Test.** `ArchitectureTest.chronydIsBelievedOnlyWhereASettingNamesIt`. It replaces the case of `ChronyMonitorTest` that demanded the old default.
+
+**Cost.** A distant site that sets nothing has [older and wider answers](../far-clocks.md) again.

@@ -1,5 +1,7 @@
 package io.leeway.cli;
 
+import io.leeway.protocol.text.Notation;
+import io.leeway.protocol.chrony.ChronyMonitor;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
@@ -195,5 +197,19 @@ class ArchitectureTest {
   @Test
   void theServersPackagesFormNoCycle() {
     slices().matching("io.leeway.server.http.(*)..").should().beFreeOfCycles().check(LEEWAY);
+  }
+
+  /** A measured error can hide a pause of the host, so only the setting "chrony" may choose it. */
+  @Test
+  void chronydIsBelievedOnlyWhereASettingNamesIt() {
+    classes()
+        .that()
+        .belongToAnyOf(ChronyMonitor.class)
+        .should()
+        .onlyHaveDependentClassesThat()
+        .belongToAnyOf(ChronyMonitor.class, Notation.class)
+        .check(LEEWAY);
+    assertThat(Notation.clockError("none").boundUs()).isEmpty();
+    assertThat(Notation.clockError("7ms").boundUs()).hasValue(7_000);
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.join.StatedMetrics;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -245,7 +246,7 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   /** Takes the authentic request of an agent that has a join token and no key. */
-  public void onKeyRequest(String id, SortedMap<String, String> labels, Verdict verdict) {
+  public void onKeyRequest(String id, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
     RunState state =
         switch (verdict) {
           case TOKEN_EXPIRED -> RunState.TOKEN_EXPIRED;
@@ -253,7 +254,8 @@ public final class Relay implements StateMachine, Link.Listener {
           case LABELS_REFUSED -> RunState.LABELS_REFUSED;
           default -> RunState.AWAITING_KEY;
         };
-    runs.onKeyRequest(new Member(id, labels), state, clock.monotonicUs());
+    MemberMetrics stated = new MemberMetrics(true, metrics.gauges(), List.of(), metrics.hasInputs());
+ runs.onKeyRequest(new Member(id, labels).withMetrics(stated), state, clock.monotonicUs());
   }
 
   /** Notes a request with a join token that is not this zone's. */

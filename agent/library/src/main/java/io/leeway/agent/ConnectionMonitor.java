@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.join.StatedMetrics;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.agent.JoinClient.RelayReply;
@@ -85,7 +86,8 @@ final class ConnectionMonitor implements Runnable {
   /** Returns whether the source is enrolled, connected and has its current keys. */
   private boolean askRelays() {
     try {
-      List<RelayReply> replies = JoinClient.ask(config, Purpose.GET_KEYS);
+      StatedMetrics metrics = new StatedMetrics(config.gauges(), source.series().hasInputs());
+List<RelayReply> replies = JoinClient.ask(config, metrics, Purpose.GET_KEYS);
       source.useRelays(config.lookUpRelays());
       saveKeys(replies);
       return judge(replies);

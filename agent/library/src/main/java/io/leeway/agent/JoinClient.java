@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.join.Credential;
 import io.leeway.protocol.join.JoinExchange;
@@ -50,6 +51,10 @@ public final class JoinClient {
    * @throws IOException if the source has neither a key nor a token that can be read
    */
   public static List<RelayReply> ask(SourceConfig config, Purpose purpose) throws IOException {
+    return ask(config, StatedMetrics.UNKNOWN, purpose);
+  }
+
+  static List<RelayReply> ask(SourceConfig config, StatedMetrics metrics, Purpose purpose) throws IOException {
     List<InetSocketAddress> relays = config.lookUpRelays();
     Map<InetSocketAddress, Outcome> outcomes = new HashMap<>();
     for (Credential credential : credentialsOf(config)) {
@@ -57,7 +62,7 @@ public final class JoinClient {
       for (InetSocketAddress relay : relays) {
         Outcome earlier = outcomes.get(relay);
         if (!relay.isUnresolved() && (earlier == null || earlier.verdict() == Verdict.WRONG_KEY)) {
-          exchanges.put(relay, new JoinExchange(config.id(), config.labels(), credential, purpose));
+          exchanges.put(relay, new JoinExchange(config.id(), config.labels(), metrics, credential, purpose));
           outcomes.put(relay, Outcome.of(Verdict.NO_REPLY));
         }
       }

@@ -1,5 +1,6 @@
 package io.leeway.relay.host;
 
+import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.link.Frame;
 import io.leeway.network.EventLoops;
 import io.leeway.network.MachineRunner;
@@ -157,8 +158,8 @@ public final class RelayHost implements AutoCloseable {
     }
 
     @Override
-    public void onKeyRequest(String source, SortedMap<String, String> labels, Verdict verdict) {
-      relay.onKeyRequest(source, labels, verdict);
+    public void onKeyRequest(String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
+      relay.onKeyRequest(source, labels, metrics, verdict);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.leeway.relay.host;
 
+import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.protocol.datagram.Datagram;
@@ -43,8 +44,8 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
     deliver(running -> running.onDatagram(from, datagram, salt, arrivedAtUs));
   }
 
-  void onKeyRequest(String source, SortedMap<String, String> labels, Verdict verdict) {
-    deliver(running -> running.onKeyRequest(source, labels, verdict));
+  void onKeyRequest(String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
+    deliver(running -> running.onKeyRequest(source, labels, metrics, verdict));
   }
 
   void onWrongToken() {

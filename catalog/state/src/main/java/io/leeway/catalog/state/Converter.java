@@ -240,7 +240,7 @@ public final class Converter {
     // Old data cannot show that an agent had no input of series.
     MemberMetrics metrics =
         new MemberMetrics(
-            source.hasAnyMetric(), source.gauges(), source.formerGauges(), !source.hasAnyMetric());
+            source.hasAnyMetric(), source.gauges(), source.formerGauges(), true);
     return new Member(
         OldSource.serverOf(source.id()),
         source.labels(),

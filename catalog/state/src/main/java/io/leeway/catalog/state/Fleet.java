@@ -252,7 +252,7 @@ public final class Fleet {
     if (expected != null) {
       // The inventory's labels win, or a zone that took the id would go on saying where it is.
       Member member = requireNonNull(rosters.member(source));
-      return edit.putUnenrolled(member.withLabels(expected.labels()));
+      return edit.putUnenrolled(member.reopened().withLabels(expected.labels()));
     }
     edit.remove(source);
     return true;
@@ -307,7 +307,7 @@ public final class Fleet {
     if (listed.metrics().open()) {
       own.keySet().removeAll(listed.labels().keySet());
     }
-    return new Member(retired.id(), own, retired.limits(), retired.metrics(), retired.salt())
+    return new Member(retired.id(), own, retired.limits(), retired.metrics().reopened(), retired.salt())
         .withLabels(expected.labels());
   }
 
@@ -344,7 +344,7 @@ public final class Fleet {
     RosterEdit edit = new RosterEdit(rosters);
     saved.stream()
         .filter(member -> inventory.containsKey(member.id()) && !rosters.isEnrolled(member.id()))
-        .forEach(edit::putUnenrolled);
+        .map(Member::reopened).forEach(edit::putUnenrolled);
     return commit(edit, effect);
   }
 

@@ -95,7 +95,7 @@ public final class RandomCommands {
         () ->
             new FleetChange.RestoreMaintenance(
                 new MaintenanceWindow(name("w"), sources(), instantUs(), owner())),
-        () -> new FleetChange.Expect(some(() -> new Member(name("s"), labels()))),
+        () -> new FleetChange.Expect(some(() -> Member.unheard(name("s"), labels()))),
         () -> new FleetChange.RestoreZone(name("z"), some(this::member)),
         () -> new FleetChange.RestoreSources(name("z"), some(this::member)),
         () -> new FleetChange.RestoreRetired(some(this::member)),

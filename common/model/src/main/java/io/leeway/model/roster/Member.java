@@ -35,12 +35,19 @@ public record Member(
     this(id, labels, limits, metrics, 0);
   }
 
-  public Member(String id, SortedMap<String, String> labels) {
-    this(id, labels, Limits.NONE, MemberMetrics.ANY);
-  }
+  /** Creates a server that may have any gauge, and has no series. */
+  public Member(String id, SortedMap<String, String> labels) { this(id, labels, Limits.NONE, MemberMetrics.ANY_GAUGES); }
+
+  /** Returns a server for which no agent has spoken, as the inventory lists it. */
+  public static Member unheard(String id, SortedMap<String, String> labels) { return new Member(id, labels, Limits.NONE, MemberMetrics.ANY); }
 
   public Member withMetrics(MemberMetrics others) {
     return new Member(id, labels, limits, others, salt);
+  }
+
+  /** Returns this server once its agent has ended, so that it may have any metric. */
+  public Member reopened() {
+    return withMetrics(metrics.reopened());
   }
 
   /** Gives it these labels. It keeps its others, in order of name, for as long as there is room. */
@@ -98,7 +105,7 @@ public record Member(
   public boolean givesGaugeTo(Term term) {
     return term.isOfGauge()
         && (!metrics.inputs()
-            || (metrics.includes(term.metric())
+            || (metrics.hasGauge(term.metric())
                 && lacking(requireNonNull(term.gaugeLabels())).isEmpty()));
   }
 
@@ -114,7 +121,7 @@ public record Member(
   public long fingerprint() {
     WireWriter out = new WireWriter();
     limits.write(out.text(id).labels(labels).flag(metrics.open()).texts(metrics.declared()));
-    out.flag(metrics.inputs());
+    out.flag(metrics.storedInputsFlag());
     if (salt != 0) {
       out.unsigned(salt);
     }

@@ -15,14 +15,17 @@ import java.util.stream.Stream;
  * <p>The set never shrinks while the source stays enrolled. An agent that restarts without a gauge
  * is still counted for that metric, with an unknown value, so it cannot lower a sum unnoticed.
  *
- * @param open whether no agent has said which it has, so that it may have any
+ * @param open whether no enrolled agent has said which it has, so that it may have any
  * @param declared the gauges of its latest agent, sorted
  * @param former those that only its earlier agents had, sorted
- * @param inputs whether its agent has an input of series, and so may have any metric
+ * @param inputs whether its agent has or may have an input of series, and so may have any metric
  */
 public record MemberMetrics(
     boolean open, List<String> declared, List<String> former, boolean inputs) {
-  public static final MemberMetrics ANY = new MemberMetrics(true, List.of(), List.of());
+  /** A server for which no agent has spoken may have any gauge, and any number of series. */
+  public static final MemberMetrics ANY = new MemberMetrics(true, List.of(), List.of(), true);
+
+  static final MemberMetrics ANY_GAUGES = ANY.withInputs(false);
 
   /** Stands for all series. Every source has it: that it has none is evidence, not membership. */
   static final String SERIES = "";
@@ -50,6 +53,21 @@ public record MemberMetrics(
 
   public MemberMetrics withInputs(boolean hasInputs) {
     return new MemberMetrics(open, declared, former, hasInputs);
+  }
+
+  /** Returns the metrics of a server whose agent has ended, and whose next one may have any. */
+  public MemberMetrics reopened() {
+    return new MemberMetrics(true, List.of(), names().stream().limit(Roster.MAX_METRICS).toList(), true);
+  }
+
+  /** Returns whether a gauge of this name is known to hide any series of the same name. */
+  boolean hasGauge(String metric) {
+    return open ? declared.contains(metric) : includes(metric);
+  }
+
+  /** An open entry has inputs unless it says otherwise, so its flag is stored inverted. */
+  boolean storedInputsFlag() {
+    return inputs != open;
   }
 
   /** Whether the source may have the metric in either form, and so is a member of its queries. */
@@ -80,11 +98,12 @@ public record MemberMetrics(
 
   void write(WireWriter out) {
     out.flag(open).texts(declared).texts(former);
-    out.flag(inputs);
+    out.flag(storedInputsFlag());
   }
 
   static MemberMetrics read(WireReader in) {
-    return new MemberMetrics(in.flag(), in.texts(), in.texts(), in.flag());
+    boolean open = in.flag();
+    return new MemberMetrics(open, in.texts(), in.texts(), in.flag() != open);
   }
 
   private static List<String> checked(List<String> names) {

@@ -1,5 +1,7 @@
 package io.leeway.protocol.join;
 
+import io.leeway.protocol.datagram.Datagram;
+import java.util.function.Function;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.protocol.seal.KeyRing;
@@ -44,18 +46,22 @@ public final class JoinExchange {
 
   public JoinExchange(
       String source, SortedMap<String, String> labels, Credential credential, Purpose purpose) {
+    this(source, labels, StatedMetrics.UNKNOWN, credential, purpose);
+  }
+
+  /** A request with a join token also states the agent's metrics, if the packet has room. */
+  public JoinExchange(
+      String source, SortedMap<String, String> labels, StatedMetrics metrics, Credential credential, Purpose purpose) {
     this.credential = credential;
     this.keyPair = purpose == Purpose.GET_KEYS ? EncryptedKeys.newKeyPair() : null;
-    JoinRequest fields =
-        new JoinRequest(
-            source,
-            labels,
-            NONCES.nextLong(),
-            credential.token(),
-            credential.rotationStep(),
-            keyPair == null ? null : keyPair.getPublic().getEncoded(),
-            credential.salt());
-    this.request = Envelope.seal(Envelope.REQUEST, fields::write, credential.secret());
+    byte[] publicKey = keyPair == null ? null : keyPair.getPublic().getEncoded();
+    Function<StatedMetrics, Envelope> stating = stated -> {
+      JoinRequest fields = new JoinRequest(source, labels, NONCES.nextLong(), credential.token(),
+            credential.rotationStep(), publicKey, credential.salt(), stated);
+      return Envelope.seal(Envelope.REQUEST, fields::write, credential.secret());
+    };
+    Envelope whole = stating.apply(credential.token() == null ? StatedMetrics.UNKNOWN : metrics);
+    this.request = whole.bytes().length <= Datagram.MAX_BYTES ? whole : stating.apply(StatedMetrics.UNKNOWN);
   }
 
   /** The packet to send. It may be sent again. */

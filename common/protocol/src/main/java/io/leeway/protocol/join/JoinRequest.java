@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param token null if the request is authenticated with the source's own key
  * @param publicKey what to encrypt keys to, or null if none are wanted
  * @param salt that of the source's own key. It is left out if it is 0, as version 5 expects
+ * @param metrics they are left out if they are unknown
  */
 record JoinRequest(
     String source,
@@ -21,7 +22,8 @@ record JoinRequest(
     JoinToken.@Nullable Claims token,
     int rotationStep,
     byte @Nullable [] publicKey,
-    long salt) {
+    long salt,
+ StatedMetrics metrics) {
 
   /** More than the longest reply, so that a relay never sends more than it was sent. */
   private static final int PADDING_BYTES = 400;
@@ -34,9 +36,9 @@ record JoinRequest(
     out.bytes(new byte[PADDING_BYTES]).text(source).labels(labels).fixed64(nonce);
     out.optional(token, JoinToken.Claims::write).unsigned(rotationStep);
     out.optional(publicKey, (key, o) -> o.bytes(key));
-    if (salt != 0) {
-      out.unsigned(salt);
-    }
+    if (!metrics.equals(StatedMetrics.UNKNOWN)) {
+      metrics.write(out.unsigned(salt));
+    } else if (salt != 0) { out.unsigned(salt); }
   }
 
   static JoinRequest read(WireReader in) {
@@ -48,6 +50,7 @@ record JoinRequest(
         in.optional(JoinToken.Claims::read),
         in.index(),
         in.optional(WireReader::bytes),
-        in.hasRemaining() ? in.unsigned() : 0);
+        in.hasRemaining() ? in.unsigned() : 0,
+ in.hasRemaining() ? StatedMetrics.read(in) : StatedMetrics.UNKNOWN);
   }
 }

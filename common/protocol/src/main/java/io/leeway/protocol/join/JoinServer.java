@@ -42,7 +42,7 @@ public final class JoinServer {
     /**
      * Notes that a running agent has asked for its key with an authentic token, and the verdict.
      */
-    default void onKeyRequest(String source, SortedMap<String, String> labels, Verdict verdict) {}
+    default void onKeyRequest(String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {}
 
     /** Notes that somebody has asked for a key with a token that is not authentic. */
     default void onWrongToken() {}
@@ -91,7 +91,7 @@ public final class JoinServer {
       if (envelope.isSealedWith(secret)) {
         JoinReply reply = reply(from, request, envelope.tag(), keys);
         if (wantsFirstKey) {
-          zone.onKeyRequest(request.source(), request.labels(), reply.verdict());
+          zone.onKeyRequest(request.source(), request.labels(), request.metrics(), reply.verdict());
         }
         send(from, reply, secret);
         return;

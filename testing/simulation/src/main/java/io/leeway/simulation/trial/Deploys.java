@@ -91,7 +91,7 @@ final class Deploys {
   private void expect() {
     submit(
         new FleetChange.Expect(
-            someIds().stream().map(id -> new Member(id, someLabels())).toList()));
+            someIds().stream().map(id -> Member.unheard(id, someLabels())).toList()));
   }
 
   private void stopExpecting() {

@@ -95,7 +95,7 @@ class JoiningRangesTest {
   @Test
   void oneThatTheInventoryExpectsIsNotHeldToTheRangeThatWasAssumedOfIt() {
     ScenarioCluster scene = new ScenarioCluster();
-    Member expected = new Member("a3", new TreeMap<>(Map.of("site", "a")));
+    Member expected = Member.unheard("a3", new TreeMap<>(Map.of("site", "a")));
     scene.submit(new FleetChange.Expect(List.of(expected)));
     scene.run(3 * BEAT_US);
     scene.runPastBeat(BEAT_US - SECOND_US / 2);

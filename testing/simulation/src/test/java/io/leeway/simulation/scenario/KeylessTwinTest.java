@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.protocol.join.StatedMetrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Reason;
@@ -26,7 +27,7 @@ class KeylessTwinTest {
           .relaysOf("ams")
           .get(0)
           .relay()
-          .onKeyRequest("a", new TreeMap<>(Map.of("site", "ams")), verdict);
+          .onKeyRequest("a", new TreeMap<>(Map.of("site", "ams")), StatedMetrics.UNKNOWN, verdict);
       fleet.runBeats(1);
       assertThat(fleet.latest("q").reason()).isEqualTo(Reason.DUPLICATE_SOURCE);
       assertThat(fleet.latest("q").missingSources()).containsExactly("a");

@@ -195,7 +195,7 @@ class OutlierTest {
   }
 
   private void expect(String id, String site) {
-    Member member = new Member(id, new TreeMap<>(Map.of("site", site)));
+    Member member = Member.unheard(id, new TreeMap<>(Map.of("site", site)));
     scene.submit(new FleetChange.Expect(List.of(member)));
   }
 

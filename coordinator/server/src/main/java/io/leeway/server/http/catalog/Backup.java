@@ -92,8 +92,8 @@ final class Backup {
       this.id = member.id();
       this.labels = member.labels();
       this.limits = member.limits().byMetric();
-      this.metrics = member.metrics().open() ? null : member.metrics().names();
-      this.inputs = member.metrics().inputs();
+      this.metrics = member.metrics().equals(MemberMetrics.ANY) ? null : member.metrics().names();
+      this.inputs = metrics != null && member.metrics().inputs();
       this.salt = member.salt();
     }
 

@@ -49,8 +49,8 @@ final class TargetGroups {
 
   /**
    * A host that is listed several times, as for several exporters, has the labels of all its
-   * listings, but a label on which they disagree is empty. A target or a label that no agent could
-   * have is left out, since no query can miss it.
+   * listings, but a label that one of them lacks, or on which they disagree, is empty. A target or
+   * a label that no agent could have is left out, since no query can miss it.
    *
    * @param idLabel the label that holds a source's id, or null if it is the target without its port
    */
@@ -82,7 +82,7 @@ final class TargetGroups {
    */
   SortedMap<String, Member> sources(Set<String> wantedLabels) {
     SortedMap<String, Member> byId = new TreeMap<>();
-    labelsById.forEach((id, labels) -> byId.put(id, new Member(id, fit(labels, wantedLabels))));
+    labelsById.forEach((id, labels) -> byId.put(id, Member.unheard(id, fit(labels, wantedLabels))));
     return byId;
   }
 
@@ -131,7 +131,8 @@ final class TargetGroups {
   private static SortedMap<String, String> merge(
       SortedMap<String, String> one, SortedMap<String, String> other) {
     SortedMap<String, String> labels = new TreeMap<>(one);
-    other.forEach((name, value) -> labels.merge(name, value, (a, b) -> a.equals(b) ? a : ""));
+    labels.putAll(other);
+    labels.replaceAll((name, value) -> Objects.equals(one.get(name), other.get(name)) ? value : "");
     return labels;
   }
 }

@@ -42,6 +42,15 @@ class TargetGroupsTest {
     assertThat(groups.warnings()).singleElement().asString().contains("beyond");
   }
 
+  @Test
+  void aLabelThatOneOfAHostsListingsLacksIsEmpty() throws IOException {
+    TargetGroups groups =
+        read(
+            "[{'targets':['h1:1'],'labels':{'site':'a'}},{'targets':['h1:2'],'labels':{'site':'a','job':'nginx'}}]");
+
+    assertThat(labelsOf(groups)).isEqualTo(Map.of("site", "a", "job", ""));
+  }
+
   private static Map<String, String> labelsOf(TargetGroups groups) {
     return requireNonNull(groups.sources(Set.of("site")).get("h1")).labels();
   }
