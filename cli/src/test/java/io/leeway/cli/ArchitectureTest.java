@@ -1,7 +1,5 @@
 package io.leeway.cli;
 
-import io.leeway.protocol.text.Notation;
-import io.leeway.protocol.chrony.ChronyMonitor;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
@@ -18,6 +16,8 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.leeway.agent.Source;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.model.roster.Progress;
+import io.leeway.protocol.chrony.ChronyMonitor;
+import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,6 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.join.StatedMetrics;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -32,6 +31,7 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.join.SourceStatus;
+import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.seal.Expiry;
@@ -246,7 +246,8 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   /** Takes the authentic request of an agent that has a join token and no key. */
-  public void onKeyRequest(String id, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
+  public void onKeyRequest(
+      String id, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
     RunState state =
         switch (verdict) {
           case TOKEN_EXPIRED -> RunState.TOKEN_EXPIRED;
@@ -254,8 +255,9 @@ public final class Relay implements StateMachine, Link.Listener {
           case LABELS_REFUSED -> RunState.LABELS_REFUSED;
           default -> RunState.AWAITING_KEY;
         };
-    MemberMetrics stated = new MemberMetrics(true, metrics.gauges(), List.of(), metrics.hasInputs());
- runs.onKeyRequest(new Member(id, labels).withMetrics(stated), state, clock.monotonicUs());
+    MemberMetrics stated =
+        new MemberMetrics(true, metrics.gauges(), List.of(), metrics.hasInputs());
+    runs.onKeyRequest(new Member(id, labels).withMetrics(stated), state, clock.monotonicUs());
   }
 
   /** Notes a request with a join token that is not this zone's. */

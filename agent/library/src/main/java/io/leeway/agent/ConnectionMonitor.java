@@ -1,10 +1,10 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.join.StatedMetrics;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.agent.JoinClient.RelayReply;
 import io.leeway.protocol.join.JoinExchange.Purpose;
+import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.time.Clock;
@@ -87,7 +87,7 @@ final class ConnectionMonitor implements Runnable {
   private boolean askRelays() {
     try {
       StatedMetrics metrics = new StatedMetrics(config.gauges(), source.series().hasInputs());
-List<RelayReply> replies = JoinClient.ask(config, metrics, Purpose.GET_KEYS);
+      List<RelayReply> replies = JoinClient.ask(config, metrics, Purpose.GET_KEYS);
       source.useRelays(config.lookUpRelays());
       saveKeys(replies);
       return judge(replies);

@@ -1,11 +1,11 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.join.Credential;
 import io.leeway.protocol.join.JoinExchange;
 import io.leeway.protocol.join.JoinExchange.Outcome;
 import io.leeway.protocol.join.JoinExchange.Purpose;
+import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -54,7 +54,8 @@ public final class JoinClient {
     return ask(config, StatedMetrics.UNKNOWN, purpose);
   }
 
-  static List<RelayReply> ask(SourceConfig config, StatedMetrics metrics, Purpose purpose) throws IOException {
+  static List<RelayReply> ask(SourceConfig config, StatedMetrics metrics, Purpose purpose)
+      throws IOException {
     List<InetSocketAddress> relays = config.lookUpRelays();
     Map<InetSocketAddress, Outcome> outcomes = new HashMap<>();
     for (Credential credential : credentialsOf(config)) {
@@ -62,7 +63,8 @@ public final class JoinClient {
       for (InetSocketAddress relay : relays) {
         Outcome earlier = outcomes.get(relay);
         if (!relay.isUnresolved() && (earlier == null || earlier.verdict() == Verdict.WRONG_KEY)) {
-          exchanges.put(relay, new JoinExchange(config.id(), config.labels(), metrics, credential, purpose));
+          exchanges.put(
+              relay, new JoinExchange(config.id(), config.labels(), metrics, credential, purpose));
           outcomes.put(relay, Outcome.of(Verdict.NO_REPLY));
         }
       }

@@ -223,7 +223,7 @@ class JoinTest {
       await(
           () -> String.join(" ", cluster.admin.status().warnings()),
           all -> all.contains("join token has expired"));
- assertThat(cluster.admin.answer("all").hi()).isFinite();
+      assertThat(cluster.admin.answer("all").hi()).isFinite();
       assertThat(agent.isReady()).isFalse();
       writeToken(cluster, null);
       awaitAnswer(cluster, 11);

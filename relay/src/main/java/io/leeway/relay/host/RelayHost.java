@@ -1,6 +1,5 @@
 package io.leeway.relay.host;
 
-import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.link.Frame;
 import io.leeway.network.EventLoops;
 import io.leeway.network.MachineRunner;
@@ -10,6 +9,7 @@ import io.leeway.network.TrafficMeter;
 import io.leeway.network.UdpPort;
 import io.leeway.protocol.join.JoinServer;
 import io.leeway.protocol.join.SourceStatus;
+import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.seal.KeyRing;
@@ -158,7 +158,8 @@ public final class RelayHost implements AutoCloseable {
     }
 
     @Override
-    public void onKeyRequest(String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
+    public void onKeyRequest(
+        String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
       relay.onKeyRequest(source, labels, metrics, verdict);
     }
 

@@ -1,10 +1,10 @@
 package io.leeway.relay.host;
 
-import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.join.SourceStatus;
+import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.LivenessTimes;
@@ -44,7 +44,8 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
     deliver(running -> running.onDatagram(from, datagram, salt, arrivedAtUs));
   }
 
-  void onKeyRequest(String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
+  void onKeyRequest(
+      String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
     deliver(running -> running.onKeyRequest(source, labels, metrics, verdict));
   }
 

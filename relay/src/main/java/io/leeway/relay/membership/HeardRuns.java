@@ -153,7 +153,11 @@ public final class HeardRuns {
     if (run == null || !run.member.equals(member)) {
       // The request may be the one that the newest run made, and have taken longer than its hello.
       if (ofId.runs().stream()
-          .anyMatch(one -> one.hasKey() && one.hasLabelsOf(member) && nowUs - one.firstHeardAtUs < timetable.leaseUs())) {
+          .anyMatch(
+              one ->
+                  one.hasKey()
+                      && one.hasLabelsOf(member)
+                      && nowUs - one.firstHeardAtUs < timetable.leaseUs())) {
         return;
       }
       run = add(ofId, new Run(RunId.UNKNOWN, member, nowUs));

@@ -120,9 +120,12 @@ final class Run {
 
   /** Returns whether this run, which is listed as a twin, may also be asking for another key. */
   boolean mayHaveAskedAs(Run keyless) {
-    return obstacle == RunState.TWIN && !isDescribed() && hasLabelsOf(keyless.member); }
+    return obstacle == RunState.TWIN && !isDescribed() && hasLabelsOf(keyless.member);
+  }
 
-  boolean hasLabelsOf(Member other) { return member.labels().equals(other.labels()); }
+  boolean hasLabelsOf(Member other) {
+    return member.labels().equals(other.labels());
+  }
 
   /** Returns whether both runs were alive at one time. */
   boolean overlaps(Run other) {

@@ -1,8 +1,8 @@
 package io.leeway.relay.membership;
 
-import io.leeway.model.roster.Member;
 import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.time.RunTimes;
 import io.leeway.protocol.time.Timetable;
@@ -50,13 +50,19 @@ final class RunsOfId {
     return null;
   }
 
-  /** Returns the agent with no key that has a member's labels, which alone tell such agents apart. */
+  /**
+   * Returns the agent with no key that has a member's labels, which alone tell such agents apart.
+   */
   @Nullable Run findKeyless(Member like) {
-    return runs.stream().filter(run -> !run.hasKey() && run.hasLabelsOf(like)).findAny().orElse(null);
+    return runs.stream()
+        .filter(run -> !run.hasKey() && run.hasLabelsOf(like))
+        .findAny()
+        .orElse(null);
   }
 
   /** Adds a run. One with a key takes the place of the agent that was waiting for that. */
-  void add(Run run, Timetable timetable) { Run keyless = findKeyless(run.member);
+  void add(Run run, Timetable timetable) {
+    Run keyless = findKeyless(run.member);
     if (keyless != null) {
       run.followOn(keyless);
       runs.remove(keyless);

@@ -239,8 +239,7 @@ public final class Converter {
   private static Member memberOf(OldSource source) {
     // Old data cannot show that an agent had no input of series.
     MemberMetrics metrics =
-        new MemberMetrics(
-            source.hasAnyMetric(), source.gauges(), source.formerGauges(), true);
+        new MemberMetrics(source.hasAnyMetric(), source.gauges(), source.formerGauges(), true);
     return new Member(
         OldSource.serverOf(source.id()),
         source.labels(),

@@ -307,7 +307,8 @@ public final class Fleet {
     if (listed.metrics().open()) {
       own.keySet().removeAll(listed.labels().keySet());
     }
-    return new Member(retired.id(), own, retired.limits(), retired.metrics().reopened(), retired.salt())
+    return new Member(
+            retired.id(), own, retired.limits(), retired.metrics().reopened(), retired.salt())
         .withLabels(expected.labels());
   }
 
@@ -344,7 +345,8 @@ public final class Fleet {
     RosterEdit edit = new RosterEdit(rosters);
     saved.stream()
         .filter(member -> inventory.containsKey(member.id()) && !rosters.isEnrolled(member.id()))
-        .map(Member::reopened).forEach(edit::putUnenrolled);
+        .map(Member::reopened)
+        .forEach(edit::putUnenrolled);
     return commit(edit, effect);
   }
 

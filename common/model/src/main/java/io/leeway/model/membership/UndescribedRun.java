@@ -37,6 +37,11 @@ public record UndescribedRun(Member member, RunState state, SortedMap<String, Ra
     return own.hull(heardIn.getOrDefault(metric.name(), own));
   }
 
+  /** Returns whether its last value of any gauge was outside its range. */
+  public boolean wasHeardOutside() {
+    return heardIn.values().stream().anyMatch(range -> Double.isInfinite(range.width()));
+  }
+
   UndescribedRun describedAs(Member other) {
     return new UndescribedRun(other, state, heardIn);
   }

@@ -36,10 +36,14 @@ public record Member(
   }
 
   /** Creates a server that may have any gauge, and has no series. */
-  public Member(String id, SortedMap<String, String> labels) { this(id, labels, Limits.NONE, MemberMetrics.ANY_GAUGES); }
+  public Member(String id, SortedMap<String, String> labels) {
+    this(id, labels, Limits.NONE, MemberMetrics.ANY_GAUGES);
+  }
 
   /** Returns a server for which no agent has spoken, as the inventory lists it. */
-  public static Member unheard(String id, SortedMap<String, String> labels) { return new Member(id, labels, Limits.NONE, MemberMetrics.ANY); }
+  public static Member unheard(String id, SortedMap<String, String> labels) {
+    return new Member(id, labels, Limits.NONE, MemberMetrics.ANY);
+  }
 
   public Member withMetrics(MemberMetrics others) {
     return new Member(id, labels, limits, others, salt);

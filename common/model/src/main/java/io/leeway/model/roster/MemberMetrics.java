@@ -57,7 +57,8 @@ public record MemberMetrics(
 
   /** Returns the metrics of a server whose agent has ended, and whose next one may have any. */
   public MemberMetrics reopened() {
-    return new MemberMetrics(true, List.of(), names().stream().limit(Roster.MAX_METRICS).toList(), true);
+    return new MemberMetrics(
+        true, List.of(), names().stream().limit(Roster.MAX_METRICS).toList(), true);
   }
 
   /** Returns whether a gauge of this name is known to hide any series of the same name. */

@@ -1,9 +1,8 @@
 package io.leeway.protocol.join;
 
-import io.leeway.protocol.datagram.Datagram;
-import java.util.function.Function;
 import static io.leeway.protocol.wire.WireReader.require;
 
+import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.security.KeyPair;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.SortedMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The agent's end of one exchange: it makes a request, and reads the reply to it. */
@@ -51,17 +51,31 @@ public final class JoinExchange {
 
   /** A request with a join token also states the agent's metrics, if the packet has room. */
   public JoinExchange(
-      String source, SortedMap<String, String> labels, StatedMetrics metrics, Credential credential, Purpose purpose) {
+      String source,
+      SortedMap<String, String> labels,
+      StatedMetrics metrics,
+      Credential credential,
+      Purpose purpose) {
     this.credential = credential;
     this.keyPair = purpose == Purpose.GET_KEYS ? EncryptedKeys.newKeyPair() : null;
     byte[] publicKey = keyPair == null ? null : keyPair.getPublic().getEncoded();
-    Function<StatedMetrics, Envelope> stating = stated -> {
-      JoinRequest fields = new JoinRequest(source, labels, NONCES.nextLong(), credential.token(),
-            credential.rotationStep(), publicKey, credential.salt(), stated);
-      return Envelope.seal(Envelope.REQUEST, fields::write, credential.secret());
-    };
+    Function<StatedMetrics, Envelope> stating =
+        stated -> {
+          JoinRequest fields =
+              new JoinRequest(
+                  source,
+                  labels,
+                  NONCES.nextLong(),
+                  credential.token(),
+                  credential.rotationStep(),
+                  publicKey,
+                  credential.salt(),
+                  stated);
+          return Envelope.seal(Envelope.REQUEST, fields::write, credential.secret());
+        };
     Envelope whole = stating.apply(credential.token() == null ? StatedMetrics.UNKNOWN : metrics);
-    this.request = whole.bytes().length <= Datagram.MAX_BYTES ? whole : stating.apply(StatedMetrics.UNKNOWN);
+    this.request =
+        whole.bytes().length <= Datagram.MAX_BYTES ? whole : stating.apply(StatedMetrics.UNKNOWN);
   }
 
   /** The packet to send. It may be sent again. */

@@ -23,7 +23,7 @@ record JoinRequest(
     int rotationStep,
     byte @Nullable [] publicKey,
     long salt,
- StatedMetrics metrics) {
+    StatedMetrics metrics) {
 
   /** More than the longest reply, so that a relay never sends more than it was sent. */
   private static final int PADDING_BYTES = 400;
@@ -38,7 +38,9 @@ record JoinRequest(
     out.optional(publicKey, (key, o) -> o.bytes(key));
     if (!metrics.equals(StatedMetrics.UNKNOWN)) {
       metrics.write(out.unsigned(salt));
-    } else if (salt != 0) { out.unsigned(salt); }
+    } else if (salt != 0) {
+      out.unsigned(salt);
+    }
   }
 
   static JoinRequest read(WireReader in) {
@@ -51,6 +53,6 @@ record JoinRequest(
         in.index(),
         in.optional(WireReader::bytes),
         in.hasRemaining() ? in.unsigned() : 0,
- in.hasRemaining() ? StatedMetrics.read(in) : StatedMetrics.UNKNOWN);
+        in.hasRemaining() ? StatedMetrics.read(in) : StatedMetrics.UNKNOWN);
   }
 }

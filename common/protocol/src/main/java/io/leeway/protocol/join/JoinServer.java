@@ -42,7 +42,8 @@ public final class JoinServer {
     /**
      * Notes that a running agent has asked for its key with an authentic token, and the verdict.
      */
-    default void onKeyRequest(String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {}
+    default void onKeyRequest(
+        String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {}
 
     /** Notes that somebody has asked for a key with a token that is not authentic. */
     default void onWrongToken() {}

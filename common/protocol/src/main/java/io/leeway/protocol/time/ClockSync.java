@@ -74,7 +74,10 @@ public final class ClockSync {
 
   private long latestAskedAtUs;
   private boolean doubted;
-  private boolean wallRefuted;
+
+  /** The time by round trips that first contradicted the wall clock, while that stands. */
+  private @Nullable TimeFix refutation;
+
   private int stepsSeen;
   private long readAtUs;
 
@@ -101,7 +104,7 @@ public final class ClockSync {
       return null;
     }
     TimeInterval byRoundTrip = measured.at(own.monotonicUs());
-    wallRefuted |= wall.isErrorKnown() && !byRoundTrip.overlaps(own.time());
+    judgeWall(own, byRoundTrip);
     long sharpenedUs =
         Math.min(byRoundTrip.latestUs(), own.time().latestUs())
             - Math.max(byRoundTrip.earliestUs(), own.time().earliestUs());
@@ -340,8 +343,24 @@ public final class ClockSync {
    */
   public boolean believesWall() {
     return wall.isErrorKnown()
-        && !wallRefuted
+        && refutation == null
         && (isPromised || (isWallSharper && readAtUs >= wallSuspectUntilUs));
+  }
+
+  /**
+   * A refutation stands until round trips that agree with the wall clock have refuted it in turn.
+   */
+  private void judgeWall(TimeFix own, TimeInterval byRoundTrip) {
+    boolean agrees = byRoundTrip.overlaps(own.time());
+    if (refutation == null) {
+      refutation =
+          wall.isErrorKnown() && !agrees ? new TimeFix(own.monotonicUs(), byRoundTrip) : null;
+    } else if (agrees
+        && wall.isErrorKnown()
+        && refutation.monotonicUs() >= awakeSinceUs
+        && !byRoundTrip.overlaps(refutation.at(own.monotonicUs()))) {
+      refutation = null;
+    }
   }
 
   private static boolean isPlausible(TimeInterval time) {

@@ -22,6 +22,21 @@ class ClockSyncTest {
   private final DriftingClock clock = new DriftingClock();
 
   @Example
+  void aDeclaredClockIsBelievedAgainOnceItsRefutationIsTakenBack() {
+    ClockSync sync = new ClockSync(clock, new ClockError.Declared(DECLARED_ERROR_US));
+    List<Boolean> believed = new ArrayList<>();
+
+    for (long lagUs : new long[] {0, 90_000, 40_000, 0}) {
+      long toldUs = clock.trueUs() - lagUs;
+      sync.onEchoOfRelay(new Echo(clock.monotonicUs(), 0, new TimeInterval(toldUs, toldUs)));
+      keepReading(sync, 1);
+      believed.add(sync.believesWall());
+    }
+
+    assertThat(believed).containsExactly(true, false, false, true);
+  }
+
+  @Example
   void anAgentWithADeclaredClockKeepsNoTimeThatALaggingRelayHasTakenBack() {
     ClockSync sync = new ClockSync(clock, new ClockError.Declared(50_000));
     for (long lagUs : new long[] {90_000, 0}) {

@@ -135,6 +135,9 @@ public final class OutlierRegistry {
   /** Takes in the zones of a partial that was made under this roster. */
   public void learn(long instantUs, List<Partial.Covered> zones, Roster roster) {
     for (Partial.Covered covered : zones) {
+      if (recorded != null) {
+        recorded.onListed(covered.zone(), covered.undescribed().named());
+      }
       Zone zone = roster.zone(covered.zone());
       if (zone != null) {
         learn(zone, instantUs, byMetric(zone, covered.outliers(), roster.metrics()));

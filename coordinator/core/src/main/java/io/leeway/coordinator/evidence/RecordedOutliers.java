@@ -10,9 +10,11 @@ import io.leeway.catalog.state.OutlierMarks.Change;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.catalog.state.Placement;
 import io.leeway.link.evidence.Outliers;
+import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TokenBucket;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -46,6 +48,9 @@ public final class RecordedOutliers {
   /** For each zone, the positions that have each mark. It is of one state of the marks. */
   private final Map<Zone, Map<Integer, BitSet>> byZone = new WeakHashMap<>();
 
+  /** By zone number, the listed runs that were heard outside a range and have no mark yet. */
+  private final Map<Integer, List<UndescribedRun>> joiningOutliers = new HashMap<>();
+
   private @Nullable OutlierMarks indexed;
   private long indexedChanges;
   private List<Metric> indexedMetrics = List.of();
@@ -61,6 +66,10 @@ public final class RecordedOutliers {
 
   /** Proposes some of the changes that are waiting, unless others are under way. */
   public void poll(long nowUs) {
+    if (!joiningOutliers.isEmpty()) {
+      joiningOutliers.values().forEach(runs -> runs.removeIf(this::markIfRecorded));
+      joiningOutliers.values().removeIf(List::isEmpty);
+    }
     if (unsent.isEmpty() || isProposing || !commands.tryTake(nowUs)) {
       return;
     }
@@ -83,6 +92,41 @@ public final class RecordedOutliers {
             batch.forEach(change -> changeOf(change.source()).set().or(change.set()));
           }
         });
+  }
+
+  /** Takes a zone's list, whose outliers are marked as soon as the catalog has their records. */
+  void onListed(int zone, List<UndescribedRun> runs) {
+    joiningOutliers.remove(zone);
+    runs.stream()
+        .filter(UndescribedRun::wasHeardOutside)
+        .forEach(run -> joiningOutliers.computeIfAbsent(zone, first -> new ArrayList<>()).add(run));
+  }
+
+  private boolean markIfRecorded(UndescribedRun run) {
+    if (!replica.catalog().fleet().describes(run.member())) {
+      return false;
+    }
+    BitSet marks = new BitSet();
+    run.heardIn()
+        .forEach(
+            (name, range) -> {
+              int metric = replica.catalog().rosters().latest().metricIndex(name);
+              if (metric >= 0 && Double.isInfinite(range.hi())) {
+                marks.set(Mark.ABOVE.bitFor(metric));
+                marks.set(Mark.WAS_ABOVE.bitFor(metric));
+              }
+              if (metric >= 0 && Double.isInfinite(range.lo())) {
+                marks.set(Mark.BELOW.bitFor(metric));
+                marks.set(Mark.WAS_BELOW.bitFor(metric));
+              }
+            });
+    String id = run.member().id();
+    marks.andNot(
+        Objects.requireNonNullElseGet(replica.catalog().fleet().outliers().of(id), BitSet::new));
+    if (!marks.isEmpty()) {
+      changeOf(id).set().or(marks);
+    }
+    return true;
   }
 
   boolean isBeat(long instantUs) {

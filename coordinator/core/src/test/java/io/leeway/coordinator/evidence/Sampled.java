@@ -84,7 +84,8 @@ final class Sampled {
             hasLimits && random.nextBoolean()
                 ? Limits.of(Map.of("m", Math.min(METRIC.max(), value + 1)))
                 : Limits.NONE;
-        members.add(new Member(server.id(), new TreeMap<>(), limits, MemberMetrics.ANY.withInputs(false)));
+        members.add(
+            new Member(server.id(), new TreeMap<>(), limits, MemberMetrics.ANY.withInputs(false)));
       }
       roster = roster.withZone(2 + zone, zone, "z" + zone, members);
     }

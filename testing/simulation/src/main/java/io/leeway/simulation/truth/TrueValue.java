@@ -82,7 +82,7 @@ public final class TrueValue {
         query.expression().labels().stream().anyMatch(label -> member.label(label).isEmpty());
     return member.metrics().inputs()
         && query.expression().terms().stream()
-            .filter(term -> lacksLabel || !hasMetric(member, term.metric()))
+            .filter(term -> lacksLabel || !hasStatedGauge(member, term.metric()))
             .anyMatch(
                 term ->
                     term.selector().matchers().stream()
@@ -213,6 +213,12 @@ public final class TrueValue {
         .filter(index -> new BigDecimal(index + 1).compareTo(needed) >= 0)
         .mapToObj(index -> new BigDecimal(sorted.get(index)))
         .findFirst();
+  }
+
+  private static boolean hasStatedGauge(Member member, String gauge) {
+    return member.metrics().open()
+        ? member.metrics().declared().contains(gauge)
+        : hasMetric(member, gauge);
   }
 
   private static boolean hasMetric(Member member, String gauge) {

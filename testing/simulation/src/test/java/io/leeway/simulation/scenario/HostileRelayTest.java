@@ -49,6 +49,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One zone's relays hold a valid credential and misuse it. The bystander is another zone of the
@@ -104,6 +105,20 @@ class HostileRelayTest {
     scene.submit(
         new FleetChange.PinZone(
             hostile, new Pins(new TreeMap<>(Map.of("site", List.of(hostile))))));
+    keepReconnectingWithoutDigests();
+
+    assertBystanderIsAnswered();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2050: every query waits for the list of a zone that has no pins")
+  void norDoesOneOfAZoneWithoutPins() {
+    keepReconnectingWithoutDigests();
+
+    assertBystanderIsAnswered();
+  }
+
+  private void keepReconnectingWithoutDigests() {
     for (RelayHost relay : scene.world.relaysOf(hostile)) {
       scene
           .world
@@ -111,8 +126,6 @@ class HostileRelayTest {
           .corrupt(relay, sent -> sent instanceof Digest ? List.of() : List.of(sent));
       scene.world.timeline().every(100_000, () -> scene.world.network().resetLinks(relay));
     }
-
-    assertBystanderIsAnswered();
   }
 
   @Test

@@ -1,10 +1,10 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.protocol.join.StatedMetrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
 import java.util.Map;
 import java.util.TreeMap;

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay that takes over, restarts or resumes changes nothing about who counts. */
 class ReturningRelayTest {
@@ -71,7 +72,7 @@ class ReturningRelayTest {
     RelayHost relay = relayOfB(true);
     scene.world.relaysOf("b").forEach(RelayHost::kill);
     scene.run(25 * BEAT_US + thirdsOfABeat * BEAT_US / 3);
-    Runnable mend = cutBFromTheCoordinators();
+    Runnable mend = scene.impairUplink("b", Conditions.CUT);
     relay.start();
     scene.run(4 * BEAT_US);
     mend.run();
@@ -88,7 +89,7 @@ class ReturningRelayTest {
   void aGoodbyeCountsThoughItsAgentRestartedInTheSameOutage() {
     SourceHost server = scene.startRun("b3", "b", 1);
     scene.run(5 * BEAT_US);
-    Runnable mend = cutBFromTheCoordinators();
+    Runnable mend = scene.impairUplink("b", Conditions.CUT);
     scene.run(5 * BEAT_US);
     server.kill();
     server.start();
@@ -123,22 +124,39 @@ class ReturningRelayTest {
     assertBIsBoundedWith(2);
   }
 
+  @Test
+  @ExpectedToFail("Bug 1843: a run that began long before its relay served is taken for a twin")
+  void aServerThatWasRelabelledDuringAnOutageCountsInOnePool() {
+    scene.startRun("b3", "b", 1);
+    scene.startRun("a3", "a", 1);
+    scene.startRun("a4", "a", 2);
+    scene.put("old", "sum(load{run='r1'}) within 1%");
+    scene.put("new", "sum(load{run='r2'}) within 1%");
+    scene.run(5 * BEAT_US);
+    scene.world.coordinators().forEach(CoordinatorHost::kill);
+    scene.scrap("b3");
+    scene.startRun("b3", "b", 2);
+    scene.run(10 * BEAT_US);
+    scene.world.coordinators().forEach(CoordinatorHost::start);
+
+    List<ScenarioCluster.Told> told = scene.run(10 * BEAT_US);
+
+    assertThat(instantsWithTwoMembers("new", told))
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(instantsWithTwoMembers("old", told));
+  }
+
+  private static List<Long> instantsWithTwoMembers(String query, List<ScenarioCluster.Told> told) {
+    return answersTo(query, told).stream()
+        .filter(answer -> answer.members() == 2)
+        .map(Answer::timestampUs)
+        .toList();
+  }
+
   private void assertBIsBoundedWith(int members) {
     List<Answer> answers = answersTo("b", scene.run(2 * BEAT_US));
     assertThat(answers).extracting(Answer::members).containsOnly(members);
     assertThat(answers).extracting(Answer::status).containsOnly(Status.BOUNDED);
-  }
-
-  private Runnable cutBFromTheCoordinators() {
-    List<RelayHost> relays = scene.world.relaysOf("b");
-    return scene
-        .world
-        .network()
-        .impair(
-            (from, to) ->
-                (relays.contains(from) && to instanceof CoordinatorHost)
-                    || (relays.contains(to) && from instanceof CoordinatorHost),
-            Conditions.CUT);
   }
 
   private RelayHost relayOfB(boolean isActive) {

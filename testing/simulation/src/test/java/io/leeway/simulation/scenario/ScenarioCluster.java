@@ -23,6 +23,7 @@ import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.Pages;
 import io.leeway.simulation.truth.Truth;
 import io.leeway.simulation.truth.Values;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
@@ -148,6 +149,20 @@ final class ScenarioCluster {
   void set(String source, double value) {
     requireNonNull(series.get(source)).add(LOAD.name(), nowUs(), value);
     source(source).set(0, value);
+  }
+
+  /**
+   * Impairs the links between a site's relays and the coordinators, and returns what mends them.
+   */
+  Runnable impairUplink(String site, Conditions conditions) {
+    List<? extends Host> relays = world.relaysOf(site);
+    return world
+        .network()
+        .impair(
+            (from, to) ->
+                (relays.contains(from) && to instanceof CoordinatorHost)
+                    || (relays.contains(to) && from instanceof CoordinatorHost),
+            conditions);
   }
 
   /** Kills a server for good, so that it holds no value from now on. */

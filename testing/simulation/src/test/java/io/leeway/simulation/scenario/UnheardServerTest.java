@@ -1,7 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.protocol.join.Verdict;
-import io.leeway.protocol.join.StatedMetrics;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,8 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.roster.Member;
+import io.leeway.protocol.join.StatedMetrics;
+import io.leeway.protocol.join.Verdict;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -69,7 +69,12 @@ class UnheardServerTest {
   private void refuse(String id, String run, StatedMetrics metrics) {
     var labels = new TreeMap<>(Map.of("site", "b", "run", run));
     for (var host : scene.world.relaysOf("b")) {
-      scene.world.timeline().every(BEAT_US / 4, () -> host.relay().onKeyRequest(id, labels, metrics, Verdict.TOKEN_EXPIRED));
+      scene
+          .world
+          .timeline()
+          .every(
+              BEAT_US / 4,
+              () -> host.relay().onKeyRequest(id, labels, metrics, Verdict.TOKEN_EXPIRED));
     }
     scene.run(4 * BEAT_US);
   }

@@ -1,0 +1,5 @@
+# Bug 1521: an answer gives an untrue reason
+
+**Open.** In a failover or an overload, an answer can give an untrue `reason` for up to three beats, such as `warming_up` for a zone that is only late. Its interval is true. Act on `act_on`, and not on one beat's reason.
+
+Found by [the audit](../check-of-the-release.md), at seed 18004. It has no test of its own, and no fix has been tried.

@@ -1,0 +1,76 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A relay has heard a new server, and the zone's list comes late. */
+class LateListTest {
+  private final ScenarioCluster scene = new ScenarioCluster();
+
+  @Test
+  @ExpectedToFail("Bug 1611: a query stops waiting for an overdue list, and does not say so")
+  void noAnswerIsBoundedWithoutIt() {
+    scene.startRun("a3", "a", 1);
+    scene.put("q", "sum(load{run='r1'}) within 1");
+
+    assertThat(answersAsItJoins("q", 800_000))
+        .noneMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 1);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1612: an answer gives a silent zone's last known members as all of them")
+  void noIntervalLeavesItOut() {
+    assertThat(answersAsItJoins("all", 800_000))
+        .noneMatch(
+            answer ->
+                answer.members() == 8
+                    && answer.range() != null
+                    && Double.isFinite(answer.range().hi()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Bug 1654: a late list's new servers are only counted, so nothing is assumed of them")
+  void aQueryThatIsAnsweredAfterTheListHasComeMissesIt() {
+    scene.put("q", "sum(load) within 1% tolerate 1 missing");
+    // A query that already lacks a member waits for the catalog.
+    scene.source("a1").kill();
+    joinJustBeforeABeat();
+    Runnable lift =
+        scene
+            .world
+            .network()
+            .impair(
+                (from, to) ->
+                    scene.world.relaysOf("b").contains(from) && to instanceof CoordinatorHost,
+                Conditions.delayed(600_000, 0));
+    scene.world.timeline().after(550_000, lift);
+    scene.world.log().impair((host, way) -> true, Conditions.delayed(400_000, 0));
+
+    assertThat(answersTo("q", scene.run(BEAT_US - 1)))
+        .last()
+        .matches(answer -> answer.missingSources().contains("b3"));
+  }
+
+  private List<Answer> answersAsItJoins(String query, long delayUs) {
+    joinJustBeforeABeat();
+    scene.impairUplink("b", Conditions.delayed(delayUs, 0));
+    return answersTo(query, scene.run(2 * BEAT_US));
+  }
+
+  private void joinJustBeforeABeat() {
+    scene.run(3 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 100_000);
+    scene.startRun("b3", "b", 1);
+    scene.run(100_000);
+  }
+}

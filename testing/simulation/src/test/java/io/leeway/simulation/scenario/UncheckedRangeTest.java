@@ -1,0 +1,109 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.protocol.join.StatedMetrics;
+import io.leeway.protocol.join.Verdict;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.SimulatedLog;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A range is assumed of a missing server only as far as its values bear that out. */
+class UncheckedRangeTest {
+  private static final double BEYOND_RANGE = 50_000;
+
+  private final ScenarioCluster scene = new ScenarioCluster();
+
+  @ParameterizedTest
+  @ValueSource(longs = {50_000, 300_000, 800_000})
+  void aNewServerThatWasHeardOutsideStaysSoWhenItsSiteIsCutOff(long joinsBeforeBeatUs) {
+    scene.runPastBeat(BEAT_US - joinsBeforeBeatUs);
+    scene.startRun("b3", "b", 1, BEYOND_RANGE);
+    scene.runPastBeat(BEAT_US / 2);
+    assertThat(highestOf("all")).isInfinite();
+
+    scene.impairUplink("b", Conditions.CUT);
+    scene.run(5 * BEAT_US);
+
+    assertThat(highestOf("all")).isInfinite();
+  }
+
+  @Test
+  void aNewServerThatHasComeBackInsideCostsOnlyItsRange() {
+    scene.startRun("b3", "b", 1, BEYOND_RANGE);
+    scene.run(BEAT_US);
+    scene.set("b3", 100);
+    scene.run(3 * BEAT_US);
+
+    scene.source("b3").kill();
+    scene.run(3 * BEAT_US);
+
+    assertThat(highestOf("b")).isEqualTo(1_000);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1841: series that no query asks for are taken to have been compared")
+  void seriesThatNoQueryAskedForMayBeOutside() {
+    List.of("all", "b").forEach(query -> scene.put(query, "max(load{site='a'}) within 1"));
+    var server = scene.startWithSeries("b3", "b", BEYOND_RANGE);
+    scene.run(5 * BEAT_US);
+    server.kill();
+
+    scene.put("q", "max(load) within 1");
+    scene.run(4 * BEAT_US);
+
+    assertThat(highestOf("q")).isInfinite();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1617: only memory has a mark until the catalog has committed it")
+  void anOutlierOutlastsAllThatKnewOfItWhileTheCatalogStalled() {
+    Runnable endStall =
+        scene.world.log().impair((host, way) -> way == SimulatedLog.Way.WRITING, Conditions.CUT);
+    scene.runPastBeat(BEAT_US - 100_000);
+    scene.set("b1", BEYOND_RANGE);
+    scene.run(700_000);
+    scene.source("b1").kill();
+    scene.impairUplink("b", Conditions.CUT);
+    scene.world.coordinators().forEach(CoordinatorHost::kill);
+    endStall.run();
+    scene.world.coordinators().forEach(CoordinatorHost::start);
+    scene.run(10 * BEAT_US);
+
+    assertThat(highestOf("all")).isInfinite();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1656: a keyless claimant of an id takes away its server's own limit")
+  void aDeadServerKeepsItsLimitInAQueryThatDoesNotSelectItsClaimant() {
+    scene.startWithLimit("b3", "b", 200, 100);
+    scene.run(4 * BEAT_US);
+    scene.source("b3").kill();
+    var labels = new TreeMap<>(Map.of("site", "elsewhere"));
+    var metrics = new StatedMetrics(List.of("load"), false);
+    for (var host : scene.world.relaysOf("b")) {
+      scene
+          .world
+          .timeline()
+          .every(
+              BEAT_US / 4,
+              () -> host.relay().onKeyRequest("b3", labels, metrics, Verdict.ID_IN_USE));
+    }
+    scene.run(6 * BEAT_US);
+
+    assertThat(highestOf("b")).isEqualTo(200);
+  }
+
+  private double highestOf(String query) {
+    return requireNonNull(scene.read(scene.ownerOf("a"), query).range()).hi();
+  }
+}
