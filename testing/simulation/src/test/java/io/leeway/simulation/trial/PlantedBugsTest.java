@@ -85,8 +85,8 @@ class PlantedBugsTest {
         "TrueDeadHosts",
         new Patch(
             "coordinator.evidence.LeaseSeries",
-            "Reason.SOURCE_SILENT && !absence.awaited();",
-            "Reason.SOURCE_SILENT;")),
+            "Reason.SOURCE_SILENT && !absence.awaited()",
+            "Reason.SOURCE_SILENT")),
 
     A_RESTART_COUNTS_WITH_PARTIAL_WINDOWS(
         "TruePartialWindows",
