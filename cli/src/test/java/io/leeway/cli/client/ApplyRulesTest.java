@@ -329,6 +329,13 @@ class ApplyRulesTest {
   }
 
   @Test
+  void aReaderDoesNotComeToDependOnServersThatItsRecordLeavesOut() throws IOException {
+    apply(
+        file("a.yml", "{record: busy, expr: 'load{rack=\"a\"}'}", "{alert: Busy, expr: busy > 3}"));
+    assertThat(textOf("Busy")).startsWith("load{rack=\"a\"} > 3");
+  }
+
+  @Test
   @ExpectedToFail("Bug 1855: later series stay hidden under a name that aggregates over servers")
   void readersOfARecordedTotalWouldSeeSeriesThatComeLater() throws IOException {
     apply(file("a.yml", "{record: busy, expr: sum(load)}", "{alert: Busy, expr: sum(busy) > 3}"));

@@ -147,7 +147,7 @@ public final class RecordedRules {
 
   /**
    * An exporter may come to give what a rule makes of each server's series, as when a metric is
-   * renamed. By convention it uses no colon. Liveness is left alone, since it must stay plain.
+   * renamed. By convention it uses no colon.
    */
   private boolean mayHaveOwnSeries(Series reader, Syntax written) {
     return isExported.test(reader.metric())
@@ -156,7 +156,13 @@ public final class RecordedRules {
             && Shapes.isPerServer(written, Schema.GAUGES)
             && written
                 .parts()
-                .noneMatch(part -> part instanceof Series it && LIVENESS.contains(it.metric())));
+                .allMatch(part -> !(part instanceof Series it) || isAsWide(it, reader)));
+  }
+
+  /** Adding the reader must add no servers to the query, and liveness must stay plain. */
+  private static boolean isAsWide(Series series, Series reader) {
+    return reader.selector().matchers().containsAll(series.selector().matchers())
+        && !LIVENESS.contains(series.metric());
   }
 
   /** An absence takes its labels from the selector that was written, whatever that stands for. */
