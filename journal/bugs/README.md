@@ -278,14 +278,27 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1361](bug-1361-relabelled-spike-fires-the-old-alert.md) | A relabelled server's spike fired the alert of its old labels. |
 | [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. |
 | [1370](bug-1370-full-code-cache.md) | A test of a flood failed now and then, because its JVM had stopped compiling. |
+| [1503](bug-1503-gaps-keep-a-wait-from-ending.md) | Frequent gaps keep a `for` from ever firing. |
 | [1522](bug-1522-heard-by-another-query.md) | An alert cleared though another query had heard its dead server at fault. |
 | [1601](bug-1601-lone-member-loses-its-tail.md) | A lone member served without an acknowledged query after one flipped bit. |
 | [1603](bug-1603-clone-erases-good-copies.md) | A copy of one member's folder that had run elsewhere erased the two good ones. |
 | [1605](bug-1605-prune-from-a-short-file.md) | `apply --prune` on a file that was cut short deleted the rest. |
 | [1610](bug-1610-previous-page-after-a-restart.md) | Just after a restart of everything, bounded answers were of an exporter's previous page. |
+| [1613](bug-1613-paused-sender-revives-a-page.md) | A paused coordinator's post revives a page for seconds. |
+| [1614](bug-1614-held-start-revives-a-page.md) | A start that a proxy holds revives a page. |
+| [1616](bug-1616-heard-server-paged-as-dead.md) | A server whose reports could not be dated was paged as dead. |
 | [1618](bug-1618-reset-passes-the-old-total.md) | A reset that passed the old total was missed, although `_created` showed it. |
+| [1620](bug-1620-wait-spans-an-unseen-failure.md) | A long `for` can fire across beats at which its condition failed. |
 | [1621](bug-1621-crash-takes-back-a-rise.md) | A crash took back a rise that had been reported. |
+| [1622](bug-1622-pages-lapse-without-the-catalog.md) | Pages lapse after a day without the catalog. |
+| [1623](bug-1623-last-values-end-with-a-session.md) | An innocent dead server holds a page open after a failover. |
+| [1624](bug-1624-wide-incident-pages-in-part.md) | In a wide incident only some series have pages. |
+| [1625](bug-1625-rules-that-stay-unknown.md) | Some rules that fire in Prometheus stay unknown. |
 | [1634](bug-1634-splitter-refused-for-good.md) | A sender that had split a collection stayed refused after it was put right. |
+| [1653](bug-1653-relabelled-server-in-a-ratio.md) | One relabelled server makes a ratio unusable for a whole window. |
+| [1655](bug-1655-not-bounded-after-faults.md) | Some answers are not bounded again after the faults have ended. |
+| [1663](bug-1663-checks-that-disagree.md) | Two answers disagree with the checks of the simulation. |
+| [1664](bug-1664-too-wide-under-jitter.md) | Three queries stayed too wide under 40 ms of jitter. |
 | [1690](bug-1690-never-run-against-prometheus-3.md) | The match with Prometheus 3 has never been tested. |
 | [1701](bug-1701-follower-hangs-on-a-lost-leader.md) | Losing the leader's host left no quorum for 940 s. |
 | [1702](bug-1702-upgrade-loses-queries.md) | The upgrade from 5f83fb2f deleted queries with `every`. |
@@ -314,6 +327,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1751](bug-1751-reboot-rule-never-fires.md) | The usual rule for a reboot was clear throughout one. |
 | [1752](bug-1752-mean-of-nothing.md) | The `avg by` of a group with no series existed. |
 | [1753](bug-1753-count-of-none-fires.md) | A count of none fired an alert that was multiplied by it. |
+| [1754](bug-1754-or-silent-without-for.md) | `or silent` with no `for` was read as a metric's name. |
+| [1755](bug-1755-largest-double-is-nan.md) | In a `min` or a `bottomk`, the largest double was taken for NaN. |
+| [1756](bug-1756-declaring-changes-id.md) | `leeway metric add` changed what stored queries of the label `id` meant. |
+| [1757](bug-1757-reported-includes-the-missing.md) | With partial windows, `reported` included servers that were named as missing. |
+| [1758](bug-1758-maintenance-pages.md) | Maintenance of a job's only server paged. |
+| [1759](bug-1759-decided-alert-is-not-usable.md) | The shipped `LeewayQueriesNotUsable` held for as long as a service had no errors. |
 | [1761](bug-1761-mistaken-annotation.md) | One mistaken annotation stopped every page. |
 | [1762](bug-1762-slow-template.md) | One slow template stopped everyone's pages. |
 | [1763](bug-1763-page-resolves-itself.md) | After an edit, a page was resolved each time it was posted. |
@@ -324,12 +343,20 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1768](bug-1768-stall-ends-a-dead-hosts-page.md) | A relay's stall resolved the page for a dead host. |
 | [1769](bug-1769-new-question-forgets-a-culprit.md) | A healthy server's joining resolved a dead culprit's page. |
 | [1770](bug-1770-stale-last-value.md) | A relay recalled a healthy value from before the page. |
+| [1771](bug-1771-crash-loop-never-pages.md) | A crash loop never paged, not even as unknown. |
 | [1772](bug-1772-cut-list-keeps-pages-open.md) | While over 100 series held an alert, none of its pages could end. |
 | [1773](bug-1773-large-post.md) | One wide alert stopped every page behind a proxy. |
 | [1774](bug-1774-restart-skips-a-wait.md) | With `keep_firing_for`, a restarted coordinator skipped the `for`. |
 | [1775](bug-1775-endless-pause.md) | A wait could be paused without limit, so a spike paged. |
+| [1776](bug-1776-return-resolves-zone-page.md) | A coordinator that returned from a cut resolved `LeewayZoneSilent`. |
+| [1777](bug-1777-second-silent-zone.md) | Of two silent zones, one paged nobody. |
+| [1778](bug-1778-drain-pages.md) | A drain paged `LeewayCoordinatorCannotDecide`. |
+| [1779](bug-1779-wide-recovery-strands-pages.md) | A wide recovery during an outage left pages firing. |
 | [1780](bug-1780-slow-alertmanager-clock.md) | An ended page fired for a day if Alertmanager's clock was slow. |
+| [1781](bug-1781-new-alert-labels.md) | After a change of `--alert-labels`, the old copies of open pages never ended. |
+| [1782](bug-1782-alert-put-under-a-fast-clock.md) | An alert that was put under a fast clock paged as unknown. |
 | [1783](bug-1783-silent-target-without-room.md) | With no room for pages, a dead host got no page of any kind. |
+| [1784](bug-1784-page-names-the-wrong-server.md) | After an edit, a page named a server that was no member. |
 | [1801](bug-1801-page-held-back.md) | A daemon that was unsure of the time held back pages that it had read. |
 | [1802](bug-1802-peak-bridges-a-restart.md) | `max_over_time` of a gauge bridged a restart. |
 | [1803](bug-1803-hang-counts-once.md) | A target that hung for half of the time was 92% available. |
@@ -352,6 +379,15 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1820](bug-1820-one-failure-erases-the-record.md) | One page with `nginx_up 0` erased the record of metrics that no query named. |
 | [1821](bug-1821-one-failure-empties-a-gauge.md) | One failed read emptied every window over a gauge. |
 | [1822](bug-1822-rolling-restart-adds-up.md) | Restarting agents one at a time left tolerant queries unusable. |
+| [1832](bug-1832-dead-coordinator-votes.md) | A dead coordinator still voted on clocks. |
+| [1833](bug-1833-inventory-retires-a-silent-zone.md) | An inventory retired running servers of a zone that was cut off. |
+| [1834](bug-1834-refused-server-with-an-old-key.md) | A refused server with an old key file was left out of most answers. |
+| [1835](bug-1835-failover-forgets-twins.md) | A relay's failover forgot twins. |
+| [1836](bug-1836-resumed-standby-rewrites-the-roster.md) | A standby that resumed undid later changes of the roster. |
+| [1838](bug-1838-ready-for-an-unrecorded-gauge.md) | A reload that added a gauge kept the agent ready. |
+| [1844](bug-1844-goodbye-after-a-restart.md) | A goodbye never counted if its agent had restarted in the same outage. |
+| [1845](bug-1845-resumed-relay-undoes-a-goodbye.md) | A relay that resumed undid a confirmed goodbye. |
+| [1846](bug-1846-returning-relay-ends-readiness.md) | A relay's return made all its agents not ready. |
 | [1851](bug-1851-two-applies.md) | Two runs of apply undid each other. |
 | [1852](bug-1852-refused-rule-lost.md) | A rule that could not run lost its earlier version. |
 | [1853](bug-1853-held-apply.md) | An apply that failed undid the rollback after it. |
@@ -385,6 +421,17 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1882](bug-1882-bad-id.md) | One bad id ended a whole watch. |
 | [1883](bug-1883-backup-failover.md) | Backups and loads did not fail over from a paused coordinator. |
 | [1884](bug-1884-missing-twice.md) | Each missing server was listed twice. |
+| [1891](bug-1891-change-bound-drops-allow.md) | Changing a bound deleted the `allow` clause. |
+| [1892](bug-1892-new-query-overwrites.md) | A new query silently replaced another. |
+| [1893](bug-1893-ending-a-replaced-window.md) | *End* deleted a window that the user had not seen. |
+| [1894](bug-1894-late-reply-closes-the-editor.md) | A save's late reply threw away typing. |
+| [1895](bug-1895-cut-list-in-the-console.md) | The console did not say that series were left out. |
+| [1896](bug-1896-every-member-at-fault.md) | Every member was counted as at fault. |
+| [1897](bug-1897-absent-shown-as-one.md) | A clear `absent` was shown as 1. |
+| [1898](bug-1898-history-across-an-edit.md) | One band joined two versions of a query. |
+| [1899](bug-1899-warming-up-called-silent.md) | Healthy servers were called silent. |
+| [1900](bug-1900-search-misses-shown-labels.md) | A search of alerts missed labels that were shown. |
+| [1901](bug-1901-undefined-unit.md) | *Ask* wrote "undefined" after intervals. |
 | [2001](bug-2001-frequent-adds.md) | Frequent changes of a Java watch starved its other queries. |
 | [2002](bug-2002-slow-listener.md) | A slow Java listener gets only expired answers. |
 | [2003](bug-2003-renamed-and-moved.md) | A file that was both renamed and moved doubled its pages. |
@@ -393,8 +440,15 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2006](bug-2006-two-versions-at-once.md) | Two versions of one file kept undoing each other. |
 | [2007](bug-2007-pool-that-is-down.md) | A pool that was down left the other pools as the whole. |
 | [2008](bug-2008-every-crowds-out.md) | One token can take the whole budget for `every`. |
+| [2009](bug-2009-first-selection.md) | The first selection of `leeway_query_*` had only one coordinator's share. |
 | [2010](bug-2010-placeholder-counts-as-declared.md) | A query of the name `__deleted` changed its stored text in a restore. |
+| [2020](bug-2020-fast-clock-ends-a-kept-page.md) | A page that a fast clock had closed was not kept firing. |
+| [2021](bug-2021-old-answer-told-clear.md) | An old answer was told again as clear. |
+| [2022](bug-2022-cut-relay-pages-its-zone.md) | Healthy servers were paged as dead when their relay returned from a cut. |
 | [2030](bug-2030-holders-that-were-never-seen.md) | A tolerance cannot see which servers had the series unless it saw them go. |
+| [2031](bug-2031-and-of-disjoint-groups.md) | `a and b` of declared metrics was never clear if no group had both. |
+| [2032](bug-2032-open-range-of-a-silent-server.md) | A silent server's range was open above, although it had kept to its limit. |
+| [2033](bug-2033-empty-numerator-fires.md) | A ratio of gauges fired on the 0 of a sum that had no members. |
 | [2040](bug-2040-first-error-with-an-old-date.md) | A first error counted as 0 if its counter had an old `_created`. |
 | [2041](bug-2041-federated-up-undated.md) | A federated `up` lost its timestamps. |
 | [2042](bug-2042-dropped-sample-hides-a-loss.md) | A dropped sample of the library took with it the note of a lost amount. |
@@ -410,3 +464,17 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2067](bug-2067-delete-blanks-others.md) | Deleting one query made others' first reads unavailable. |
 | [2068](bug-2068-streams-starve.md) | Over a token's limit of bytes, some of its watches got nothing. |
 | [2069](bug-2069-wrong-watch-closed.md) | A put closed a small token's watch, and spared the largest's. |
+| [2070](bug-2070-recorded-number-matches-all.md) | A recorded number matched every series. |
+| [2071](bug-2071-reader-put-before-its-record.md) | One team's `apply` failed while another's was half done. |
+| [2072](bug-2072-repeated-put-starves-a-delete.md) | A repeated put kept an admin from deleting the query. |
+| [2073](bug-2073-plans-starve-apply.md) | One token's plans stopped everyone's `apply`. |
+| [2080](bug-2080-misleading-conflicts.md) | Conflicts were described wrongly. |
+| [2081](bug-2081-confirmation-after-back.md) | A confirmation outlived its page. |
+| [2082](bug-2082-example-replaces-the-draft.md) | An example replaced the draft for good. |
+| [2083](bug-2083-maintenance-said-to-report.md) | A source in maintenance was said to have reported. |
+| [2084](bug-2084-hung-status-stays-healthy.md) | A hung status left the cluster healthy and safe. |
+| [2085](bug-2085-needless-advice-to-tolerate.md) | A tolerant query was told to tolerate. |
+| [2086](bug-2086-new-text-with-old-state.md) | A new text was shown with the old version's state. |
+| [2087](bug-2087-dashes-merge.md) | A narrow widened band looked bounded. |
+| [2088](bug-2088-grouped-ranking-without-values.md) | A ranking in each group had no values. |
+| [2089](bug-2089-unlabelled-group-without-history.md) | A group with no labels had no past on the chart. |

@@ -153,25 +153,16 @@ class QuestionLifeTest {
 
   @Test
   void aKeptQuestionNeverGoesBackFromOneCoordinatorToTheNext() {
-    List<Long> timestamps = new ArrayList<>();
-    long untilUs = fleet.world.timeline().nowUs() + 10 * Timetable.DEFAULT.beatUs();
-    for (int turn = 0; fleet.world.timeline().nowUs() < untilUs; turn++) {
-      List<QuestionResult> results = new ArrayList<>();
-      fleet
-          .world
-          .coordinators()
-          .get(turn % 3)
-          .request(api -> api.ask(Query.parseQuestion("max(bytes)"), true, results::add));
-      do {
-        fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 100);
-      } while (results.isEmpty());
-      timestamps.add(((QuestionResult.Answered) results.get(0)).answer().timestampUs());
-    }
+    send("max(bytes)", true);
+    fleet.runBeats(3);
+    long beatUs = Timetable.DEFAULT.beatAfter(fleet.world.timeline().nowUs());
+    fleet.world.timeline().runUntil(beatUs + 1_000);
 
-    assertThat(
-            IntStream.range(1, timestamps.size())
-                .filter(n -> timestamps.get(n) < timestamps.get(n - 1)))
-        .isEmpty();
+    // From here on another coordinator, which is nearer to the zones, may have this beat's answer.
+    List<QuestionResult> results = ask("max(bytes)");
+    fleet.runBeats(1);
+
+    assertThat(((QuestionResult.Answered) results.get(0)).answer().timestampUs()).isEqualTo(beatUs);
   }
 
   @Test
