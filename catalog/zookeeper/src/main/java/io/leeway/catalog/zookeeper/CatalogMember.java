@@ -21,6 +21,9 @@ public final class CatalogMember implements AutoCloseable {
   private static final int RELEASE_CHECKS = 100;
   private static final long RELEASE_CHECK_MS = 20;
 
+  /** A server that has hung never stops, and must not keep its process from exiting. */
+  private static final long STOP_MS = 20_000;
+
   private final MemberConfig config;
   private final MemberStatusServer statusServer;
   private final Closeable folderLock;
@@ -87,19 +90,22 @@ public final class CatalogMember implements AutoCloseable {
    * @throws IOException if it stopped by itself, saying why
    */
   public void awaitStop() throws IOException, InterruptedException {
-    thread.join();
+    CountDownLatch ended = new CountDownLatch(1);
+    end.thenRun(ended::countDown);
+    ended.await();
+    thread.join(STOP_MS);
     Optional<String> failure = end.join();
     if (failure.isPresent()) {
       throw new IOException(failure.get());
     }
   }
 
-  /** Returns once the ports and the folder are free. */
+  /** Returns once the ports and the folder are free, unless the server has hung. */
   @Override
   public void close() {
     end.complete(Optional.empty());
     try {
-      thread.join();
+      thread.join(STOP_MS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -107,7 +113,7 @@ public final class CatalogMember implements AutoCloseable {
 
   private GuardedPeer load(MemberDistances distances) throws IOException {
     try {
-      return new GuardedPeer(config, disk, distances);
+      return new GuardedPeer(config, disk, distances, this::fail);
     } catch (IOException | RuntimeException e) {
       throw new IOException(
           "cannot use %s (%s). ".formatted(config.dataDir(), e.getMessage())
@@ -121,9 +127,8 @@ public final class CatalogMember implements AutoCloseable {
     try (statusServer) {
       peer.awaitEvidence();
       PeerSettings.start(peer, config, end);
-      Thread placement = Threads.daemon("catalog-placement-" + config.id(), peer::watchPlacement);
-      placement.start();
-      end.thenRun(placement::interrupt);
+      runUntilEnd("catalog-placement-", peer::watchPlacement);
+      runUntilEnd("catalog-watchdog-", peer::watchProgress);
       peer.join();
       fail("its ZooKeeper server ended. Start it again.");
     } catch (IOException | RuntimeException e) {
@@ -132,6 +137,12 @@ public final class CatalogMember implements AutoCloseable {
       LOG.debug("Catalog member {} is stopping", config.id());
     }
     shutDown();
+  }
+
+  private void runUntilEnd(String name, Runnable watch) {
+    Thread watcher = Threads.daemon(name + config.id(), watch);
+    watcher.start();
+    end.thenRun(watcher::interrupt);
   }
 
   private void shutDown() {

@@ -1,5 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.io.IOException;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -15,6 +17,8 @@ import org.apache.zookeeper.server.quorum.StateSummary;
  * an election does not help with a slow disk, because it needs several more syncs on that disk.
  */
 final class DiskAwareLeader extends Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskAwareLeader.class);
+
   /** How long a follower that answers every ping may take to acknowledge a write. */
   private static final int SLOW_DISK_MS = 10_000;
 
@@ -61,6 +65,20 @@ final class DiskAwareLeader extends Leader {
   @Override
   public int syncTimeout() {
     return Thread.currentThread() instanceof LearnerHandler ? super.syncTimeout() : SLOW_DISK_MS;
+  }
+
+  /**
+   * A follower's handler calls this first. A follower that has promised a later epoch refuses this
+   * leader for as long as it leads, so the leader makes way for an epoch that both can join.
+   */
+  @Override
+  public long getEpochToPropose(long id, long promisedEpoch) throws InterruptedException, IOException {
+    long epoch = super.getEpochToPropose(id, promisedEpoch);
+    if (promisedEpoch > epoch && peer.willOutbid((int) id, promisedEpoch)) {
+      LOG.info("Holding an election, since catalog member {} has promised a later epoch", id);
+      resign();
+    }
+    return epoch;
   }
 
   /** A follower's handler calls this just before it sends the history. */

@@ -1,5 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -32,23 +34,38 @@ final class GuardedPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedPeer.class);
   private static final long REELECTION_PAUSE_MS = 50;
   private static final int OWN_PROPOSALS_TIMEOUT_MS = 1_000;
+  private static final String REPLACED =
+ "others no longer list it in their --members. If it has been replaced, leave it stopped.";
 
   private final MemberDisk disk;
   private final MemberDatabase database;
   private final long catalogIdAtStart;
   private final boolean isMisplaced;
   private final LossFile losses;
+  private final AncestryFile ancestry;
+  private final MemberRun run;
+  private final Consumer<String> stop;
   private final VoteGuard guard;
   private final MemberDistances distances;
   private final LeaderPlacement placement;
   private volatile @Nullable DiskAwareLeader leading;
   private final CompletableFuture<Void> caughtUp = new CompletableFuture<>();
 
-  /** Reads the disk. The server is started once {@link #awaitEvidence} has returned. */
-  GuardedPeer(MemberConfig config, MemberDisk disk, MemberDistances distances) throws IOException {
+  /** The greatest promise of a member that could not follow this one because of it. */
+  private final AtomicLong epochToOutbid = new AtomicLong();
+
+  /**
+   * Reads the disk. The server is started once {@link #awaitEvidence} has returned.
+   *
+   * @param stop takes the reason why this member must stop
+   */
+  GuardedPeer(MemberConfig config, MemberDisk disk, MemberDistances distances, Consumer<String> stop) throws IOException {
+    this.stop = stop;
+    this.run = MemberRun.of(config);
+    this.ancestry = new AncestryFile(disk);
     this.disk = disk;
     this.losses = new LossFile(disk);
-    this.guard = new VoteGuard(config, this::status, distances);
+    this.guard = new VoteGuard(config, run, this::status, distances);
     this.distances = distances;
     this.placement = new LeaderPlacement(config, guard, distances);
     PeerSettings.apply(this, config, disk);
@@ -74,6 +91,40 @@ final class GuardedPeer extends QuorumPeer {
     placement.watch(() -> leading);
   }
 
+  /** Stops the member if it hangs. Runs until then, or until it is interrupted. */
+  void watchProgress() {
+    new Watchdog((int) getMyId(), disk::durableZxid, this::surveyOrStop).watch(Watchdog.REVIEW_MS, stop);
+  }
+
+  /** A member that most others have replaced would go on spoiling their elections. */
+  private StatusSurvey surveyOrStop() throws IOException, InterruptedException {
+    StatusSurvey survey = guard.takeSurvey((int) getMyId());
+    if (survey.isMajority(other -> !guard.isListedBy(other))) {
+      stop.accept(REPLACED);
+    }
+    return survey;
+  }
+
+  /**
+   * Notes that a member has promised a later epoch than the one that this member leads, and returns
+   * whether another election would let it in. Any thread may call.
+   */
+  boolean willOutbid(int id, long promisedEpoch) throws IOException, InterruptedException {
+    MemberStatus other = guard.ask(id).orElse(null);
+    MemberStatus own = status();
+    if (other == null || other.historyZxid() > own.historyZxid() || other.conflictsWith(own)) {
+      return false;
+    }
+    epochToOutbid.accumulateAndGet(promisedEpoch, Math::max);
+    return true;
+  }
+
+  @Override
+  public void shutdown() {
+    super.shutdown();
+    ancestry.close();
+  }
+
   /** May be called on any thread. */
   MemberStatus status() throws IOException, InterruptedException {
     awaitOwnProposals();
@@ -95,7 +146,7 @@ final class GuardedPeer extends QuorumPeer {
         leading != null,
         losses.at(ZxidUtils.getEpochFromZxid(historyZxid)),
         getZabState() == ZabState.SYNCHRONIZATION,
-        isMisplaced);
+        isMisplaced, run, ancestry.get());
   }
 
   /** Completes when this member is first up to date. */
@@ -152,6 +203,10 @@ final class GuardedPeer extends QuorumPeer {
       takeLeadersLosses();
     }
     super.setZabState(state);
+    if (state == ZabState.DISCOVERY || state == ZabState.BROADCAST) {
+      int leaderId = (int) getCurrentVote().getId();
+      Threads.daemon("catalog-leader-check-" + getMyId(), () -> checkLeader(leaderId, state)).start();
+    }
     if (state == ZabState.BROADCAST) {
       caughtUp.complete(null);
       LOG.info("Catalog member {} is up to date, and {}", getMyId(), getServerState());
@@ -173,8 +228,38 @@ final class GuardedPeer extends QuorumPeer {
   public void setAcceptedEpoch(long epoch) throws IOException {
     if (leading != null) {
       losses.onLeading(getCurrentEpoch(), epoch);
+      ancestry.onLeading(epoch, disk.durableZxid());
     }
     disk.performAndSyncFolder(() -> super.setAcceptedEpoch(epoch));
+  }
+
+  /**
+   * Stops this member if its leader has replaced it, and keeps the leader's ancestry once it has its
+   * history. The first question takes fewer round trips than joining does, so nothing waits for it.
+   */
+  private void checkLeader(int leaderId, ZabState reached) {
+    try {
+      Retries retries = new Retries();
+      Optional<MemberStatus> leader = Optional.empty();
+      while (leader.isEmpty() && isFollowing(leaderId) && getZabState().compareTo(reached) >= 0) {
+        leader = guard.ask(leaderId);
+        if (leader.isEmpty()) {
+          retries.rest();
+        }
+      }
+      if (leader.isPresent() && !guard.isListedBy(leader.get())) {
+        stop.accept(REPLACED);
+      } else if (reached == ZabState.BROADCAST) {
+        leader.filter(one -> isFollowing(leaderId)).map(MemberStatus::ancestry).ifPresent(ancestry::onFollowing);
+        ancestry.save();
+      }
+    } catch (IOException | InterruptedException e) {
+      LOG.debug("The disk has reported this, and the member is stopping", e);
+    }
+  }
+
+  private boolean isFollowing(int leaderId) {
+    return isRunning() && getPeerState() == ServerState.FOLLOWING && getCurrentVote().getId() == leaderId;
   }
 
   /** ZooKeeper goes back to electing if this throws. A catalog without a loss asks nothing. */
@@ -193,6 +278,7 @@ final class GuardedPeer extends QuorumPeer {
   private Vote elect(Election election) throws IOException, InterruptedException {
     settleAt(getLastLoggedZxid());
     database.requireIntact();
+    promiseAtLeast(epochToOutbid.get());
     if (placement.maybeAbstain()) {
       discardNotifications(election);
     }

@@ -60,12 +60,19 @@ public record MemberConfig(
   }
 
   InetSocketAddress statusAddress(int member) {
-    return address(member, 3);
+    return statusAddressOf(members.get(member - 1));
+  }
+
+  static InetSocketAddress statusAddressOf(InetSocketAddress first) {
+    return address(first, 3);
+  }
+
+  private InetSocketAddress address(int member, int portOffset) {
+    return address(members.get(member - 1), portOffset);
   }
 
   /** Looks the name up anew, as a member that is replaced may come back at another address. */
-  private InetSocketAddress address(int member, int portOffset) {
-    InetSocketAddress first = members.get(member - 1);
+  private static InetSocketAddress address(InetSocketAddress first, int portOffset) {
     return new InetSocketAddress(first.getHostString(), first.getPort() + portOffset);
   }
 }

@@ -16,6 +16,8 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  * @param losses those that its history has come through, and one that it may be about to
  * @param copies whether it is taking the history of the leader of the epoch that it has promised
  * @param isMisplaced whether its folder last ran elsewhere: see {@link FolderOwner}
+ * @param run the process that answers
+ * @param ancestry the epochs that its history has come through
  */
 record MemberStatus(
     long historyZxid,
@@ -26,7 +28,9 @@ record MemberStatus(
     boolean leads,
     Losses losses,
     boolean copies,
-    boolean isMisplaced) {
+    boolean isMisplaced,
+    MemberRun run,
+    Ancestry ancestry) {
   /** The order is part of the wire format. */
   enum Stage {
     /** No leader has brought it up to date since it started, so its disk may be old. */
@@ -46,7 +50,7 @@ record MemberStatus(
 
   private static final long UNKNOWN_CATALOG = -1;
 
-  /** The status of a member that is on its own folder, and is not copying. */
+  /** The status of a member of version 9, which says no more than this. */
   MemberStatus(
       long historyZxid,
       long promisedEpoch,
@@ -55,7 +59,7 @@ record MemberStatus(
       Stage stage,
       boolean leads,
       Losses losses) {
-    this(historyZxid, promisedEpoch, toQuorumUs, catalogId, stage, leads, losses, false, false);
+    this(historyZxid, promisedEpoch, toQuorumUs, catalogId, stage, leads, losses, false, false, MemberRun.UNKNOWN, Ancestry.UNKNOWN);
   }
 
   /** The status of a member of an earlier release, which says no more than this. */
@@ -88,6 +92,26 @@ record MemberStatus(
    */
   boolean endsBeforeBranchOf(MemberStatus other) {
     return !isOfAnotherCatalogThan(other) && epoch() < other.firstEpochNotIn(this).orElse(0);
+  }
+
+  /**
+   * Returns whether this history has the other's last transaction. One that has come through a
+   * further loss need not have it, and nor need any have an epoch without a transaction.
+   */
+  Ancestry.Holding holdingOfLastIn(MemberStatus other) {
+    if (ZxidUtils.getCounterFromZxid(other.historyZxid) == 0
+        || epoch() - other.epoch() >= StatusSurvey.EPOCHS_SKIPPED_AFTER_LOSS / 2
+        || firstEpochNotIn(other).isPresent()) {
+      return Ancestry.Holding.UNKNOWN;
+    }
+    return other.ancestry.epochOf(other.historyZxid)
+        .map(itsEpoch -> ancestry.holding(historyZxid, other.historyZxid, itsEpoch))
+        .orElse(Ancestry.Holding.UNKNOWN);
+  }
+
+  /** Whether it has at most joined an epoch, in a catalog that has no entry. */
+  boolean hasNoWrite() {
+    return catalogId == NO_CATALOG && ZxidUtils.getCounterFromZxid(historyZxid) == 0;
   }
 
   long epoch() {

@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import java.io.BufferedInputStream;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import io.leeway.protocol.time.Clock;
 import java.io.BufferedOutputStream;
@@ -26,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * | "LWS1" (4) | member id (4) | history zxid (8) | promised epoch (8) | us to a quorum (8) |
  * | catalog id (8) | stage (1) | leads (1) | losses are known (1) | count (4) | epoch (8) | id (8) | ...
- * | copies (1) | is misplaced (1) |
+ * | copies (1) | is misplaced (1) | run (8) | count (1) | host (UTF) | port (2) | ...
+ * | count (4) | epoch (8) | id (8) | from zxid (8) | ...
  * </pre>
  *
  * <p>Members of earlier releases send and read only a beginning of this.
@@ -73,7 +75,7 @@ final class MemberStatusServer implements AutoCloseable {
       socket.connect(address, TIMEOUT_MS);
       onConnected.accept(Clock.SYSTEM.monotonicUs() - startUs);
       socket.setSoTimeout(TIMEOUT_MS);
-      DataInputStream in = new DataInputStream(socket.getInputStream());
+      DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       if (in.readInt() != MAGIC || in.readInt() != id) {
         LOG.warn("{} is not member {}: give every member the same list", address, id);
         return Optional.empty();
@@ -107,8 +109,10 @@ final class MemberStatusServer implements AutoCloseable {
       Stage stage = Stage.values()[in.readUnsignedByte()];
       boolean leads = in.readBoolean();
       Losses losses = Losses.read(in);
-      boolean copies = in.read() == 1;
-      boolean isMisplaced = in.read() == 1;
+      int copies = in.read();
+      if (copies < 0) {
+        return new MemberStatus(historyZxid, promisedEpoch, toQuorumUs, catalogId, stage, leads, losses);
+      }
       return new MemberStatus(
           historyZxid,
           promisedEpoch,
@@ -117,8 +121,7 @@ final class MemberStatusServer implements AutoCloseable {
           stage,
           leads,
           losses,
-          copies,
-          isMisplaced);
+          copies == 1, in.readBoolean(), MemberRun.read(in), Ancestry.read(in));
     } catch (EOFException e) {
       return new MemberStatus(historyZxid, promisedEpoch, toQuorumUs);
     }
@@ -152,6 +155,8 @@ final class MemberStatusServer implements AutoCloseable {
       status.losses().write(reply);
       reply.writeBoolean(status.copies());
       reply.writeBoolean(status.isMisplaced());
+      status.run().write(reply);
+      status.ancestry().write(reply);
       reply.flush();
     } catch (IOException | InterruptedException e) {
       LOG.debug("Left a status request unanswered", e);

@@ -1,5 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.catalog.zookeeper.Ancestry.Holding;
+import java.util.Optional;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import io.leeway.protocol.time.CatalogTimes;
 import java.util.HashMap;
@@ -41,7 +43,19 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
     MemberStatus member = statuses.get(id);
     return member != null
         && (isMajority(member::conflictsWith)
+            || hasRunApart(member)
             || (member.isMisplaced() && isMajority(one -> !one.isMisplaced() && !one.isEmpty())));
+  }
+
+  /**
+   * Whether a history has gone past a transaction that a majority holds, without it. Every leader of
+   * this catalog would have had that transaction, so the history was made elsewhere.
+   */
+  private boolean hasRunApart(MemberStatus member) {
+    return statuses.values().stream()
+        .filter(other -> other.historyZxid() <= member.historyZxid())
+        .filter(other -> member.holdingOfLastIn(other) == Holding.LACKS)
+        .anyMatch(other -> isMajority(one -> one.holdingOfLastIn(other) == Holding.HAS));
   }
 
   /** Whether a majority has left this member's branch so far behind that it may copy from them. */
@@ -63,18 +77,25 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
       return Verdict.DISPUTED;
     }
     long empty = statuses.values().stream().filter(MemberStatus::isEmpty).count();
-    if (empty == size) {
+    if (empty == size || (empty > size / 2 && wasFoundingCutShort())) {
       return Verdict.ALL_EMPTY;
     }
     if (statuses.size() <= size / 2 || empty == statuses.size()) {
       return Verdict.TOO_FEW;
     }
     if (statuses.size() < size) {
-      return statuses.keySet().stream().anyMatch(this::leadsMajority)
+      return leaderOfMajority().isPresent()
           ? Verdict.LED
           : Verdict.SOME_ABSENT;
     }
     return empty > size / 2 ? Verdict.MOSTLY_EMPTY : Verdict.COMPLETE;
+  }
+
+  /** A majority promises an epoch before anyone joins it, and an emptied folder has no promise. */
+  private boolean wasFoundingCutShort() {
+    return statuses.size() == size
+        && statuses.values().stream().allMatch(MemberStatus::hasNoWrite)
+        && isMajority(one -> one.promisedEpoch() > 0);
   }
 
   List<Integer> absent() {
@@ -94,8 +115,16 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
     MemberStatus leader = statuses.getOrDefault(id, MemberStatus.EMPTY);
     return leader.leads()
         && leader.stage() == Stage.SERVING
-        && isMajority(
-            one -> one.stage() == Stage.SERVING && one.promisedEpoch() == leader.promisedEpoch());
+        && isServingIn(leader.promisedEpoch());
+  }
+
+  Optional<MemberStatus> leaderOfMajority() {
+    return statuses.keySet().stream().filter(this::leadsMajority).findAny().map(statuses::get);
+  }
+
+  /** Whether a majority is up to date in an epoch. */
+  boolean isServingIn(long epoch) {
+    return isMajority(one -> one.stage() == Stage.SERVING && one.promisedEpoch() == epoch);
   }
 
   /** Whether the member answered, with a history that nobody else's goes beyond. */
@@ -143,7 +172,7 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
         && !isMajority(one -> one.stage() != Stage.STARTING);
   }
 
-  private boolean isMajority(Predicate<MemberStatus> condition) {
+  boolean isMajority(Predicate<MemberStatus> condition) {
     return statuses.values().stream().filter(condition).count() > size / 2;
   }
 }

@@ -1,5 +1,8 @@
 package io.leeway.catalog.zookeeper;
 
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
 import java.io.IOException;
@@ -51,6 +54,7 @@ final class VoteGuard {
   private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
 
   private final MemberConfig config;
+  private final MemberRun run;
   private final MemberStatusServer.Source self;
   private final @Nullable SSLContext tls;
   private final Path acceptLossFile;
@@ -59,11 +63,16 @@ final class VoteGuard {
   /** The members whose loss the operator has accepted. */
   private final Set<Integer> givenUp = new HashSet<>();
 
+  /** The addresses that are known to lead to this process. */
+  private final Set<String> ownAddresses = ConcurrentHashMap.newKeySet();
+
   private long nextWarningNs = System.nanoTime() + FIRST_WARNING_NS;
 
-  VoteGuard(MemberConfig config, MemberStatusServer.Source self, MemberDistances distances)
+  VoteGuard(MemberConfig config, MemberRun run, MemberStatusServer.Source self, MemberDistances distances)
       throws IOException {
     this.config = config;
+    this.run = run;
+    ownAddresses.add(Addresses.format(config.members().get(config.id() - 1)));
     this.self = self;
     this.distances = distances;
     this.tls = MemberTls.amongMembers(config);
@@ -110,7 +119,7 @@ final class VoteGuard {
     Retries retries = new Retries();
     while (leader.isPresent() && !leader.get().leads() && Clock.SYSTEM.monotonicUs() < deadlineUs) {
       retries.rest();
-      leader = MemberStatusServer.ask(leaderId, config.statusAddress(leaderId), tls);
+      leader = ask(leaderId);
     }
   }
 
@@ -122,7 +131,7 @@ final class VoteGuard {
    */
   Losses lossesOfLeader(int leaderId) throws IOException, InterruptedException {
     MemberStatus leader =
-        MemberStatusServer.ask(leaderId, config.statusAddress(leaderId), tls)
+        ask(leaderId)
             .orElseThrow(() -> new IOException("the leader does not say what losses it has had"));
     if (self.status().wouldLoseABranchTo(leader)
         && !takeSurvey(leaderId).isSuperseded(config.id())) {
@@ -136,9 +145,33 @@ final class VoteGuard {
     return leader.losses();
   }
 
+  /** Any thread may call. */
+  Optional<MemberStatus> ask(int id) {
+    return MemberStatusServer.ask(id, config.statusAddress(id), tls);
+  }
+
+  /**
+   * Returns whether another member counts its majority with this very process. ZooKeeper knows a
+   * member only by its id, so two processes with one id could each complete a quorum. Any thread may call.
+   */
+  boolean isListedBy(MemberStatus other) {
+    List<InetSocketAddress> listed = other.run().members();
+    if (listed.size() != config.members().size()) {
+      return listed.isEmpty();
+    }
+    InetSocketAddress there = listed.get(config.id() - 1);
+    String spelling = Addresses.format(there);
+    if (!ownAddresses.contains(spelling)) {
+      MemberStatusServer.ask(config.id(), MemberConfig.statusAddressOf(there), tls)
+          .filter(found -> found.run().id() == run.id())
+          .ifPresent(itself -> ownAddresses.add(spelling));
+    }
+    return ownAddresses.contains(spelling);
+  }
+
   /** Returns whether a member says that it is taking an epoch's history. Any thread may call. */
   boolean isCopying(int id, long epoch) {
-    return MemberStatusServer.ask(id, config.statusAddress(id), tls)
+    return ask(id)
         .filter(status -> status.copies() && status.promisedEpoch() == epoch)
         .isPresent();
   }
@@ -190,6 +223,17 @@ final class VoteGuard {
   }
 
   private Optional<String> obstacle(StatusSurvey survey) throws IOException {
+    List<Integer> unlisting =
+        survey.statuses().entrySet().stream()
+            .filter(other -> !isListedBy(other.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!unlisting.isEmpty()) {
+      return Optional.of(
+          "members " + unlisting + " run with other --members, which are more or fewer, or have"
+              + " another address in its place. If this member has been replaced, stop it for good."
+              + " Otherwise give every member the same list.");
+    }
     String absent = "no answer from members " + survey.absent();
     return switch (survey.verdict()) {
       case COMPLETE, LED -> Optional.empty();

@@ -22,8 +22,12 @@ final class LocalMembers implements AutoCloseable {
   private final Map<Integer, CatalogMember> running = new HashMap<>();
 
   LocalMembers(Path dir, int size) {
+    this(dir, Ports.forMembers(size));
+  }
+
+  LocalMembers(Path dir, List<InetSocketAddress> addresses) {
     this.dir = dir;
-    this.addresses = Ports.forMembers(size);
+    this.addresses = addresses;
   }
 
   MemberConfig config(int id) {
