@@ -1,11 +1,12 @@
-# Bug 1703: a restore left out a server, and a sum of 960 was bounded at 10
+# Bug 1703: a restore left out a server whose id another zone had enrolled
 
 Shown on real processes by an independent test of the operator's tools.
 
-**Cause.** The restore skipped an id that another zone had enrolled first, and reported success.
+**Cause.** A restore enrolled its servers as agents do, and that skips an id that is in another zone.
 
-**Fix.** A new command, `RestoreZone`, takes the id back, and fails if there is no room. The old command keeps its effect, so stored logs replay as before.
+**Fix.** The restore is refused before it changes anything, and names the ids. The first attempt let the backup win. A second independent test then showed the mirror image:
+a server that had really moved, and was silent, was taken out of its zone. Only the operator can tell the two apart.
 
-**Test.** `FleetTest.aRestoreTakesBackAnIdThatAnotherZoneHasEnrolled`.
+**Test.** `FleetTest.aRestoreRefusesAnIdThatAnotherZoneHasEnrolled`.
 
-**Cost.** A server that has really changed zone since the backup must be retired once.
+**Cost.** Such a restore needs a step by the operator. The log has a new command, since old entries must replay as they did.

@@ -94,6 +94,7 @@ def upgrade(cluster: Cluster, old: Path) -> None:
 
     print("Backing up, and restarting the coordinators and the relays", flush=True)
     before = stored(cluster.get("backup"))
+    is_converted = cluster.get("backup")["format"] == 1
     began = time.monotonic()
     cluster.stop(*HTTP, *RELAYS)
     cluster.start_coordinators_and_relays(NEW, *PAGING)
@@ -101,7 +102,11 @@ def upgrade(cluster: Cluster, old: Path) -> None:
     print(f"The old agents' gauges are bounded after {time.monotonic() - began:.0f} s", flush=True)
     watch(cluster, pages)
     series = cluster.answer("late-series")
-    check("old agents are missing from series", series.get("reason") == "agent_outdated", series)
+    if is_converted:
+        check("old agents are missing from series",
+              series.get("reason") == "agent_outdated", series)
+    else:
+        check_bounded(cluster, "series")
     check("a count of none is still 0", contents.is_firing(cluster, "late-none"), None)
 
     print("Starting an old relay and an old coordinator", flush=True)

@@ -54,6 +54,7 @@ import io.leeway.relay.membership.HeardRuns;
 import io.leeway.relay.membership.RunReporter;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -657,6 +658,10 @@ public final class Relay implements StateMachine, Link.Listener {
         twins.onTold(told);
       } else if (frame instanceof RunRecords records) {
         runs.onRecords(records, now, clock.monotonicUs());
+        records.restored().stream()
+            .map(sourceTable::find)
+            .filter(Objects::nonNull)
+            .forEach(SourceState::noteRestored);
         records.records().forEach(record -> tellIfFirst(record, now));
       } else if (frame instanceof OverheardRuns overheard && now != null) {
         runs.onOverheard(overheard, now);

@@ -89,6 +89,8 @@ final class SourceState {
   private boolean ready;
   private long firstRun = RunId.UNKNOWN;
 
+  private boolean isRestored;
+
   private int position = -1;
   private long enrolledSalt;
   private long enrolledFingerprint;
@@ -385,6 +387,7 @@ final class SourceState {
   boolean noteFirstRun(long number) {
     boolean isNews = firstRun != number;
     firstRun = number;
+    isRestored = false;
     return isNews;
   }
 
@@ -406,7 +409,13 @@ final class SourceState {
             assignment.spreadUs(),
             counts(),
             twins.isTwinned(heardAtUs));
-    return Integer.toUnsignedLong(terms) | (isCurrent(firstRun) ? Order.SOURCE_IS_NEW : 0);
+    long ifNew = isCurrent(firstRun) ? Order.SOURCE_IS_NEW : 0;
+    return Integer.toUnsignedLong(terms) | (isRestored ? Order.SOURCE_IS_OLD : ifNew);
+  }
+
+  /** Notes that a restore has shown this source to be older than the catalog. */
+  void noteRestored() {
+    isRestored = true;
   }
 
   /**

@@ -97,6 +97,10 @@ final class ExpressionReporter {
     store.onNewId();
   }
 
+  void onOldId() {
+    store.onOldId();
+  }
+
   /** Takes the time as a round trip has just given it. */
   void onTime(TimeFix now) {
     boolean hadNeverSlipped = store.slips().isEmpty();

@@ -363,6 +363,8 @@ public final class Source implements StateMachine {
     ready = enrolled && (ready || order.echo().askedAtUs() == reportedBeatAtUs);
     if (order.isToNewSource() && !wasEnrolled && !leaving) {
       expressions.onNewId();
+    } else if (order.isToOldSource()) {
+      expressions.onOldId();
     }
     wasEnrolled |= enrolled;
     retired = wasEnrolled && !enrolled && order.echo().askedAtUs() >= leftAtUs;

@@ -11,10 +11,24 @@ import java.util.List;
  *
  * @param whole whether the records are all that the zone has
  * @param records the run that each id's record names, which is unknown if there is no record
+ * @param restored the ids that a restore has just shown to be older than this catalog
  */
 public record RunRecords(
-    boolean whole, List<RunId> records, List<Ending> endings, List<Refusal> refusals)
+    boolean whole,
+    List<RunId> records,
+    List<Ending> endings,
+    List<Refusal> refusals,
+    List<String> restored)
     implements Frame {
+  public RunRecords(
+      boolean whole, List<RunId> records, List<Ending> endings, List<Refusal> refusals) {
+    this(whole, records, endings, refusals, List.of());
+  }
+
+  public static RunRecords ofRestored(List<String> sources) {
+    return new RunRecords(false, List.of(), List.of(), List.of(), sources);
+  }
+
   /**
    * A run, or {@linkplain RunId#anyOf any run} of a source, has ended unless it was heard after a
    * time.
@@ -45,11 +59,11 @@ public record RunRecords(
   @Override
   public void write(WireWriter out) {
     out.flag(whole).list(records, RunId::write);
-    out.list(endings, Ending::write).list(refusals, Refusal::write);
+    out.list(endings, Ending::write).list(refusals, Refusal::write).texts(restored);
   }
 
   static RunRecords read(WireReader in) {
     return new RunRecords(
-        in.flag(), in.list(RunId::read), in.list(Ending::read), in.list(Refusal::read));
+        in.flag(), in.list(RunId::read), in.list(Ending::read), in.list(Refusal::read), in.texts());
   }
 }

@@ -76,9 +76,9 @@ record CatalogChangeRouter(
       relayManager.onRetired(retire.sources(), retire.silentAtUs());
     } else if (command instanceof FleetChange.RecordRuns runs) {
       relayManager.onRecorded(runs);
-    } else if (command instanceof FleetChange.RestoreZone
-        || command instanceof FleetChange.RestoreSources
-        || command instanceof Command.Enrol) {
+    } else if (command instanceof FleetChange.RestoreZone restore) {
+      relayManager.onRestored(restore);
+    } else if (command instanceof FleetChange.RestoreSources || command instanceof Command.Enrol) {
       relayManager.onRecordsReplaced();
     } else if (command instanceof Command.ForgetRelay gone) {
       forgetListIfAbandoned(gone.zone());

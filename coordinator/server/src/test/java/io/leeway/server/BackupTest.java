@@ -92,6 +92,9 @@ class BackupTest {
       assertThat(client.listMetrics()).containsExactly(Cluster.LOAD);
       assertThat(client.getSettings()).isEqualTo(SETTINGS);
       assertThat(content(client.backup())).isEqualTo(content(backup));
+      assertThat(Http.JSON.readTree(client.backup()).path("outliers").toString().replace("\"", ""))
+          .isEqualTo(
+              "[{sources:[s1,s2],marks:{load:[unchecked_above,unchecked_below,unheard_above,unheard_below]}}]");
       Answer first = await(() -> client.answer("q0"), answer -> answer.members() > 0);
       assertThat(first.missingSources()).containsExactly("s1", "s2");
 
@@ -188,6 +191,6 @@ class BackupTest {
   }
 
   private static JsonNode content(String backup) throws IOException {
-    return ((ObjectNode) Http.JSON.readTree(backup)).without("revision");
+    return ((ObjectNode) Http.JSON.readTree(backup)).without(List.of("revision", "outliers"));
   }
 }

@@ -209,6 +209,10 @@ public final class HeardRuns {
       byId.keySet().forEach(id -> numbers.put(id, RunId.UNKNOWN));
     }
     news.records().forEach(record -> numbers.put(record.source(), record.number()));
+    for (String id : news.restored()) {
+      Optional.ofNullable(byId.get(id))
+          .ifPresent(ofId -> ofId.runs().forEach(run -> run.isOfRestoredId = true));
+    }
     Set<Run> unrecorded = new HashSet<>();
     numbers.forEach(
         (id, number) -> {
@@ -296,7 +300,7 @@ public final class HeardRuns {
   public boolean isFirst(String id, long number) {
     RunsOfId ofId = byId.get(id);
     Run run = ofId == null ? null : ofId.find(number);
-    return run != null && run.isFirst;
+    return run != null && run.isFirst && !run.isOfRestoredId;
   }
 
   /** Returns whether a living run that is not described has yet to be heard since a time. */

@@ -30,6 +30,9 @@ final class Run {
   /** Whether the catalog has since made the first record of its id, for this run. */
   boolean isFirst;
 
+  /** Whether a restore has shown that its id is older than the catalog. */
+  boolean isOfRestoredId;
+
   long firstHeardAtUs;
   long heardAtUs;
 

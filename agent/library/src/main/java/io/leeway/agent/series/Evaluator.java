@@ -133,6 +133,10 @@ final class Evaluator {
     isIdNew = true;
   }
 
+  void onOldId() {
+    isIdNew = false;
+  }
+
   boolean isIdNew() {
     return isIdNew;
   }

@@ -187,6 +187,11 @@ public final class SeriesStore {
     evaluator.onNewId();
   }
 
+  /** Takes {@link #onNewId} back, from each feed's next scrape on. */
+  public void onOldId() {
+    evaluator.onOldId();
+  }
+
   // This lets a new window over a gauge be filled at once. It is off by default because the agent's
   // thread must then wake once more in each second. Turn it on where the agent has a process of its
   // own, as the daemon does. See journal/agents-remember.md.

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * by maintenance. docs/membership.md states the rules.
  */
 public final class Fleet {
+  private static final int CONFLICTS_NAMED = 20;
+
   private static final Outcome FULL = Outcome.failed(Kind.INVALID, "the roster is full");
 
   private final RosterHistory rosters;
@@ -136,7 +138,7 @@ public final class Fleet {
     }
     List<String> placed = new ArrayList<>();
     for (Member member : members) {
-      if (isElsewhere(member.id(), zone) ? !mustPlaceAll : describes(member)) {
+      if (isElsewhere(member.id(), zone) || describes(member)) {
         continue;
       }
       if (edit.put(zone, inheriting(member))) {
@@ -313,9 +315,27 @@ public final class Fleet {
   }
 
   Outcome restoreZone(String zone, List<Member> saved, Effect effect) {
-    List<Member> members =
-        saved.stream().map(one -> isElsewhere(one.id(), zone) ? one : restored(one)).toList();
-    return place(zone, members, true, effect);
+    String problem = problemWithRestoring(zone, saved.stream().map(Member::id).toList());
+    return problem != null
+        ? Outcome.failed(Kind.CONFLICT, problem)
+        : place(zone, saved.stream().map(this::restored).toList(), true, effect);
+  }
+
+  /**
+   * Returns why some sources of a backup cannot return to their zone, or null if all can. Of two
+   * records with one id, either may be a silent server's, so only the operator can choose.
+   */
+  public @Nullable String problemWithRestoring(String zone, List<String> sources) {
+    List<String> taken =
+        sources.stream()
+            .filter(id -> isElsewhere(id, zone))
+            .limit(CONFLICTS_NAMED)
+            .map(id -> id + " in " + requireNonNull(rosters.zoneOf(id)).name())
+            .toList();
+    return taken.isEmpty()
+        ? null
+        : "the backup has servers in %s whose ids are enrolled elsewhere: %s. If that is another machine, stop its agent and retire it. If the server has moved, take it out of the backup's zones"
+            .formatted(zone, String.join(", ", taken));
   }
 
   Outcome restoreSources(String zone, List<Member> saved, Effect effect) {

@@ -112,10 +112,7 @@ public sealed interface FleetChange extends Command {
     }
   }
 
-  /**
-   * Enrols all of a backup's sources in their zone, or fails. An id that another zone has enrolled
-   * meanwhile is taken back, since that agent may be a namesake of a server that is silent.
-   */
+  /** Enrols all of a backup's sources in their zone, or fails. */
   record RestoreZone(String zone, List<Member> sources) implements FleetChange {
     public RestoreZone {
       Names.checkText("zone name", zone);

@@ -217,6 +217,24 @@ public record Page(
         group, version, phase, sinceUs, atUs, excused, members, waited, servers, number, ofServer);
   }
 
+  /** Returns the same row with a count of members, if it lacks one, as a converted page does. */
+  public Page counted(int memberCount) {
+    return members > 0 || !isActive()
+        ? this
+        : new Page(
+            group,
+            version,
+            phase,
+            sinceUs,
+            atUs,
+            excused,
+            memberCount,
+            waited,
+            servers,
+            number,
+            serverLabels);
+  }
+
   /** Returns the same row with the fields that the catalog decides. */
   public Page stored(long newVersion, Excused list, int newNumber) {
     return new Page(

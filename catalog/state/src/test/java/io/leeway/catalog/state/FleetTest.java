@@ -400,14 +400,31 @@ class FleetTest {
   }
 
   @Test
-  void aRestoreTakesBackAnIdThatAnotherZoneHasEnrolled() {
+  void aRestoreRefusesAnIdThatAnotherZoneHasEnrolled() {
     apply(new Command.Announce("c1", "c:1", "c:2"));
     apply(new Enrol("z1", List.of(agent("cache", "z1", "load"))));
 
-    apply(new FleetChange.RestoreZone("z0", List.of(agent("cache", "z0", "load"))));
+    Command restore = new FleetChange.RestoreZone("z0", List.of(agent("cache", "z0", "load")));
+
+    assertThat(apply(restore).problem()).contains("cache", "z0", "z1");
+    assertThat(requireNonNull(catalog.rosters().zoneOf("cache")).name()).isEqualTo("z1");
+
+    apply(new Command.Retire(List.of("cache")));
+    apply(restore);
 
     assertThat(members("sum(load{site='z0'})")).isEqualTo(101);
     assertThat(requireNonNull(catalog.rosters().zoneOf("cache")).name()).isEqualTo("z0");
+  }
+
+  @Test
+  void aRestoreInAnEarlierLogIsReplayedAsItWasApplied() {
+    apply(new Command.Announce("c1", "c:1", "c:2"));
+    apply(new Enrol("z1", List.of(agent("cache", "z1", "load"))));
+
+    apply(new FleetChange.RestoreSources("z0", List.of(agent("cache", "z0", "load"), agent("z0-0", "former", "gpu"))));
+
+    assertThat(members("sum(gpu{site='z0'})")).isEqualTo(1);
+    assertThat(members("sum(load{site='z0'})")).isEqualTo(100);
   }
 
   private Catalog withEveryZoneOpen() {

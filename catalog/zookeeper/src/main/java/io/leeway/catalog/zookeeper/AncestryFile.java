@@ -14,7 +14,8 @@ import java.util.zip.CRC32;
 
 /**
  * Keeps a member's {@link Ancestry} beside its log, as a checksum and then a line for each epoch. A
- * file that is missing, late or damaged only shows less, so no election waits for it. Any thread may call.
+ * file that is missing, late or damaged only shows less, so no election waits for it. Any thread
+ * may call.
  */
 final class AncestryFile {
   private final MemberDisk disk;

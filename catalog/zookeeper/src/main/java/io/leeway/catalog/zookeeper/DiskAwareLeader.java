@@ -1,7 +1,5 @@
 package io.leeway.catalog.zookeeper;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.io.IOException;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -9,6 +7,8 @@ import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.StateSummary;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A leader that tells a follower whose disk or link is slow from one that is silent.
@@ -72,7 +72,8 @@ final class DiskAwareLeader extends Leader {
    * leader for as long as it leads, so the leader makes way for an epoch that both can join.
    */
   @Override
-  public long getEpochToPropose(long id, long promisedEpoch) throws InterruptedException, IOException {
+  public long getEpochToPropose(long id, long promisedEpoch)
+      throws InterruptedException, IOException {
     long epoch = super.getEpochToPropose(id, promisedEpoch);
     if (promisedEpoch > epoch && peer.willOutbid((int) id, promisedEpoch)) {
       LOG.info("Holding an election, since catalog member {} has promised a later epoch", id);

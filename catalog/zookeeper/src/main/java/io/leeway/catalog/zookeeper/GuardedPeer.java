@@ -1,7 +1,5 @@
 package io.leeway.catalog.zookeeper;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -11,6 +9,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
@@ -35,7 +35,7 @@ final class GuardedPeer extends QuorumPeer {
   private static final long REELECTION_PAUSE_MS = 50;
   private static final int OWN_PROPOSALS_TIMEOUT_MS = 1_000;
   private static final String REPLACED =
- "others no longer list it in their --members. If it has been replaced, leave it stopped.";
+      "others no longer list it in their --members. If it has been replaced, leave it stopped.";
 
   private final MemberDisk disk;
   private final MemberDatabase database;
@@ -59,7 +59,9 @@ final class GuardedPeer extends QuorumPeer {
    *
    * @param stop takes the reason why this member must stop
    */
-  GuardedPeer(MemberConfig config, MemberDisk disk, MemberDistances distances, Consumer<String> stop) throws IOException {
+  GuardedPeer(
+      MemberConfig config, MemberDisk disk, MemberDistances distances, Consumer<String> stop)
+      throws IOException {
     this.stop = stop;
     this.run = MemberRun.of(config);
     this.ancestry = new AncestryFile(disk);
@@ -93,7 +95,8 @@ final class GuardedPeer extends QuorumPeer {
 
   /** Stops the member if it hangs. Runs until then, or until it is interrupted. */
   void watchProgress() {
-    new Watchdog((int) getMyId(), disk::durableZxid, this::surveyOrStop).watch(Watchdog.REVIEW_MS, stop);
+    new Watchdog((int) getMyId(), disk::durableZxid, this::surveyOrStop)
+        .watch(Watchdog.REVIEW_MS, stop);
   }
 
   /** A member that most others have replaced would go on spoiling their elections. */
@@ -146,7 +149,9 @@ final class GuardedPeer extends QuorumPeer {
         leading != null,
         losses.at(ZxidUtils.getEpochFromZxid(historyZxid)),
         getZabState() == ZabState.SYNCHRONIZATION,
-        isMisplaced, run, ancestry.get());
+        isMisplaced,
+        run,
+        ancestry.get());
   }
 
   /** Completes when this member is first up to date. */
@@ -205,7 +210,8 @@ final class GuardedPeer extends QuorumPeer {
     super.setZabState(state);
     if (state == ZabState.DISCOVERY || state == ZabState.BROADCAST) {
       int leaderId = (int) getCurrentVote().getId();
-      Threads.daemon("catalog-leader-check-" + getMyId(), () -> checkLeader(leaderId, state)).start();
+      Threads.daemon("catalog-leader-check-" + getMyId(), () -> checkLeader(leaderId, state))
+          .start();
     }
     if (state == ZabState.BROADCAST) {
       caughtUp.complete(null);
@@ -234,8 +240,9 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   /**
-   * Stops this member if its leader has replaced it, and keeps the leader's ancestry once it has its
-   * history. The first question takes fewer round trips than joining does, so nothing waits for it.
+   * Stops this member if its leader has replaced it, and keeps the leader's ancestry once it has
+   * its history. The first question takes fewer round trips than joining does, so nothing waits for
+   * it.
    */
   private void checkLeader(int leaderId, ZabState reached) {
     try {
@@ -250,7 +257,10 @@ final class GuardedPeer extends QuorumPeer {
       if (leader.isPresent() && !guard.isListedBy(leader.get())) {
         stop.accept(REPLACED);
       } else if (reached == ZabState.BROADCAST) {
-        leader.filter(one -> isFollowing(leaderId)).map(MemberStatus::ancestry).ifPresent(ancestry::onFollowing);
+        leader
+            .filter(one -> isFollowing(leaderId))
+            .map(MemberStatus::ancestry)
+            .ifPresent(ancestry::onFollowing);
         ancestry.save();
       }
     } catch (IOException | InterruptedException e) {
@@ -259,7 +269,9 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   private boolean isFollowing(int leaderId) {
-    return isRunning() && getPeerState() == ServerState.FOLLOWING && getCurrentVote().getId() == leaderId;
+    return isRunning()
+        && getPeerState() == ServerState.FOLLOWING
+        && getCurrentVote().getId() == leaderId;
   }
 
   /** ZooKeeper goes back to electing if this throws. A catalog without a loss asks nothing. */

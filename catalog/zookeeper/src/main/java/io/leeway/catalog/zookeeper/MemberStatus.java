@@ -59,7 +59,18 @@ record MemberStatus(
       Stage stage,
       boolean leads,
       Losses losses) {
-    this(historyZxid, promisedEpoch, toQuorumUs, catalogId, stage, leads, losses, false, false, MemberRun.UNKNOWN, Ancestry.UNKNOWN);
+    this(
+        historyZxid,
+        promisedEpoch,
+        toQuorumUs,
+        catalogId,
+        stage,
+        leads,
+        losses,
+        false,
+        false,
+        MemberRun.UNKNOWN,
+        Ancestry.UNKNOWN);
   }
 
   /** The status of a member of an earlier release, which says no more than this. */
@@ -104,7 +115,9 @@ record MemberStatus(
         || firstEpochNotIn(other).isPresent()) {
       return Ancestry.Holding.UNKNOWN;
     }
-    return other.ancestry.epochOf(other.historyZxid)
+    return other
+        .ancestry
+        .epochOf(other.historyZxid)
         .map(itsEpoch -> ancestry.holding(historyZxid, other.historyZxid, itsEpoch))
         .orElse(Ancestry.Holding.UNKNOWN);
   }

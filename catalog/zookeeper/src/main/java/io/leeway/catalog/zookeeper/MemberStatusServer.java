@@ -1,8 +1,8 @@
 package io.leeway.catalog.zookeeper;
 
-import java.io.BufferedInputStream;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import io.leeway.protocol.time.Clock;
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -111,7 +111,8 @@ final class MemberStatusServer implements AutoCloseable {
       Losses losses = Losses.read(in);
       int copies = in.read();
       if (copies < 0) {
-        return new MemberStatus(historyZxid, promisedEpoch, toQuorumUs, catalogId, stage, leads, losses);
+        return new MemberStatus(
+            historyZxid, promisedEpoch, toQuorumUs, catalogId, stage, leads, losses);
       }
       return new MemberStatus(
           historyZxid,
@@ -121,7 +122,10 @@ final class MemberStatusServer implements AutoCloseable {
           stage,
           leads,
           losses,
-          copies == 1, in.readBoolean(), MemberRun.read(in), Ancestry.read(in));
+          copies == 1,
+          in.readBoolean(),
+          MemberRun.read(in),
+          Ancestry.read(in));
     } catch (EOFException e) {
       return new MemberStatus(historyZxid, promisedEpoch, toQuorumUs);
     }

@@ -1,13 +1,13 @@
 package io.leeway.catalog.zookeeper;
 
 import io.leeway.catalog.zookeeper.Ancestry.Holding;
-import java.util.Optional;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import io.leeway.protocol.time.CatalogTimes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -48,8 +48,8 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
   }
 
   /**
-   * Whether a history has gone past a transaction that a majority holds, without it. Every leader of
-   * this catalog would have had that transaction, so the history was made elsewhere.
+   * Whether a history has gone past a transaction that a majority holds, without it. Every leader
+   * of this catalog would have had that transaction, so the history was made elsewhere.
    */
   private boolean hasRunApart(MemberStatus member) {
     return statuses.values().stream()
@@ -84,9 +84,7 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
       return Verdict.TOO_FEW;
     }
     if (statuses.size() < size) {
-      return leaderOfMajority().isPresent()
-          ? Verdict.LED
-          : Verdict.SOME_ABSENT;
+      return leaderOfMajority().isPresent() ? Verdict.LED : Verdict.SOME_ABSENT;
     }
     return empty > size / 2 ? Verdict.MOSTLY_EMPTY : Verdict.COMPLETE;
   }
@@ -113,9 +111,7 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
   /** Whether the member leads, and a majority is up to date in its epoch. */
   boolean leadsMajority(int id) {
     MemberStatus leader = statuses.getOrDefault(id, MemberStatus.EMPTY);
-    return leader.leads()
-        && leader.stage() == Stage.SERVING
-        && isServingIn(leader.promisedEpoch());
+    return leader.leads() && leader.stage() == Stage.SERVING && isServingIn(leader.promisedEpoch());
   }
 
   Optional<MemberStatus> leaderOfMajority() {

@@ -1,18 +1,18 @@
 package io.leeway.catalog.zookeeper;
 
-import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import javax.net.ssl.SSLContext;
@@ -68,7 +68,8 @@ final class VoteGuard {
 
   private long nextWarningNs = System.nanoTime() + FIRST_WARNING_NS;
 
-  VoteGuard(MemberConfig config, MemberRun run, MemberStatusServer.Source self, MemberDistances distances)
+  VoteGuard(
+      MemberConfig config, MemberRun run, MemberStatusServer.Source self, MemberDistances distances)
       throws IOException {
     this.config = config;
     this.run = run;
@@ -152,7 +153,8 @@ final class VoteGuard {
 
   /**
    * Returns whether another member counts its majority with this very process. ZooKeeper knows a
-   * member only by its id, so two processes with one id could each complete a quorum. Any thread may call.
+   * member only by its id, so two processes with one id could each complete a quorum. Any thread
+   * may call.
    */
   boolean isListedBy(MemberStatus other) {
     List<InetSocketAddress> listed = other.run().members();
@@ -171,9 +173,7 @@ final class VoteGuard {
 
   /** Returns whether a member says that it is taking an epoch's history. Any thread may call. */
   boolean isCopying(int id, long epoch) {
-    return ask(id)
-        .filter(status -> status.copies() && status.promisedEpoch() == epoch)
-        .isPresent();
+    return ask(id).filter(status -> status.copies() && status.promisedEpoch() == epoch).isPresent();
   }
 
   /**
@@ -230,7 +230,9 @@ final class VoteGuard {
             .toList();
     if (!unlisting.isEmpty()) {
       return Optional.of(
-          "members " + unlisting + " run with other --members, which are more or fewer, or have"
+          "members "
+              + unlisting
+              + " run with other --members, which are more or fewer, or have"
               + " another address in its place. If this member has been replaced, stop it for good."
               + " Otherwise give every member the same list.");
     }

@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Stops a member that has hung, so that its service starts it again.
  *
- * <p>It is a last resort, because a member that restarts must wait for any other that is away. So it
- * leaves alone a member that is idle, is copying, is cut off, or is waiting for others to elect.
+ * <p>It is a last resort, because a member that restarts must wait for any other that is away. So
+ * it leaves alone a member that is idle, is copying, is cut off, or is waiting for others to elect.
  */
 final class Watchdog {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);

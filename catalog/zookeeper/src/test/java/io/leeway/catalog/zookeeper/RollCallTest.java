@@ -35,7 +35,8 @@ class RollCallTest {
     answerFor(2, config, () -> status);
     answerFor(3, config, () -> status);
     MemberStatusServer fourth = answerFor(4, config, () -> status);
-    VoteGuard guard = new VoteGuard(config, MemberRun.UNKNOWN, () -> status, new MemberDistances(5));
+    VoteGuard guard =
+        new VoteGuard(config, MemberRun.UNKNOWN, () -> status, new MemberDistances(5));
     Files.createFile(dir.resolve(VoteGuard.ACCEPT_LOSS_FILE));
     assertThat(guard.approve(2)).isPresent();
     assertThat(guard.approve(2)).isPresent();
@@ -146,7 +147,8 @@ class RollCallTest {
     MemberStatus survivor = afterLossAt(200_000);
     answerFor(2, config, () -> survivor);
     answerFor(3, config, () -> afterLossAt(300_000));
-    VoteGuard guard = new VoteGuard(config, MemberRun.UNKNOWN, () -> survivor, new MemberDistances(3));
+    VoteGuard guard =
+        new VoteGuard(config, MemberRun.UNKNOWN, () -> survivor, new MemberDistances(3));
 
     assertThat(guard.lossesOfLeader(2)).isEqualTo(survivor.losses());
     assertThatIOException().isThrownBy(() -> guard.lossesOfLeader(3));

@@ -56,6 +56,16 @@ class WatchdogTest {
   private static MemberStatus status(char role, long zxid) {
     Stage stage = role == 'L' || role == 'F' ? Stage.SERVING : Stage.CAUGHT_UP;
     return new MemberStatus(
-        zxid, 1, 0, 1, stage, role == 'L', Losses.NONE, role == 'C', false, MemberRun.UNKNOWN, Ancestry.UNKNOWN);
+        zxid,
+        1,
+        0,
+        1,
+        stage,
+        role == 'L',
+        Losses.NONE,
+        role == 'C',
+        false,
+        MemberRun.UNKNOWN,
+        Ancestry.UNKNOWN);
   }
 }

@@ -2,6 +2,7 @@ package io.leeway.model.query;
 
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -59,6 +60,14 @@ public record Metadata(SortedMap<String, String> labels, SortedMap<String, Strin
 
   public int characters() {
     return characters(labels, annotations);
+  }
+
+  /** Returns the size of its text as the catalog stores it. */
+  public int storedBytes() {
+    return Stream.concat(labels.entrySet().stream(), annotations.entrySet().stream())
+        .mapToInt(
+            entry -> (entry.getKey() + entry.getValue()).getBytes(StandardCharsets.UTF_8).length)
+        .sum();
   }
 
   public void write(WireWriter out) {

@@ -35,6 +35,9 @@ public record Order(
    */
   public static final long SOURCE_IS_NEW = 1L << 32;
 
+  /** This bit takes {@link #SOURCE_IS_NEW} back, since a restore has shown an earlier record. */
+  public static final long SOURCE_IS_OLD = 1L << 33;
+
   public Order(
       String source,
       long incarnation,
@@ -45,6 +48,10 @@ public record Order(
       long id,
       List<MoveRule> rules) {
     this(source, incarnation, echo, timetable, offsetUs, enrolled, id, rules, false);
+  }
+
+  public boolean isToOldSource() {
+    return (id & SOURCE_IS_OLD) != 0;
   }
 
   public boolean isToNewSource() {

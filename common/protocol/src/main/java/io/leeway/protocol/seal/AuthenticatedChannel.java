@@ -87,13 +87,24 @@ final class AuthenticatedChannel implements PacketCodec {
     Session session = sessionOf(packet, from, keys.salt());
     if (session == null) {
       require(replayCache.note(packet.senderNonce(), packet.number()), REPEATED);
-      socket.send(from, Packet.challenge(offer, packet.senderNonce(), source).seal(side, keys));
+      socket.send(
+          from,
+          Packet.challenge(offer, packet.senderNonce(), source, generationToAnswer(packet))
+              .seal(side, keys));
       return null;
     }
     session.take(packet.number());
+    session.sealWith(generationToAnswer(packet));
     Datagram datagram = Datagram.WIRE.decode(packet.body());
     require(datagram.source().equals(source), "it names another source");
     return datagram;
+  }
+
+  /**
+   * A relay answers with its source's key, since one that missed a rotation's start has no other.
+   */
+  private int generationToAnswer(Packet packet) {
+    return side == Side.RELAY ? packet.generation() : Packet.KEY_IN_USE;
   }
 
   /** A challenge ends the session that it names, so it has an effect only once. */
@@ -101,7 +112,9 @@ final class AuthenticatedChannel implements PacketCodec {
     Session refused = withOwnNonce(challenge.receiverNonce(), salt);
     SentDatagram sent = refused == null ? null : refused.last();
     if (refused != null && sent != null && sent.mayBeResent(clock.monotonicUs())) {
-      transmit(begin(challenge.senderNonce(), refused.peer(), salt), sent.resent());
+      Session next = begin(challenge.senderNonce(), refused.peer(), salt);
+      next.sealWith(generationToAnswer(challenge));
+      transmit(next, sent.resent());
     }
   }
 

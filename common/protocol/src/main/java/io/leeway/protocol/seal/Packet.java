@@ -25,8 +25,12 @@ import java.util.Arrays;
  * the id, so it is never longer than the packet that it answers.
  *
  * @param number counts the sender's packets in this session, from 1
+ * @param generation that of the key which opened it, or which is to seal it if the ring has that
  */
-record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body) {
+record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body, int generation) {
+  /** Stands for the generation of whichever key is in use. */
+  static final int KEY_IN_USE = -1;
+
   private static final int HEADER_BYTES = 1 + 3 * Long.BYTES;
   private static final int TAG_BYTES = 16;
 
@@ -37,9 +41,13 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
 
   private static final int BYTES_BEFORE_ID = MessageCodec.HEADER_BYTES;
 
-  static Packet challenge(long senderNonce, long receiverNonce, String source) {
+  Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body) {
+    this(senderNonce, receiverNonce, number, body, KEY_IN_USE);
+  }
+
+  static Packet challenge(long senderNonce, long receiverNonce, String source, int generation) {
     byte[] body = new WireWriter().octet(0).octet(0).octet(0).text(source).toBytes();
-    return new Packet(senderNonce, receiverNonce, 0, ByteBuffer.wrap(body));
+    return new Packet(senderNonce, receiverNonce, 0, ByteBuffer.wrap(body), generation);
   }
 
   boolean isChallenge() {
@@ -54,7 +62,12 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
     if (keys.salt() != 0) {
       out.putLong(keys.salt());
     }
-    return out.put(tag(keys.inUse(), out.slice(0, out.position()))).array();
+    return out.put(tag(keyIn(keys), out.slice(0, out.position()))).array();
+  }
+
+  private KeyRing.Key keyIn(KeyRing keys) {
+    KeyRing.Key last = keys.keys().get(keys.keys().size() - 1);
+    return last.generation() == generation ? last : keys.inUse();
   }
 
   /** Returns the id that sealed or plain bytes claim. The tag has not been checked. */
@@ -98,7 +111,12 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
       if (MessageDigest.isEqual(claimed, tag(key, bytes.slice(0, tagAt)))) {
         ByteBuffer fields = bytes.slice(1, bodyEnd - 1);
         Packet packet =
-            new Packet(fields.getLong(), fields.getLong(), fields.getLong(), fields.slice());
+            new Packet(
+                fields.getLong(),
+                fields.getLong(),
+                fields.getLong(),
+                fields.slice(),
+                key.generation());
         require(packet.number >= 0, "its number is negative");
         return packet;
       }

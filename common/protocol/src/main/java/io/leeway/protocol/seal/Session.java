@@ -12,6 +12,7 @@ final class Session {
   private final InetSocketAddress peer;
   private final long salt;
   private long sent;
+  private int generation = Packet.KEY_IN_USE;
 
   // The last datagram is copied into these. Kept as it is, each would outlive a young collection.
   private byte[] lastBody = {};
@@ -64,7 +65,11 @@ final class Session {
       lastBody = new byte[lastLength + lastLength / 4];
     }
     System.arraycopy(datagram.body(), 0, lastBody, 0, lastLength);
-    return new Packet(ownNonce, peerNonce, ++sent, ByteBuffer.wrap(datagram.body()));
+    return new Packet(ownNonce, peerNonce, ++sent, ByteBuffer.wrap(datagram.body()), generation);
+  }
+
+  void sealWith(int keyGeneration) {
+    generation = keyGeneration;
   }
 
   /** False if the number has been taken, or is too far back to tell. */

@@ -286,6 +286,17 @@ class PacketCodecTest {
     }
   }
 
+  @Test
+  void aServerThatSleptThroughTwoStepsOfARotationIsStillHeardAndAnswered() {
+    KeyRing switched = new KeyRing(List.of(KeyRing.Key.random(2), zone.inUse()));
+    Host rotating = site.relay(3, () -> switched);
+
+    converse(rotating, agent, 1);
+
+    assertThat(rotating.delivered).hasSize(1);
+    assertThat(agent.delivered).hasSize(1);
+  }
+
   /** Whatever is lost, replayed or restarted, only a sender can make a datagram arrive again. */
   @Property(tries = 200)
   void nothingIsDeliveredThatItsSenderDidNotJustSend(@ForAll long seed) {

@@ -138,25 +138,31 @@ public final class Authority {
   public void rotateEverything(Rotation step) throws IOException {
     change(
         () -> {
-          applyToCertificates(step);
+          // Any key may refuse the step, so all of them take it before anything is written.
+          List<CertifiedKey> generations = generationsAfter(step);
+          Map<String, KeyRing> rings = new LinkedHashMap<>();
           for (String zone : folder.zones()) {
             boolean madeSinceTheFirstStep =
                 step == Rotation.SWITCH && zoneKeys(zone).keys().size() == 1;
             if (!madeSinceTheFirstStep) {
-              applyToZone(zone, step);
+              rings.put(zone, zoneKeysAfter(zone, step));
             }
+          }
+          saveCertificates(step, generations);
+          for (Map.Entry<String, KeyRing> ring : rings.entrySet()) {
+            saveZoneKeys(ring.getKey(), ring.getValue());
           }
         });
   }
 
   /** Applies one step of a rotation to a zone's key, and so to the key of each of its sources. */
   public void rotateZone(String zone, Rotation step) throws IOException {
-    change(() -> applyToZone(zone, step));
+    change(() -> saveZoneKeys(zone, zoneKeysAfter(zone, step)));
   }
 
   /** Applies one step of a rotation to the authority's own key, and so to every certificate. */
   public void rotateCertificates(Rotation step) throws IOException {
-    change(() -> applyToCertificates(step));
+    change(() -> saveCertificates(step, generationsAfter(step)));
   }
 
   private void change(FolderLock.Change change) throws IOException {
@@ -177,16 +183,22 @@ public final class Authority {
     save(generations);
   }
 
-  private void applyToZone(String zone, Rotation step) throws IOException {
+  private KeyRing zoneKeysAfter(String zone, Rotation step) throws IOException {
     KeyRing before = zoneKeys(zone);
-    List<KeyRing.Key> keys =
-        step.apply(before.keys(), KeyRing.Key::generation, KeyRing.Key::random);
-    saveZoneKeys(zone, new KeyRing(keys, before.revocations(), 0));
+    try {
+      List<KeyRing.Key> keys =
+          step.apply(before.keys(), KeyRing.Key::generation, KeyRing.Key::random);
+      return new KeyRing(keys, before.revocations(), 0);
+    } catch (IllegalArgumentException refused) {
+      throw new IllegalArgumentException("in zone " + zone + ", " + refused.getMessage(), refused);
+    }
   }
 
-  private void applyToCertificates(Rotation step) throws IOException {
-    List<CertifiedKey> generations =
-        step.apply(generations(), Certificates::generationOf, Certificates::newAuthority);
+  private List<CertifiedKey> generationsAfter(Rotation step) throws IOException {
+    return step.apply(generations(), Certificates::generationOf, Certificates::newAuthority);
+  }
+
+  private void saveCertificates(Rotation step, List<CertifiedKey> generations) throws IOException {
     save(generations);
     for (Path holder : holders()) {
       if (step == Rotation.SWITCH) {

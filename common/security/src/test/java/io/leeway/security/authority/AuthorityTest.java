@@ -163,6 +163,23 @@ class AuthorityTest {
     assertThatThrownBy(() -> found("ours")).hasMessageContaining("already");
   }
 
+  @Test
+  void aRefusedStepOfARotationChangesNothing() throws IOException {
+    Authority authority = found("ours");
+    authority.issueRelay("ams", List.of());
+    authority.issueRelay("fra", List.of());
+    authority.rotateZone("fra", Rotation.ADD);
+    authority.rotateZone("fra", Rotation.SWITCH);
+    String key = Files.readString(folder("ours").authorityKey());
+    String ams = Files.readString(folder("ours").zoneKey("ams"));
+
+    assertThatThrownBy(() -> authority.rotateEverything(Rotation.ADD))
+        .hasMessageContaining("'drop'");
+
+    assertThat(folder("ours").authorityKey()).hasContent(key);
+    assertThat(folder("ours").zoneKey("ams")).hasContent(ams);
+  }
+
   private KeyFolder folder(String name) {
     return new KeyFolder(dir.resolve(name));
   }

@@ -246,7 +246,7 @@ public final class Admission {
 
   /** A bound or a threshold can be changed however full the cluster is. */
   private static boolean costsNoMore(PutQuery put, StandingQuery old) {
-    return put.metadata().characters() <= old.metadata().characters()
+    return put.metadata().storedBytes() <= old.metadata().storedBytes()
         && old.costsNoLessThan(put.query());
   }
 

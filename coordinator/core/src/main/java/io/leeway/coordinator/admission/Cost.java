@@ -27,7 +27,10 @@ import java.util.stream.Stream;
  */
 record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
   private static final long PER_CHARACTER = 32;
-  private static final long PER_METADATA_CHARACTER = 8;
+
+  /** It also keeps a catalog member, which holds about three copies, within its smaller heap. */
+  private static final long PER_METADATA_BYTE = 8;
+
   private static final long PER_REGEX_INSTRUCTION = 64;
 
   /** For one term of one group: its state, its partials and its line in the answers. */
@@ -97,7 +100,7 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
 
   /** With a query's labels and annotations, which are only stored. */
   Cost with(Metadata metadata) {
-    return new Cost(ownBytes + PER_METADATA_CHARACTER * metadata.characters(), inputBytes, steps);
+    return new Cost(ownBytes + PER_METADATA_BYTE * metadata.storedBytes(), inputBytes, steps);
   }
 
   /** If it shared nothing. */

@@ -220,6 +220,7 @@ final class AlertPages {
     private void advance(Page row, Sighting seen) {
       long knownUs = closingSinceUs.getOrDefault(row.version(), Long.MAX_VALUE);
       Page next = PageRules.next(row, seen, knownUs, requireNonNull(query.query().alert()));
+      next = seen.fires() ? next : next.counted(answer.members());
       if (next.equals(row) && (!seen.fires() || labelled(row).equals(row))) {
         return;
       }

@@ -52,8 +52,9 @@ final class PageRules {
     } else if (seen.fires()) {
       Excused fewer = row.excused().among(seen.silent().get());
       boolean reopens = (!row.hasFinishedItsWait() || row.isPresumed()) && isNews;
-      boolean hasShrunk = isNews && seen.members() < row.members();
-      return reopens || hasShrunk || !fewer.equals(row.excused())
+      boolean isRecounted =
+          isNews && (row.members() == 0 ? seen.members() > 0 : seen.members() < row.members());
+      return reopens || isRecounted || !fewer.equals(row.excused())
           ? row.opened(isNews ? instantUs : row.atUs(), fewer, seen.members())
           : row;
     } else if (!isNews || row.atUs() == instantUs) {

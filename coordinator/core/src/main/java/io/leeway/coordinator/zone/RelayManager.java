@@ -27,6 +27,7 @@ import io.leeway.link.RelayHello;
 import io.leeway.link.RelayKeys;
 import io.leeway.link.Route;
 import io.leeway.link.RunClaims;
+import io.leeway.link.RunRecords;
 import io.leeway.link.Stamp;
 import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
@@ -34,6 +35,7 @@ import io.leeway.link.evidence.Recalled;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.FailingInputs;
@@ -265,6 +267,17 @@ public final class RelayManager {
           now ->
               ownedZone.sendToAll(rosterUpdater.answer(latest(ownedZone), command.claims(), now)));
     }
+  }
+
+  /**
+   * Tells a zone's relays that these servers are not new, though this catalog had not known them.
+   */
+  public void onRestored(FleetChange.RestoreZone restore) {
+    onRecordsReplaced();
+    RunRecords news = RunRecords.ofRestored(restore.sources().stream().map(Member::id).toList());
+    ownedZones.values().stream()
+        .filter(ownedZone -> latest(ownedZone).name().equals(restore.zone()))
+        .forEach(ownedZone -> untold.add(now -> ownedZone.sendToAll(news)));
   }
 
   /** Any record may have changed, as it does in a restore. */

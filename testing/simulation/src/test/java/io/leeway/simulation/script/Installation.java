@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.PageChange;
+import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.Answer;
@@ -31,6 +35,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -169,6 +174,24 @@ final class Installation {
 
   void mend(String id) {
     requireNonNull(cuts.remove(id)).run();
+  }
+
+  /** Restores a server as a backup that was taken now would have it. */
+  void restore(String id) {
+    RosterHistory rosters = truth.catalogHistory().catalog().rosters();
+    submit(
+        new FleetChange.RestoreZone(
+            requireNonNull(rosters.zoneOf(id)).name(),
+            List.of(requireNonNull(rosters.member(id)))));
+  }
+
+  /** Opens an alert's page with no count of members, as the conversion of an old catalog does. */
+  void convertPage(String id) {
+    Catalog catalog = world.coordinators().get(0).coordinatorApi().catalog();
+    var page = catalog.pages().rowOf(id, new TreeMap<>()).opened(nowUs(), Excused.NOBODY, 0);
+    submit(
+        new PageChange.Write(
+            List.of(PageChange.Row.of(requireNonNull(catalog.queries().get(id)), page))));
   }
 
   /** The servers are switched off too, or they would enrol again. */

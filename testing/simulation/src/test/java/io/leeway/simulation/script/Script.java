@@ -54,6 +54,8 @@ final class Script {
       case "rest" ->
           cluster.submit(new FleetChange.StartMaintenance("rest", arguments, null, REST_US, ""));
       case "mend" -> arguments.forEach(cluster::mend);
+      case "restore" -> arguments.forEach(cluster::restore);
+      case "converted" -> arguments.forEach(cluster::convertPage);
       case "retire" -> cluster.retire(arguments);
       case "pages" ->
           assertThat(cluster.paged()).isEqualTo(rest.equals("none") ? List.of() : arguments);

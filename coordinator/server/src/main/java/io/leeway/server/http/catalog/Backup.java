@@ -12,6 +12,7 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.MaintenanceWindow;
 import io.leeway.catalog.state.OutlierMarks;
+import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Metric;
@@ -33,6 +34,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -47,10 +49,16 @@ final class Backup {
   private static final int FORMAT = 2;
 
   private static final int QUERIES_PER_COMMAND = 10;
+  private static final List<Mark> UNHEARD =
+      List.of(Mark.UNCHECKED_ABOVE, Mark.UNCHECKED_BELOW, Mark.UNHEARD_ABOVE, Mark.UNHEARD_BELOW);
 
   record SavedZone(String name, List<SavedSource> sources) {
     static SavedZone of(Zone zone) {
       return new SavedZone(zone.name(), zone.members().stream().map(SavedSource::new).toList());
+    }
+
+    List<String> ids() {
+      return sources.stream().map(source -> source.id).toList();
     }
 
     List<Member> members() {
@@ -297,6 +305,23 @@ final class Backup {
     return queries;
   }
 
+  /**
+   * Any source may have left its ranges since the backup, so none is assumed in them until heard.
+   */
+  private List<Command> uncheckRanges() {
+    SortedMap<String, List<Mark>> marks = new TreeMap<>();
+    metrics.forEach(metric -> marks.put(metric.name(), UNHEARD));
+    List<String> sources = new ArrayList<>();
+    zones.forEach(zone -> sources.addAll(zone.ids()));
+    retired.forEach(source -> sources.add(source.id));
+    return marks.isEmpty() || sources.isEmpty()
+        ? List.of()
+        : Batches.of(
+            sources,
+            Batches.SOURCES_PER_COMMAND,
+            some -> new FleetChange.RestoreOutliers(List.of(new OutlierMarks.Saved(some, marks))));
+  }
+
   /** The queries come last, so that none is ever answered for a part of the fleet. */
   List<Command> commands() {
     List<Command> commands = new ArrayList<>();
@@ -323,6 +348,7 @@ final class Backup {
       commands.addAll(
           Batches.of(outliers, Batches.SOURCES_PER_COMMAND, FleetChange.RestoreOutliers::new));
     }
+    commands.addAll(uncheckRanges());
     for (MaintenanceWindow window : maintenance) {
       commands.addAll(
           Batches.of(

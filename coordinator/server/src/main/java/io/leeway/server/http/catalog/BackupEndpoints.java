@@ -3,6 +3,7 @@ package io.leeway.server.http.catalog;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
+import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.BeginWrite;
 import io.leeway.catalog.state.StandingQuery;
@@ -19,6 +20,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -34,6 +37,18 @@ public final class BackupEndpoints {
     static Restoration of(InputStream text) throws IOException {
       Backup backup = Backup.read(text);
       return new Restoration(backup, backup.commands());
+    }
+  }
+
+  /** What a cluster has that may stand in the way of a restore. */
+  private record Present(List<StandingQuery> queries, Optional<String> conflict) {
+    static Present in(Catalog catalog, Backup backup) {
+      return new Present(
+          List.copyOf(catalog.queries().values()),
+          backup.zones().stream()
+              .map(zone -> catalog.fleet().problemWithRestoring(zone.name(), zone.ids()))
+              .filter(Objects::nonNull)
+              .findFirst());
     }
   }
 
@@ -69,10 +84,13 @@ public final class BackupEndpoints {
     Backup backup = restoration.backup();
     int sources = backup.zones().stream().mapToInt(zone -> zone.sources().size()).sum();
     return gateway
-        .read(catalog -> List.copyOf(catalog.queries().values()))
+        .read(catalog -> Present.in(catalog, backup))
         .compose(
             present -> {
-              requireAllInBackup(present, backup);
+              requireAllInBackup(present.queries(), backup);
+              if (present.conflict().isPresent()) {
+                throw new ApiException(Code.CONFLICT, present.conflict().get());
+              }
               return gateway.begin(request, BeginWrite.Scope.EVERYTHING, request.sequenceSeen());
             })
         .compose(begun -> gateway.writeAll(request, begun, restoration.commands()))

@@ -28,6 +28,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.Test;
 class RandomBackupsTest {
   private static final int SEEDS = 60;
   private static final int COMMANDS = 150;
+  private static final List<Mark> UNHEARD =
+      List.of(Mark.UNCHECKED_ABOVE, Mark.UNCHECKED_BELOW, Mark.UNHEARD_ABOVE, Mark.UNHEARD_BELOW);
   private static final long NOW_US = 1_800_000_000_000_000L;
 
   /** So early that no maintenance window in a backup has ended. */
@@ -61,9 +64,10 @@ class RandomBackupsTest {
             .isEmpty();
       }
 
-      assertThat(withoutRevision(save(restored)))
+      assertThat(withoutRevisionOrMarks(save(restored)))
           .as("seed " + seed)
-          .isEqualTo(withoutRevision(saved));
+          .isEqualTo(withoutRevisionOrMarks(saved));
+      assertThat(marksIn(save(restored))).as("seed " + seed).isEqualTo(marksAfterRestoring(saved));
     }
   }
 
@@ -105,7 +109,9 @@ class RandomBackupsTest {
         .commands()
         .forEach(command -> commit(restored, command, NOW_US));
 
-    assertThat(restored.replica.catalog().fleet().outliers().of("a")).isEqualTo(aboveIn(1));
+    BitSet expected = aboveIn(1);
+    UNHEARD.forEach(mark -> expected.set(mark.bitFor(1)));
+    assertThat(restored.replica.catalog().fleet().outliers().of("a")).isEqualTo(expected);
   }
 
   @Test
@@ -200,6 +206,23 @@ class RandomBackupsTest {
     assertThat(openPagesOf(restored)).isEmpty();
   }
 
+  @Test
+  void aRestoredSourceIsNotAssumedInRangeUntilItIsHeard() throws IOException {
+    LoneReplica original = newCluster();
+    commit(original, new Command.DeclareMetric(new Metric("load", "", 0, 100, 1)), NOW_US);
+    commit(original, new Command.Enrol("z", List.of(new Member("a", new TreeMap<>()))), NOW_US);
+
+    LoneReplica restored = newCluster();
+    Json.read(new ByteArrayInputStream(save(original)), Backup.class)
+        .commands()
+        .forEach(command -> commit(restored, command, NOW_US));
+
+    BitSet marks = restored.replica.catalog().fleet().outliers().of("a");
+    assertThat(marks).isNotNull();
+    assertThat(requireNonNull(marks).stream())
+        .contains(Mark.UNCHECKED_ABOVE.bitFor(0), Mark.UNCHECKED_BELOW.bitFor(0));
+  }
+
   private static LoneReplica withPages() {
     LoneReplica cluster = newCluster();
     commit(cluster, new Command.DeclareMetric(new Metric("load", "", 0, 100, 1)), NOW_US);
@@ -255,7 +278,42 @@ class RandomBackupsTest {
     return Json.write(Backup.of(cluster.replica.catalog()).get());
   }
 
-  private static JsonNode withoutRevision(byte[] backup) {
-    return ((ObjectNode) Json.read(new String(backup, UTF_8))).without("revision");
+  private static JsonNode withoutRevisionOrMarks(byte[] backup) {
+    return ((ObjectNode) Json.read(new String(backup, UTF_8)))
+        .without(List.of("revision", "outliers"));
+  }
+
+  private record Marked(String source, String metric, Mark mark) {}
+
+  private static Set<Marked> marksIn(byte[] backup) throws IOException {
+    Set<Marked> all = new HashSet<>();
+    for (var saved : Json.read(new ByteArrayInputStream(backup), Backup.class).outliers) {
+      for (String source : saved.sources()) {
+        saved
+            .marks()
+            .forEach(
+                (metric, marks) ->
+                    marks.forEach(mark -> all.add(new Marked(source, metric, mark))));
+      }
+    }
+    return all;
+  }
+
+  /** Every server that an agent has spoken for gains the marks of one that has yet to be heard. */
+  private static Set<Marked> marksAfterRestoring(byte[] backup) throws IOException {
+    Set<Marked> all = marksIn(backup);
+    JsonNode json = Json.read(new String(backup, UTF_8));
+    List<JsonNode> sources = new ArrayList<>();
+    json.path("zones").forEach(zone -> zone.path("sources").forEach(sources::add));
+    json.path("retired").forEach(sources::add);
+    for (JsonNode source : sources) {
+      for (JsonNode metric : json.path("metrics")) {
+        UNHEARD.forEach(
+            mark ->
+                all.add(
+                    new Marked(source.path("id").asText(), metric.path("name").asText(), mark)));
+      }
+    }
+    return all;
   }
 }

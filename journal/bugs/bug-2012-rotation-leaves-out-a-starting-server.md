@@ -1,0 +1,9 @@
+# Bug 2012: a server that started between `rotate switch` and `drop` could not enrol, and no answer missed it
+
+Shown on real processes by an independent test of the operator's tools.
+
+**Cause.** The relay accepted its old key, but sealed the challenge with the new one. Only an enrolled server gets the new key.
+
+**Fix.** A relay answers with the key that the agent used, for as long as it accepts that key.
+
+**Test.** `PacketCodecTest.aServerThatSleptThroughTwoStepsOfARotationIsStillHeardAndAnswered`.
