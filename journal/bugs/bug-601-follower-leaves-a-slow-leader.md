@@ -1,5 +1,7 @@
 # Bug 601: the catalog was slow to elect with a far member
 
+**Partly open.** After a restart of everything, a coordinator that is far from the catalog over a lossy link can take 25 s to be ready, and longer with a large catalog. Keep at least one coordinator near the catalog.
+
 Found by the review of a failed audit over lossy links that examined bbc28c73.
 
 ## How it showed

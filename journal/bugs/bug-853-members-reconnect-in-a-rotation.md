@@ -1,8 +1,8 @@
 # Bug 853: a rotation breaks the connections between the catalog's members
 
-Found in a review of the limits and the keys.
+**Open.** `leeway keys rotate switch` breaks the catalog's connections for a moment, and can cost an election. Rotate while all the members are up.
 
-This bug is open.
+Found in a review of the limits and the keys.
 
 **How it shows.** SECURITY.md promises that a rotation breaks no connection. After `switch`, each follower hangs up on its leader, and so on its clients, and connects again.
 `MemberTlsTest.aRotationBreaksNoConnectionToAMember` shows it.

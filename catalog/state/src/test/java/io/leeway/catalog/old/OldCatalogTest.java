@@ -1,5 +1,6 @@
 package io.leeway.catalog.old;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -116,6 +117,17 @@ class OldCatalogTest {
     put("refused", "sum(m{id='a1'}) within 5% every 200ms series (id)");
 
     assertThat(catalog.queries().all()).map(OldQuery::id).containsExactly("accepted");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1689: the replay learns of a zone's next owner only when that one writes")
+  void aRetirementUnderATenureThatIsNotTheZonesIsVoid() {
+    announce(6);
+    enrol("a", 2, 1, "m");
+
+    retireAsOwner("a0", 7);
+
+    assertThat(catalog.fleet().enrolled().get("a")).map(OldSource::id).containsExactly("a0", "a1");
   }
 
   private void announce(int newest) {

@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -30,7 +31,11 @@ final class MemberProcess {
   }
 
   void start() throws IOException {
-    Process started =
+    start(Map.of());
+  }
+
+  void start(Map<String, String> environment) throws IOException {
+    ProcessBuilder command =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx256m",
@@ -46,8 +51,9 @@ final class MemberProcess {
                 String.valueOf(config.id()),
                 config.connectString(),
                 config.dataDir().toString())
-            .redirectErrorStream(true)
-            .start();
+            .redirectErrorStream(true);
+    command.environment().putAll(environment);
+    Process started = command.start();
     process = started;
     Threads.daemon("member-output", () -> collectOutput(started)).start();
   }

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -135,6 +136,15 @@ class StandbyTest {
         .forEach(server -> fleet.world.network().corrupt(server, StandbyTest::inVersionFive));
     startStandby();
     assertThat(dutiesDuring(20)).containsOnly(Duty.STANDBY);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1657: a standby that hears any agent is taken to hear all")
+  void aStandbyThatHearsOnlyHalfOfItsZoneIsNotReady() {
+    fleet.world.network().impair((from, to) -> servers.subList(0, 50).contains(from) && to == standby, Conditions.CUT);
+    startStandby();
+
+    assertThat(dutiesDuring(20)).endsWith(Duty.DEAF);
   }
 
   private static List<Message> inVersionFive(Message message) {
