@@ -1,5 +1,10 @@
 package io.leeway.server;
 
+import io.leeway.catalog.state.OutlierMarks.Change;
+import io.leeway.catalog.state.OutlierMarks.Mark;
+import io.leeway.catalog.state.FleetChange;
+import java.util.stream.Stream;
+import java.util.BitSet;
 import static io.leeway.server.Cluster.await;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +39,7 @@ class MissingMembersTest {
       LeewayClient client = cluster.client(host);
       Http http = new Http(host.httpAddress());
       client.restore(backupOfDeadServers());
+      hearTheDeadInRange(cluster);
       cluster.agent("alive", cluster.relay("ams", host).address(), 500);
       client.putQuery("total", "sum(load) within 1% tolerate " + DEAD + " missing");
 
@@ -97,6 +103,16 @@ class MissingMembersTest {
 
   private static List<String> failingInputs(LeewayClient client) {
     return client.listMissing("total").sources().get(0).failingInputs();
+  }
+
+  /** Records what a coordinator would have, had it heard the restored servers before they died. */
+  private static void hearTheDeadInRange(Cluster cluster) throws InterruptedException {
+    BitSet all = new BitSet();
+    Stream.of(Mark.values()).forEach(mark -> all.set(mark.bitFor(0)));
+    List<Change> heard = IntStream.range(0, DEAD).mapToObj(n -> new Change("dead" + n, all, new BitSet())).toList();
+    try (DirectWriter writer = new DirectWriter(cluster)) {
+      writer.write(new FleetChange.MarkOutliers(heard), 1);
+    }
   }
 
   private static String backupOfDeadServers() {

@@ -95,6 +95,11 @@ final class AuthenticatedChannel implements PacketCodec {
     }
     session.take(packet.number());
     session.sealWith(generationToAnswer(packet));
+    int inUse = keys.inUse().generation();
+    if (side == Side.RELAY && packet.generation() < inUse && session.noteAnnounced(inUse)) {
+      // This names no session. A source that cannot open it asks for the new key at once.
+      socket.send(from, Packet.challenge(0, 0, source, inUse).seal(side, keys));
+    }
     Datagram datagram = Datagram.WIRE.decode(packet.body());
     require(datagram.source().equals(source), "it names another source");
     return datagram;

@@ -13,6 +13,7 @@ final class Session {
   private final long salt;
   private long sent;
   private int generation = Packet.KEY_IN_USE;
+  private int announcedGeneration;
 
   // The last datagram is copied into these. Kept as it is, each would outlive a young collection.
   private byte[] lastBody = {};
@@ -66,6 +67,13 @@ final class Session {
     }
     System.arraycopy(datagram.body(), 0, lastBody, 0, lastLength);
     return new Packet(ownNonce, peerNonce, ++sent, ByteBuffer.wrap(datagram.body()), generation);
+  }
+
+  /** Returns whether the peer has yet to be shown the key of this generation. */
+  boolean noteAnnounced(int keyGeneration) {
+    boolean isNews = announcedGeneration != keyGeneration;
+    announcedGeneration = keyGeneration;
+    return isNews;
   }
 
   void sealWith(int keyGeneration) {

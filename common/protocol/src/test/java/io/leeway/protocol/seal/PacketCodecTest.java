@@ -295,6 +295,7 @@ class PacketCodecTest {
 
     assertThat(rotating.delivered).hasSize(1);
     assertThat(agent.delivered).hasSize(1);
+    assertThat(agent.refused).as("its cue to renew its key").isOne();
   }
 
   /** Whatever is lost, replayed or restarted, only a sender can make a datagram arrive again. */
