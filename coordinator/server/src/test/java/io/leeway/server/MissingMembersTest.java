@@ -1,10 +1,5 @@
 package io.leeway.server;
 
-import io.leeway.catalog.state.OutlierMarks.Change;
-import io.leeway.catalog.state.OutlierMarks.Mark;
-import io.leeway.catalog.state.FleetChange;
-import java.util.stream.Stream;
-import java.util.BitSet;
 import static io.leeway.server.Cluster.await;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,15 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.agent.Agent;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.OutlierMarks.Change;
+import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.client.Answer;
 import io.leeway.client.Basis;
 import io.leeway.client.Interval;
 import io.leeway.client.LeewayClient;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,7 +109,8 @@ class MissingMembersTest {
   private static void hearTheDeadInRange(Cluster cluster) throws InterruptedException {
     BitSet all = new BitSet();
     Stream.of(Mark.values()).forEach(mark -> all.set(mark.bitFor(0)));
-    List<Change> heard = IntStream.range(0, DEAD).mapToObj(n -> new Change("dead" + n, all, new BitSet())).toList();
+    List<Change> heard =
+        IntStream.range(0, DEAD).mapToObj(n -> new Change("dead" + n, all, new BitSet())).toList();
     try (DirectWriter writer = new DirectWriter(cluster)) {
       writer.write(new FleetChange.MarkOutliers(heard), 1);
     }

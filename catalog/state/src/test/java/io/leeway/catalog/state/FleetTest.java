@@ -421,7 +421,9 @@ class FleetTest {
     apply(new Command.Announce("c1", "c:1", "c:2"));
     apply(new Enrol("z1", List.of(agent("cache", "z1", "load"))));
 
-    apply(new FleetChange.RestoreSources("z0", List.of(agent("cache", "z0", "load"), agent("z0-0", "former", "gpu"))));
+    apply(
+        new FleetChange.RestoreSources(
+            "z0", List.of(agent("cache", "z0", "load"), agent("z0-0", "former", "gpu"))));
 
     assertThat(members("sum(gpu{site='z0'})")).isEqualTo(1);
     assertThat(members("sum(load{site='z0'})")).isEqualTo(100);

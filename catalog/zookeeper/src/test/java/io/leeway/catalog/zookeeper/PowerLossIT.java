@@ -60,7 +60,8 @@ class PowerLossIT {
     List<InetSocketAddress> addresses = Ports.forMembers(size);
     for (int id = 1; id <= size; id++) {
       MemberConfig config = new MemberConfig(id, addresses, dir.resolve("member" + id), true);
-      members.put(new MemberProcess(MemberMain.Kind.GUARDED, config), new VolatileDisk(config.dataDir()));
+      members.put(
+          new MemberProcess(MemberMain.Kind.GUARDED, config), new VolatileDisk(config.dataDir()));
     }
   }
 

@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 
-/** A member's folder that, when the power fails, keeps only the names and bytes that were synced. */
+/**
+ * A member's folder that, when the power fails, keeps only the names and bytes that were synced.
+ */
 final class VolatileDisk {
   private final Path folder;
   private final Path library;
@@ -76,11 +78,15 @@ final class VolatileDisk {
   private static void compile(Path library) throws IOException, InterruptedException {
     Process compiler;
     try {
-      compiler = new ProcessBuilder("cc", "-shared", "-fPIC", "-o", library.toString(), "-xc", "-").redirectErrorStream(true).start();
+      compiler =
+          new ProcessBuilder("cc", "-shared", "-fPIC", "-o", library.toString(), "-xc", "-")
+              .redirectErrorStream(true)
+              .start();
     } catch (IOException e) {
       compiler = abort("there is no C compiler");
     }
-    try (InputStream source = Objects.requireNonNull(VolatileDisk.class.getResourceAsStream("/record-syncs.c"));
+    try (InputStream source =
+            Objects.requireNonNull(VolatileDisk.class.getResourceAsStream("/record-syncs.c"));
         OutputStream input = compiler.getOutputStream()) {
       source.transferTo(input);
     }

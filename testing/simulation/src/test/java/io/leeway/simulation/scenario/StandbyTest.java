@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby is called deaf when it could not take over, and at no other time. */
 class StandbyTest {
@@ -141,7 +141,11 @@ class StandbyTest {
   @Test
   @ExpectedToFail("Bug 1657: a standby that hears any agent is taken to hear all")
   void aStandbyThatHearsOnlyHalfOfItsZoneIsNotReady() {
-    fleet.world.network().impair((from, to) -> servers.subList(0, 50).contains(from) && to == standby, Conditions.CUT);
+    fleet
+        .world
+        .network()
+        .impair(
+            (from, to) -> servers.subList(0, 50).contains(from) && to == standby, Conditions.CUT);
     startStandby();
 
     assertThat(dutiesDuring(20)).endsWith(Duty.DEAF);
