@@ -12,4 +12,4 @@ Found by an independent test of a team's first week.
 
 **Test.** `tolerance-of-holders.test`.
 
-**Cost.** A zone reports when the number of servers with a rare key changes. A tolerant query keeps its last summary. More answers are unusable or unknown, as the changelog says.
+**Cost.** A zone reports when the number of servers with a rare key changes. In one replay of `bench generate --series --living --sources 1500 --seconds 80`, reports went from 3.236% of streaming's to 3.237%, and 98.84% of answers were usable both before and after. Processor time was not measured. A tolerant query keeps its last summary. More answers are unusable or unknown, as the changelog says.
