@@ -7,6 +7,7 @@ import io.leeway.catalog.state.Pages;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Query;
@@ -24,7 +25,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Joins the evaluations of a query's groups of members into one answer, and decides its alerts. */
@@ -46,9 +49,28 @@ public final class AnswerAssembler {
     this.expiresUs = expiresUs;
   }
 
-  /** Notes that a term has data in a group that is not listed, so its name is not misspelt. */
-  public void noteUnlistedData(int term) {
-    unlistedData.set(term);
+  /** Notes which of a group's terms have data, which no listed group may show. */
+  public void noteUnlistedData(Map<String, String> group, IntPredicate hasData) {
+    IntStream.range(0, expression.termsBeforeGuards())
+        .filter(term -> hasData.test(indexIn(group, term)))
+        .forEach(unlistedData::set);
+  }
+
+  /** Returns a term's index in a group. Where members lack a label, a gauge's mean is two terms. */
+  private int indexIn(Map<String, String> group, int term) {
+    if (group.size() == expression.by().size() || !expression.isOfGauges()) {
+      return term;
+    }
+    return term
+        + (int)
+            expression.uses().stream()
+                .limit(term)
+                .filter(use -> use.aggregate() == Aggregate.AVG)
+                .count();
+  }
+
+  private boolean hasListedData(List<Part> parts, int term) {
+    return parts.stream().anyMatch(part -> part.evaluation().hasData(indexIn(part.labels(), term)));
   }
 
   /** For an instant whose roster and queries are confirmed. */
@@ -153,10 +175,7 @@ public final class AnswerAssembler {
         standing.query().manner().allowsNoSeries()
             || parts.stream().anyMatch(part -> !part.evaluation().values().isEmpty());
     for (int term = 0; term < expression.uses().size(); term++) {
-      int index = term;
-      boolean has =
-          unlistedData.get(term)
-              || parts.stream().anyMatch(part -> part.evaluation().hasData(index));
+      boolean has = unlistedData.get(term) || hasListedData(parts, term);
       if (!has && expression.uses().get(term).need() == Need.REQUIRED) {
         return false;
       }
@@ -169,9 +188,7 @@ public final class AnswerAssembler {
    * Returns whether the condition can hold by the terms that have data, as one side of "or" can.
    */
   private boolean mayHoldWithout(List<Part> parts) {
-    return expression
-        .formula()
-        .mayHaveResult(term -> parts.stream().anyMatch(part -> part.evaluation().hasData(term)));
+    return expression.formula().mayHaveResult(term -> hasListedData(parts, term));
   }
 
   private Answer assemble(List<Part> parts, Function<Part, Evaluation> finish) {

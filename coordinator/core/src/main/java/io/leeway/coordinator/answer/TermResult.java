@@ -5,6 +5,7 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,11 @@ public record TermResult(
 
   public int missing() {
     return missingMembers.count();
+  }
+
+  /** Returns whether some member has certainly reported a value. */
+  public boolean hasReportedSeries() {
+    return IntStream.range(0, overReported.size()).anyMatch(cell -> overReported.surely(cell) > 0);
   }
 
   /** Returns whether there are members, and nothing is known of any. */

@@ -44,7 +44,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -310,10 +309,15 @@ public final class Certifier {
                 ? null
                 : overlaps.resultsOf(
                     group, withMovers.lenders.computeIfAbsent(group, overlaps::lendersTo));
-        if (expression.isGrouped() && hasNothing(expression, group, merged)) {
-          IntStream.range(0, group.terms().size())
-              .filter(term -> resultOf(group.terms().get(term)).overReported().size() > 0)
-              .forEach(assembler::noteUnlistedData);
+        boolean isUnlisted = expression.isGrouped() && hasNothing(expression, group, merged);
+        if (isUnlisted || merged != null) {
+          assembler.noteUnlistedData(
+              group.labels(),
+              term ->
+                  term < group.terms().size()
+                      && resultOf(group.terms().get(term)).hasReportedSeries());
+        }
+        if (isUnlisted) {
           continue;
         }
         AnswerAssembler.Part own = partOf(group, ownEvaluationOf(standing.query(), group, meter));
