@@ -13,6 +13,7 @@ import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReportedNaN;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -256,10 +257,13 @@ class ExactReferenceTest {
   /** Describes how the reading is wrong, or returns the empty string if it is right. */
   private static String difference(
       ServerExpression expression, ExpressionReading reading, ExactEvaluator reference) {
+    // A label of the server's is left out of every key, or is in that of each series that has it.
+    Map<String, String> implied = new HashMap<>(ExactEvaluator.SERVER);
+    implied.entrySet().removeIf(label -> reading.values().stream().anyMatch(it -> has(it, label)));
     Map<List<String>, Real> exact = new HashMap<>();
     try {
       for (Series series : reference.evaluate(expression)) {
-        if (exact.put(keyOf(expression, series.labels()), series.value()) != null) {
+        if (exact.put(keyOf(expression, series.labels(), implied), series.value()) != null) {
           throw new NoValue("two results have equal labels");
         }
       }
@@ -284,12 +288,18 @@ class ExactReferenceTest {
         : Double.isInfinite(value.lo()) && Double.isInfinite(value.hi());
   }
 
-  private static List<String> keyOf(ServerExpression expression, Map<String, String> labels) {
+  private static boolean has(KeyedValue value, Map.Entry<String, String> label) {
+    List<String> pair = List.of(label.getKey(), label.getValue());
+    return Collections.indexOfSubList(value.key().values(), pair) >= 0;
+  }
+
+  private static List<String> keyOf(
+      ServerExpression expression, Map<String, String> labels, Map<String, String> implied) {
     if (expression instanceof Aggregation top && top.by().mode() == LabelChoice.Mode.ONLY) {
       return top.by().labels().stream().map(name -> labels.getOrDefault(name, "")).toList();
     }
     return labels.entrySet().stream()
-        .filter(label -> !ExactEvaluator.SERVER.entrySet().contains(label))
+        .filter(label -> !implied.entrySet().contains(label))
         .flatMap(label -> Stream.of(label.getKey(), label.getValue()))
         .toList();
   }
