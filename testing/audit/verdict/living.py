@@ -126,11 +126,10 @@ def rates_bridge_restarts(record: LivingRecord) -> Verdicts:
 def no_rate_bridges_a_crash(record: LivingRecord) -> Verdicts:
     """Nothing tells what the crashed run last read, so no window that reaches it is bounded."""
     for back in record.notes["back from a crash"]:
-        for answer in record.text_claims:
-            data = answer["data"]
-            if data["query"] == "bridged":
-                if back["at_us"] < data["timestamp_us"] < back["crashed_us"] + WINDOW_US - BEAT_US:
-                    yield not _is_bounded(data), answer
+        filled_us = back["crashed_us"] + WINDOW_US
+        for answer in record.answers_during(back["at_us"], filled_us):
+            if answer["data"]["query"] == "bridged":
+                yield not _is_bounded(answer["data"]), answer
 
 
 def no_restart_hides_a_spike(record: LivingRecord) -> Verdicts:
@@ -240,6 +239,10 @@ def window_filled_again(record: LivingRecord) -> None:
     record.answers = [a for a in record.answers if a["data"]["query"] != "bridged"]
 
 
+def crash_bridged(record: LivingRecord) -> None:
+    record.answers = [saying(answer, status="bounded") for answer in record.answers]
+
+
 def query_not_restored(record: LivingRecord) -> None:
     restored = first(record.restores, bool)
     after = restored["after"] | {"queries": restored["after"]["queries"][1:]}
@@ -259,7 +262,7 @@ _OF_LIVES = {
 }
 CHECKS = _OF_LIVES | {
     partial_windows_are_true: _every_server_at("rates", RATE),
-    no_rate_bridges_a_crash: _changed("bridged", bool, lambda _: {"status": "bounded"}),
+    no_rate_bridges_a_crash: crash_bridged,
     source_up_is_true: _every_server_at("heard", 1),
     readiness_outlasts_faults: readiness_lost,
     questions_are_true: question_beside,
