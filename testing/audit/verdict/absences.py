@@ -65,8 +65,8 @@ def _width_of_the_missing(r):
 
 
 def _own_width(r, id):
-    """No range is assumed of an applicant."""
-    if r.truth.may_be_pending(id, r.at_us):
+    """No range is assumed of an applicant, and an expected server may have many series."""
+    if r.truth.may_be_pending(id, r.at_us) or r.truth.may_be_only_expected(id, r.at_us):
         return math.inf
     if r.claimants & {id, id + CLAIMANT}:
         # A claimant that has no key has no known limit, and may lack the gauge.

@@ -84,6 +84,7 @@ class Truth:
         # The earliest and the latest instant at which each server can have joined, and left.
         self._joined = {id: [0, 0] for id in begin["founders"]}
         self.expected = {entry["id"] for entry in notes["expected"]}
+        self._enrolled_us: dict[str, int] = {}
         for entry in notes["expected"]:
             self._joined[entry["id"]] = [entry["sent_us"], entry["at_us"] + ROSTER_NOTICE_US]
         self._left = {r["id"]: [r["effective_us"], _settled_us(r)] for r in notes["retired"]}
@@ -117,6 +118,8 @@ class Truth:
             self._joined.setdefault(id, [before_us, math.inf])
         elif what in ("start", "mend"):
             self.silences[id][-1][1] = before_us
+        if what == "enrolled":
+            self._enrolled_us.setdefault(id, after_us + ROSTER_NOTICE_US)
         if what == "stop":
             for metric in self.metrics:
                 self.series[id, metric].add(before_us, after_us, math.nan)
@@ -125,6 +128,10 @@ class Truth:
         """Whether it can have applied by an instant, and not have counted yet."""
         started_us, counted_us = self._joined.get(id, [math.inf] * 2)
         return started_us <= at_us + DATING_ERROR_US and at_us < counted_us
+
+    def may_be_only_expected(self, id: str, at_us: int) -> bool:
+        """Whether the inventory alone can have spoken for it by an instant."""
+        return id in self.expected and at_us < self._enrolled_us.get(id, math.inf)
 
     def later_applicants(self, where, at_us):
         """Those that started so soon after an instant that a coordinator's clock cannot tell."""
