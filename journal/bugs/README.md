@@ -278,27 +278,49 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1361](bug-1361-relabelled-spike-fires-the-old-alert.md) | A relabelled server's spike fired the alert of its old labels. |
 | [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. |
 | [1370](bug-1370-full-code-cache.md) | A test of a flood failed now and then, because its JVM had stopped compiling. |
+| [1501](bug-1501-undeclared-clocks-stay-unsure.md) | Agents with no declared clock stay unsure of the time. |
 | [1503](bug-1503-gaps-keep-a-wait-from-ending.md) | Frequent gaps keep a `for` from ever firing. |
+| [1510](bug-1510-a-million-servers-collapse.md) | A million changing servers collapsed the coordinators. |
+| [1520](bug-1520-member-hangs.md) | A catalog member hung for good when its leader was killed. |
+| [1521](bug-1521-untrue-reason.md) | An answer gives an untrue reason. |
 | [1522](bug-1522-heard-by-another-query.md) | An alert cleared though another query had heard its dead server at fault. |
+| [1523](bug-1523-late-answer-lacks-a-relabelled-server.md) | A late answer left a relabelled server out of its members. |
 | [1601](bug-1601-lone-member-loses-its-tail.md) | A lone member served without an acknowledged query after one flipped bit. |
+| [1602](bug-1602-most-disks-are-old.md) | Old disks on most members lose acknowledged writes without a warning. |
 | [1603](bug-1603-clone-erases-good-copies.md) | A copy of one member's folder that had run elsewhere erased the two good ones. |
 | [1605](bug-1605-prune-from-a-short-file.md) | `apply --prune` on a file that was cut short deleted the rest. |
 | [1610](bug-1610-previous-page-after-a-restart.md) | Just after a restart of everything, bounded answers were of an exporter's previous page. |
+| [1611](bug-1611-late-list-is-not-awaited.md) | A bounded answer leaves out a server that a relay has heard. |
+| [1612](bug-1612-widened-answer-leaves-out-a-new-server.md) | A widened answer leaves out a server that has just started. |
 | [1613](bug-1613-paused-sender-revives-a-page.md) | A paused coordinator's post revives a page for seconds. |
 | [1614](bug-1614-held-start-revives-a-page.md) | A start that a proxy holds revives a page. |
+| [1615](bug-1615-relabelled-server-is-missing-twice.md) | A relabelled server was missing under its new labels too. |
 | [1616](bug-1616-heard-server-paged-as-dead.md) | A server whose reports could not be dated was paged as dead. |
+| [1617](bug-1617-mark-is-lost-with-the-coordinators.md) | An outlier is forgotten if every coordinator dies before its mark is committed. |
 | [1618](bug-1618-reset-passes-the-old-total.md) | A reset that passed the old total was missed, although `_created` showed it. |
+| [1619](bug-1619-keyed-clone-passes-for-a-replay.md) | A clone of a running machine passes for a replay. |
 | [1620](bug-1620-wait-spans-an-unseen-failure.md) | A long `for` can fire across beats at which its condition failed. |
 | [1621](bug-1621-crash-takes-back-a-rise.md) | A crash took back a rise that had been reported. |
 | [1622](bug-1622-pages-lapse-without-the-catalog.md) | Pages lapse after a day without the catalog. |
 | [1623](bug-1623-last-values-end-with-a-session.md) | An innocent dead server holds a page open after a failover. |
 | [1624](bug-1624-wide-incident-pages-in-part.md) | In a wide incident only some series have pages. |
 | [1625](bug-1625-rules-that-stay-unknown.md) | Some rules that fire in Prometheus stay unknown. |
+| [1630](bug-1630-overload-feeds-itself.md) | An overload fed itself. |
+| [1632](bug-1632-killed-while-founding.md) | Members that were killed while founding a catalog waited for ever. |
+| [1633](bug-1633-refuted-clock-is-never-believed-again.md) | One pause of a relay cost its agents their declared clocks. |
 | [1634](bug-1634-splitter-refused-for-good.md) | A sender that had split a collection stayed refused after it was put right. |
 | [1653](bug-1653-relabelled-server-in-a-ratio.md) | One relabelled server makes a ratio unusable for a whole window. |
+| [1654](bug-1654-late-list-makes-queries-unavailable.md) | A late list of new servers makes queries unavailable. |
 | [1655](bug-1655-not-bounded-after-faults.md) | Some answers are not bounded again after the faults have ended. |
+| [1656](bug-1656-claimant-takes-a-limit-away.md) | A dead server also costs the range of a claimant of its id. |
+| [1657](bug-1657-half-deaf-standby.md) | A relay is called safe to restart although its standby hears only some agents. |
+| [1661](bug-1661-bounded-after-a-clone-starts.md) | Answers stayed bounded just after a twin was launched. |
 | [1663](bug-1663-checks-that-disagree.md) | Two answers disagree with the checks of the simulation. |
 | [1664](bug-1664-too-wide-under-jitter.md) | Three queries stayed too wide under 40 ms of jitter. |
+| [1667](bug-1667-member-vanished.md) | A member's process once vanished, and a coordinator once stopped following the catalog. |
+| [1669](bug-1669-two-unchecked-leftovers.md) | Two old faults have not been shown to be gone. |
+| [1680](bug-1680-no-test-cuts-power.md) | No test cut the power, so a missing sync would have passed. |
+| [1689](bug-1689-conversion-is-not-exact.md) | Converting a catalog of protocol version 6 or earlier is not exact. |
 | [1690](bug-1690-never-run-against-prometheus-3.md) | The match with Prometheus 3 has never been tested. |
 | [1701](bug-1701-follower-hangs-on-a-lost-leader.md) | Losing the leader's host left no quorum for 940 s. |
 | [1702](bug-1702-upgrade-loses-queries.md) | The upgrade from 5f83fb2f deleted queries with `every`. |
@@ -306,14 +328,21 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1704](bug-1704-catch-up-never-ends.md) | A member that needed over 5 s to catch up never did. |
 | [1705](bug-1705-reader-drowns-in-retries.md) | A coordinator on a slow link received 117 MB of a log of 4.6 MB, and never caught up. |
 | [1706](bug-1706-large-inventory-never-loads.md) | An inventory of over 8 MiB was always refused. |
+| [1707](bug-1707-queries-fill-a-member.md) | Admitted queries filled a catalog member's heap. |
+| [1708](bug-1708-accept-loss-strands-a-member.md) | `accept-loss` on two emptied members stranded one for good. |
+| [1709](bug-1709-restore-makes-servers-new.md) | After a restore, a restarted server counted as new. |
+| [1710](bug-1710-restore-assumes-old-ranges.md) | After a restore, a silent server was assumed in range on the backup's word. |
 | [1711](bug-1711-upgrade-changes-alerts-by-id.md) | The upgrade ended a dead server's page, and made a clear alert fire. |
 | [1712](bug-1712-upgrade-ends-pages-with-le.md) | The upgrade ended pages whose group had `le="1"`. |
+| [1713](bug-1713-converted-page-never-ends.md) | A converted page did not end when its server was retired. |
+| [1714](bug-1714-refused-rotation-is-half-done.md) | A refused `keys rotate add` had changed half of the keys. |
 | [1721](bug-1721-question-stops-coordinators.md) | One question stopped every coordinator, at every start. |
 | [1722](bug-1722-questions-blind-an-alert.md) | Graphs of other metrics blinded a standing alert. |
 | [1723](bug-1723-history-backlog.md) | The history's backlog filled the heap. |
 | [1724](bug-1724-explain-breaks-links.md) | Explaining a long query broke the links between coordinators. |
 | [1725](bug-1725-secrets-in-urls.md) | Secrets in URLs were shown. |
 | [1726](bug-1726-idle-questions.md) | Idle questions at one coordinator made the others refuse new ones. |
+| [1727](bug-1727-recalls-silence-a-zone.md) | Recalls of last values silenced a whole zone. |
 | [1741](bug-1741-or-loses-a-group.md) | `a or b` of declared metrics dropped a group in which `a` fired. |
 | [1742](bug-1742-clear-over-its-threshold.md) | An alert with `by` was clear while its own value was over the threshold. |
 | [1743](bug-1743-tolerance-hides-the-holders.md) | A tolerance covered most of the servers that had the series. |
@@ -379,12 +408,19 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1820](bug-1820-one-failure-erases-the-record.md) | One page with `nginx_up 0` erased the record of metrics that no query named. |
 | [1821](bug-1821-one-failure-empties-a-gauge.md) | One failed read emptied every window over a gauge. |
 | [1822](bug-1822-rolling-restart-adds-up.md) | Restarting agents one at a time left tolerant queries unusable. |
+| [1831](bug-1831-unheard-server-has-no-series.md) | An expected or keyless server was taken to have no series. |
 | [1832](bug-1832-dead-coordinator-votes.md) | A dead coordinator still voted on clocks. |
 | [1833](bug-1833-inventory-retires-a-silent-zone.md) | An inventory retired running servers of a zone that was cut off. |
 | [1834](bug-1834-refused-server-with-an-old-key.md) | A refused server with an old key file was left out of most answers. |
 | [1835](bug-1835-failover-forgets-twins.md) | A relay's failover forgot twins. |
 | [1836](bug-1836-resumed-standby-rewrites-the-roster.md) | A standby that resumed undid later changes of the roster. |
+| [1837](bug-1837-expected-server-keeps-old-gauges.md) | An expected server was left out if it had once enrolled without the gauge. |
 | [1838](bug-1838-ready-for-an-unrecorded-gauge.md) | A reload that added a gauge kept the agent ready. |
+| [1839](bug-1839-refused-servers-share-a-place.md) | Refused servers that shared an id took turns at being left out. |
+| [1840](bug-1840-one-listing-labels-the-server.md) | A label on one of a host's listings hid it from other queries. |
+| [1841](bug-1841-range-of-unasked-series.md) | A range is assumed of series that were never compared with it. |
+| [1842](bug-1842-new-outlier-is-forgotten.md) | A new server that was heard outside its range was assumed inside it. |
+| [1843](bug-1843-relabelled-server-counts-twice.md) | A relabelled server counts in two pools. |
 | [1844](bug-1844-goodbye-after-a-restart.md) | A goodbye never counted if its agent had restarted in the same outage. |
 | [1845](bug-1845-resumed-relay-undoes-a-goodbye.md) | A relay that resumed undid a confirmed goodbye. |
 | [1846](bug-1846-returning-relay-ends-readiness.md) | A relay's return made all its agents not ready. |
@@ -442,6 +478,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2008](bug-2008-every-crowds-out.md) | One token can take the whole budget for `every`. |
 | [2009](bug-2009-first-selection.md) | The first selection of `leeway_query_*` had only one coordinator's share. |
 | [2010](bug-2010-placeholder-counts-as-declared.md) | A query of the name `__deleted` changed its stored text in a restore. |
+| [2011](bug-2011-replaced-member-votes.md) | A replaced member voted beside its successor, and a split lost acknowledged queries. |
+| [2012](bug-2012-rotation-leaves-out-a-starting-server.md) | A server that started between `rotate switch` and `drop` could not enrol, and no answer missed it. |
 | [2020](bug-2020-fast-clock-ends-a-kept-page.md) | A page that a fast clock had closed was not kept firing. |
 | [2021](bug-2021-old-answer-told-clear.md) | An old answer was told again as clear. |
 | [2022](bug-2022-cut-relay-pages-its-zone.md) | Healthy servers were paged as dead when their relay returned from a cut. |
@@ -454,6 +492,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2042](bug-2042-dropped-sample-hides-a-loss.md) | A dropped sample of the library took with it the note of a lost amount. |
 | [2043](bug-2043-gauge-windows-sample-slowly.md) | Windows over gauges missed spikes that the daemon had read. |
 | [2044](bug-2044-partial-rate-not-saved.md) | A young server lost its long partial rate at a restart. |
+| [2050](bug-2050-unpinned-zone-delays-other-sites.md) | A failing zone without pins delays the queries of other sites. |
 | [2060](bug-2060-poll-lacks-a-site.md) | An autoscaler's poll left out a silent site. |
 | [2061](bug-2061-steps-with-no-answer.md) | A range showed a time with no answers as a condition that did not hold. |
 | [2062](bug-2062-alerts-cut.md) | `/api/v1/alerts` listed 100 of 150 firing series without a word. |

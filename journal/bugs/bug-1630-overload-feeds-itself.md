@@ -1,0 +1,25 @@
+# Bug 1630: an overload fed itself
+
+**Partly open.** While coordinators have more work than processor time, they may give no usable answer at all, and evict each other. Keep
+each under two thirds of a core.
+
+Found by runs of the bench, and again by an independent test of the limits.
+
+**How it showed.** With 2,000 servers and 9,000 queries on three coordinators that shared one core, 20 s of starvation left no usable answer
+for the 70 s that were watched.
+
+**Cause.** A profile showed 81% of the time in routing every member of a newly gained zone through every selector, with no heartbeat
+meanwhile. The others then evicted that coordinator, and had to do the same. An evicted coordinator also took over from peers that were only
+busy.
+
+**Fix.** A new zone's terms come from the members that are already known. A late coordinator skips the work of estimates, takes no zone for
+balance, and takes over from no peer that is still connected. After 18 s of lateness it refuses new queries and questions, and says why. The
+first attempt mended only the plans of sessions, and failed: the evidence made the same search. With both mended, and before the other
+rules, 74% of the answers were usable after 19 s. With all of them, three runs were wholly usable again after 11, 16 and 17 s, by looks
+about 4 s apart. In the first two a profiler was then started on the same core, and the cluster collapsed again for the 50 s that were left,
+of which the profiler ran for 30.
+
+**Test.** `QuestionLifeTest.aCoordinatorThatStaysLateRefusesNewWorkUntilItKeepsUp` shows the refusal. The simulation does not model the cost
+of work, so no test shows the recovery, or what is left.
+
+**Cost.** While a coordinator is late, its estimates lack some moves.
