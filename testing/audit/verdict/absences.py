@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 
 from .results import Result, allowed_width, results, results_in
-from .truth import BEAT_US, CLAIMANT, aggregate
+from .truth import BEAT_US, aggregate
 
 ANY_STATUS = ("bounded", "widened", "unavailable")
 # A width this near to the bound, as a share of it, may be judged either way in floating point.
@@ -68,7 +68,7 @@ def _own_width(r, id):
     """No range is assumed of an applicant, and an expected server may have many series."""
     if r.truth.may_be_pending(id, r.at_us) or r.truth.may_be_only_expected(id, r.at_us):
         return math.inf
-    if r.claimants & {id, id + CLAIMANT}:
+    if id in r.claimants:
         # A claimant that has no key has no known limit, and may lack the gauge.
         declared = r.truth.metrics[r.query["metric"]]
         return declared["max"] - min(declared["min"], 0)

@@ -187,13 +187,13 @@ def every_server_bounded(record):
 
 
 def one_agent_in_doubt(record):
-    """By 10 ms either way of the 15 ms that a reading covers, which is well inside the clearance
+    """By 10 ms either way of the 1 ms that a reading covers, which is well inside the clearance
     that the other values keep."""
     labels = {"id": record.truth.possible_members([], record.end["at_us"])[0][0]}
 
     def doubting(answer):
         groups = answer["data"].get("groups", ())
-        forged = [{**g, "lo": -25, "hi": 10} if g["labels"] == labels else g for g in groups]
+        forged = [{**g, "lo": -11, "hi": 10} if g["labels"] == labels else g for g in groups]
         return saying(answer, groups=forged)
 
     record.claims = list(map(doubting, record.claims))

@@ -3,7 +3,10 @@
 import math
 from bisect import bisect_left
 from collections import defaultdict
+from typing import Any
 
+from .record import Record
+from .results import results_in
 from .truth import BEAT_US, LEASE_US
 
 PAST_THE_LEASE_US = 1_000_000
@@ -16,8 +19,7 @@ HANDOVER_US = 100_000
 RECOVERY_US = 10 * BEAT_US
 # The coordinator's 1 ms either way, the 8 ms of drift that makes an agent ask, and round trips.
 DOUBT_MS = 12
-# A reading is of its instant and of this long before, even by a perfect clock.
-COVERED_MS = 15
+# A reading is of its instant and of at least this long before, even by a perfect clock.
 LEAST_COVERED_MS = 1
 
 
@@ -158,12 +160,22 @@ def is_whole(answer):
     return data["status"] == "bounded" or data.get("reason") in ("too_wide", "clock_uncertain")
 
 
+def _lacks_only_claimants(record: Record, answer: dict[str, Any]) -> bool:
+    """Where too many are missing to name, the unnamed may be only as many as the claimants."""
+    lacking = [r for r in results_in(record, [answer]) if r.said["missing"]]
+    return bool(lacking) and all(
+        r.named <= r.claimants and r.said["missing"] <= len(r.claimants) and not r.is_unconfirmed
+        for r in lacking
+    )
+
+
 def _could_be_bounded(record):
-    """By watcher, query and instant, whether an answer was whole."""
+    """By watcher, query and instant, whether an answer was whole but for claimants."""
     instants = defaultdict(lambda: defaultdict(bool))
     for answer in record.answers:
         key = answer["actor"], answer["data"]["query"]
-        instants[key][_timestamp_us(answer)] |= is_whole(answer)
+        is_unharmed = is_whole(answer) or _lacks_only_claimants(record, answer)
+        instants[key][_timestamp_us(answer)] |= is_unharmed
     return instants
 
 
@@ -180,8 +192,7 @@ def bystanders_stay_bounded(record):
         for id, members in record.steady_members().items():
             where = record.writes[id][0]["query"]["where"]
             if (members | record.truth.guests(where, first_us)).isdisjoint(fault["harms_only"]):
-                beats_us = range(first_us, fault["at_us"], BEAT_US)
-                for beat_us in (us for us in beats_us if not record.truth.claimants(where, us)):
+                for beat_us in range(first_us, fault["at_us"], BEAT_US):
                     for coordinator in record.end["coordinators"]:
                         answered = _is_answered(instants[f"watcher-{coordinator}", id], beat_us)
                         yield answered, (fault, id, beat_us, coordinator)
@@ -204,7 +215,8 @@ def everything_recovers(record):
 def doubt_recovers(record):
     """Around the last ten beats each server's phase is the time since the beat, so its interval is
     the time that a reading covers, widened by its agent's doubt about the time. That grows and is
-    reset, and at least once must be little more than the longest cover."""
+    reset, and must be small at least once. No client sees a cover's length, so all that is over the
+    least counts as doubt: it costs the same width."""
     least_ms = defaultdict(lambda: math.inf)
     for answer in record.claims:
         if answer["data"]["query"] == "doubt":
@@ -212,7 +224,7 @@ def doubt_recovers(record):
                 # A phase that begins too late was left from the last beat, by a stalled fleet.
                 if not group["missing"] and group["lo"] <= -LEAST_COVERED_MS:
                     id = group["labels"]["id"]
-                    doubt_ms = max(group["hi"], 0) - group["lo"] - COVERED_MS
+                    doubt_ms = max(group["hi"], 0) - group["lo"] - LEAST_COVERED_MS
                     least_ms[id] = min(least_ms[id], doubt_ms)
     for id in record.truth.possible_members([], record.end["at_us"])[0]:
         yield least_ms[id] <= DOUBT_MS, (id, least_ms[id])

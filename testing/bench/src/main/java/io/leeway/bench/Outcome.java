@@ -23,10 +23,10 @@ public record Outcome(
     verdict
         .offences()
         .forEach((offence, count) -> failures.add(count + " offences of " + offence.text()));
-    if (figures.applyLagWarmS() > TOLERABLE_LAG_S) {
+    if (figures.applyLagMaxS() > TOLERABLE_LAG_S) {
       failures.add(
           "the replay fell %.1f s behind: use fewer sources, or a larger or quieter machine"
-              .formatted(figures.applyLagWarmS()));
+              .formatted(figures.applyLagMaxS()));
     }
     if (figures.operationsUnacked() > 0) {
       failures.add(

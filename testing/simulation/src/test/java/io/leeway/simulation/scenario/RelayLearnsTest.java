@@ -18,13 +18,26 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a zone's relay is told of the other zones. */
 class RelayLearnsTest {
   private final ExporterFleet fleet = new ExporterFleet(1);
 
   @Test
-  void onlyTheRelaysOfAQuerysMembersAreSentItsTotal() {
+  @ExpectedToFail(
+      value = "Bug 518: a relay sizes its filters from the total",
+      withExceptions = AssertionError.class)
+  void aRelayIsNotSentTheTotalOfAQuery() {
+    assertThat(hostsSentTheTotalOfAAndB()).isEmpty();
+  }
+
+  @Test
+  void aZoneWithNoMemberOfAQueryIsNotSentItsTotal() {
+    assertThat(hostsSentTheTotalOfAAndB()).doesNotContain(fleet.world.relaysOf("c").get(0));
+  }
+
+  private Set<Host> hostsSentTheTotalOfAAndB() {
     addServer("a", 437);
     addServer("b", 100);
     addServer("c", 11);
@@ -54,10 +67,7 @@ class RelayLearnsTest {
         new Command.PutQuery("total", Query.parse("sum(load{id=~\"a|b\"}) within 1%")),
         outcome -> {});
     fleet.runBeats(6);
-
-    assertThat(told)
-        .containsExactlyInAnyOrder(
-            fleet.world.relaysOf("a").get(0), fleet.world.relaysOf("b").get(0));
+    return told;
   }
 
   private void addServer(String site, double load) {

@@ -1,6 +1,8 @@
 package io.leeway.simulation.scenario;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
@@ -30,13 +32,15 @@ class UnlabelledServerTest {
    */
   private static final int RACKS = 300;
 
-  /** Several coordinators would share out so many queries, and each answer only some. */
-  private final ExporterFleet fleet = new ExporterFleet(1);
+  private static final int QUERIES_WITH_ITS_VALUE = 255;
+
+  private final ExporterFleet fleet = new ExporterFleet(2);
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "sum(load{rack='r%d'})",
+        "sum(requests{rack='r%d'})",
         "sum(requests{rack=~'r%d|none'})",
         "max(avg_over_time(requests{rack=~'r%d|none'}[4s]))"
       })
@@ -68,20 +72,38 @@ class UnlabelledServerTest {
     fleet.runBeats(6);
     assertRacksAreBounded();
 
-    fleet.show(unlabelled, "requests", "rack", Map.of("r7", 1000.0));
+    fleet.show(unlabelled, "requests", "rack", thousandInEach(QUERIES_WITH_ITS_VALUE));
     fleet.runBeats(1);
     int[] counted =
         IntStream.range(0, QUERIES)
-            .filter(rack -> fleet.latest("q" + rack).reason() != Reason.OVER_LIMIT)
+            .filter(rack -> latest("q" + rack).reason() != Reason.OVER_LIMIT)
             .toArray();
     assertThat(counted).hasSize(EncodedReadings.MAX_EXPRESSIONS - 1);
     IntStream.of(counted)
         .filter(rack -> rack < RACKS)
-        .forEach(rack -> assertBounded("q" + rack, rack == 7 ? 1007 : rack));
+        .forEach(rack -> assertBounded("q" + rack, rack < QUERIES_WITH_ITS_VALUE ? 1000 + rack : rack));
 
     fleet.show(unlabelled, Scrape.EMPTY);
     fleet.runBeats(2);
     assertRacksAreBounded();
+  }
+
+  @Test
+  void aReportThatIsTooLargeGivesTheTrueValueOrOverLimit() {
+    addRacks();
+    for (int rack = 0; rack < QUERIES; rack++) {
+      put("q" + rack, "sum(requests{rack=~'r%d|none'}) within 0.1".formatted(rack));
+    }
+    SourceHost unlabelled = fleet.addServer("new", "a");
+    fleet.runBeats(6);
+
+    fleet.show(unlabelled, "requests", "rack", Map.of("none", 1000.0));
+    for (int beat = 0; beat < 3; beat++) {
+      fleet.runBeats(1);
+      IntStream.range(0, QUERIES)
+          .filter(rack -> latest("q" + rack).reason() != Reason.OVER_LIMIT)
+          .forEach(rack -> assertBounded("q" + rack, rack < RACKS ? 1000 + rack : 1000));
+    }
   }
 
   @Test
@@ -99,6 +121,19 @@ class UnlabelledServerTest {
     fleet.runBeats(4);
     assertBounded("all", 7);
     assertBounded("q0", 1);
+  }
+
+  private static Map<String, Double> thousandInEach(int racks) {
+    return IntStream.range(0, racks).boxed().collect(toMap(rack -> "r" + rack, rack -> 1000.0));
+  }
+
+  /** The coordinators share out so many queries, and each answers only some. */
+  private Answer latest(String id) {
+    return fleet.world.coordinators().stream()
+        .map(host -> fleet.latestAt(host, id))
+        .filter(answer -> answer.status() != Status.UNAVAILABLE)
+        .max(comparingLong(Answer::timestampUs))
+        .orElseGet(() -> fleet.latest(id));
   }
 
   private void addRacks() {
@@ -126,7 +161,7 @@ class UnlabelledServerTest {
   }
 
   private void assertBounded(String id, double truth) {
-    Answer answer = fleet.latest(id);
+    Answer answer = latest(id);
     assertThat(answer.status()).as("%s", answer).isEqualTo(Status.BOUNDED);
     Range range = requireNonNull(answer.range());
     assertThat(truth).isBetween(range.lo(), range.hi());

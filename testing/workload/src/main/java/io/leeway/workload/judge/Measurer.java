@@ -13,10 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Works out a run's {@link Figures}. */
 final class Measurer {
 
-  /**
-   * The load must be on time for this long before the measured part, which is longer than any
-   * window.
-   */
+  /** The warm lag counts from this long before the measured part: longer than any window. */
   private static final long RUN_UP_US = 40_000_000;
 
   private final History history;
