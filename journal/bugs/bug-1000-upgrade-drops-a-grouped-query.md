@@ -11,3 +11,5 @@ Found by a test of the operator's tools, with real processes.
 **Test.** `CatalogUpgradeTest.serversOfVersion5WithoutAGaugeDoNotCountAgainstTheGroupsOfAPut`.
 
 **Cost.** None.
+
+**Test today.** An old catalog is [now converted](../one-version.md), and this case has no test of its own. The nearest is `StoredDataTest.itsCatalogOpensWholeAndStaysSoThroughARestart`.

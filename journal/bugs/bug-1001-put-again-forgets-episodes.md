@@ -13,3 +13,5 @@ Found by a test of queries and alerts, with real processes.
 **Cost.** None.
 
 **Attack.** An independent test reran the first cases, which were right, and found that the excused were still forgotten ([1067](bug-1067-culprit-excused.md)).
+
+**Test today.** [Pages](../pages.md) have replaced episodes and their tests. The nearest is `PagesTest.aPageOutlastsANewBoundAwaitsNobodyUnderANewConditionAndEndsWithItsQuery`.

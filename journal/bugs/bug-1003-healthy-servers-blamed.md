@@ -15,3 +15,5 @@ Found by a test of queries and alerts, with real processes.
 **What is no bug.** With all of one side's members retired, such an `or` of gauges is unknown, and keeps its page until the query is changed. That is promised of any alert with an aggregate over no members, and `LeewayAlertUnknown` tells of it.
 
 **Attack.** An independent test tried 20 formulas, and none named a healthy server. An `and` of two maxima names only the first one's server.
+
+**Test today.** `ServerRankingsTest.onlyTheServersAtFaultAreNamed`.

@@ -16,3 +16,5 @@ In the original script the query is now widened for one beat at the join, and is
 **Cost.** A deleted query's windows hold their memory for five to seven seconds more. A server that the query did not select before must still fill its window, if it has such series. So must an agent of version 5.
 
 **Attack.** An independent test found [bug 1131](bug-1131-patterns-stall-an-agent.md). Two rates stayed known on healthy servers through the join and the retirement of one without labels.
+
+**Test today.** `ExpressionReporterTest.aWindowLastsThroughAReplacementWhoseOrdersComeApart`.

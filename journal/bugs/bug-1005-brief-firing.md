@@ -13,3 +13,5 @@ Found by a test of queries and alerts, with real processes.
 **The first case again.** Alertmanager received 15 of 15 starts, against 8 before. It told its receiver of only 9, since its own `group_interval` of a second passes over so short an alert.
 
 **Cost.** While groups keep beginning to fire, a notifier takes up to ten times as many snapshots of the alerts.
+
+**Test today.** [Pages](../pages.md) have replaced episodes and their tests. The nearest is `PageDeliveryTest.aBriefFiringReachesAnAlertmanagerThatIsSlow`.

@@ -13,3 +13,5 @@ Found by a test of queries and alerts, with real processes.
 **Cost.** An exporter that rightly serves nothing has `up` at 0, and makes its server's series unknown, until it serves a comment or a sample.
 
 **Attack.** An independent test confirmed that cost, and showed that a page of only `# TYPE` lines still ends its series. That is meant: it is how an exporter says that a metric's last series has gone, and to distrust it would keep such a page open for good.
+
+**Test today.** `PrometheusInputTest.aBlankPageDoesNotShowThatItsSeriesHaveEnded`. [Pages](../pages.md) have replaced episodes and their tests.

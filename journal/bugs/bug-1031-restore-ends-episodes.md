@@ -15,3 +15,5 @@ One that began after the backup is lost with every other change since, unless Al
 **The attack.** The original script no longer shows it.
 
 **An attack** on real processes restored seven kinds of alert, twice, and found nothing.
+
+**Test today.** `RandomBackupsTest.openPagesAreBackBeforeTheirQueryAndASecondRestoreReopensNone`.

@@ -11,3 +11,5 @@
 **The cost.** A load, a restore or a change of the settings that an unfinished upgrade refuses also exits with 5.
 
 **The attack.** The original script no longer shows it.
+
+**Test today.** Coordinators and relays of two versions [no longer run together](../one-version.md), so the code for that has gone, with its tests. The nearest is `LateWritesTest.aLoadThatIsOvertakenDoesNotSayThatItChangedNothing`.

@@ -44,3 +44,5 @@ To be cautious in the first two would leave healthy senders unknown for good. In
 
 It had a second independent review. **It is sound for the first two cases, and does not cover the third.** That rate is wide, but its upper end still lacks what was lost, so the truth can be outside it.
 In a series that has mostly had no gaps, such a delta could be taken for a loss too. That would cost `max_silence` and a window at each restart of a sender, and leave no healthy sender unknown for good. It is left to try.
+
+**Test today.** Deltas are [now refused](../otlp-without-guesses.md): `OtlpRefusalsTest.deltasAreNeverKnownEvenWhileTheyAreIdleAndSpoilNoOtherMetric`.

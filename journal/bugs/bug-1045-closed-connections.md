@@ -28,3 +28,5 @@ That argument covers only sockets that pass through the state. The error from le
 
 It had a second independent review. **It is sound for sockets that pass through the state. For leaked ones a fix is left to try.** The cost was measured only for listings of every socket.
 Netlink can list just those in `CLOSE_WAIT`, as `ss state close-wait` does. Its cost was not measured, and Java 17 would need native code or another process for it.
+
+**Test today.** None. `connections` now means the kernel's count, so the fault went with the old meaning.

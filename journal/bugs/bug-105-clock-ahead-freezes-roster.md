@@ -64,3 +64,5 @@ The windows would then stay an hour too long, and bounded answers would leave ou
 **A second reader agreed with the conclusion, but not with the first argument.** A window is asked for by its length, so to move it with a clock that steps back keeps about that length in both cases. The harm comes when the clock steps forward again,
 as the expected failure shows, and the windows would have to move forward with it. But that step looks the same as an hour for which the machine was paused or the coordinator was down, in which the windows have really ended.
 An earlier step back of the same size makes a correction likely, and not certain. A wrong guess would leave servers out of bounded answers after their maintenance, so the cautious rule stands.
+
+**Test today.** `CatalogTimeTest.whatAClockThatWasAheadHasWrittenCountsFromNow` and `CatalogTimeTest.whatAClockThatWasBehindHasWrittenLeavesThePastAlone`.

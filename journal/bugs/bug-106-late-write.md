@@ -58,3 +58,5 @@ that wrote one query without a break, that was 0%, 2% and 49% of writes. It also
 The filters have since been [replaced by hashes of the keys](bug-825-full-filter-refuses-new-writes.md).
 
 **Tests.** `LateWritesTest`, `ProxiedWritesTest`, `WriteOrderTest`, `AccessTest.aTokenThatKeepsWritingAQueryCannotKeepAnotherFromChangingIt`, and `test_a_stale_write_is_sent_again_with_the_latest_sequence` in Python.
+
+**Test today.** `LateWritesTest.aPutThatFailedCannotUndoALaterOne` and `WriteOrderTest.aPlainTryIsRefusedHoweverLongAProxyHeldIt`.

@@ -13,3 +13,5 @@ Found by a test of queries and alerts, with real processes.
 **Cost.** The end of a deleted alert's page takes a round trip to the catalog more.
 
 **Attack.** An independent review read the change and reran the first case, which no longer shows it.
+
+**Test today.** [Pages](../pages.md) have replaced episodes and their tests. The nearest is `PagesTest.aWriteThatWasDecidedOnAnOlderVersionIsIgnored`.

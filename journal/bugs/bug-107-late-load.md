@@ -34,3 +34,5 @@ They would then stop, against the promise of a rolling upgrade, or go to an old 
 
 **An attack on the refusals** found [bug 925](bug-925-refusal-of-a-write-that-was-made.md). With real processes, a new cluster of three coordinators took a restore of a backup of bbc28c73 as its first request, and refused no try.
 In a rolling upgrade from bbc28c73 queries could be put throughout, and a load was taken as soon as the last coordinator was ready. `leeway inventory load --every` prints the refusal and goes on, by reading.
+
+**Test today.** `LateWritesTest.aLateTryOfALoadCannotUndoALaterLoad`. Coordinators and relays of two versions [no longer run together](../one-version.md), so the code for that has gone, with its tests.

@@ -38,3 +38,5 @@ An hour for all would have each operator's retirement in the hour after a failov
 **Cost.** `Retire` and `RetireSilent` carry a date (version 6). The returned server is missing for a beat or two, like any that joins, and bug 212 applies to it as to those. The fix needs a relay and a catalog of version 6.
 
 An independent test showed the same with real processes, by a stall of the catalog for 3 s. That script now finds the server missing.
+
+**Test today.** `FormerOwnerTest.itNeitherRetiresNorRelabelsAServerThatHasComeBack`.

@@ -13,3 +13,5 @@ The stand-in of a new server goes when that falls silent. This one stays, as the
 **Attacked.** A backup that has the stand-in does not replace a server that has enrolled since. In a full zone the stand-in goes to the annex, and the entry is taken out only if it fits there.
 
 **Cost.** Ids that end in `~relabelled` are reserved. The server's queries are widened until its labels are corrected. The fix also took out a server whose unchanged labels new pins ruled out, which was [bug 1281](bug-1281-new-pins-remove-a-server.md).
+
+**Test today.** [Runs](../who-counts.md) have replaced stand-ins and applications, and their tests. The nearest are `RelabelledServerTest.itsGaugesNeverCountUnderItsOldLabels` and `RelabellingTest.maintenanceCoversAServerWhoseNewLabelsAreRefused`.

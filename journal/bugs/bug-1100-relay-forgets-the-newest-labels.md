@@ -11,3 +11,5 @@ Found by a test of the fixes, with real processes. The fix of [1011](bug-1011-re
 **Test.** `SourceTableTest.aRelaysOwnEarlierApplicationDoesNotOvertakeTheNewestLabels`, also for labels that are changed back.
 
 **Cost.** The server is missing under both sets of labels until it is heard again.
+
+**Test today.** [Runs](../who-counts.md) have replaced stand-ins and applications, and their tests. The nearest is `RelabellingTest.aRelayThatReturnsUndoesNoRelabelling`.

@@ -12,3 +12,5 @@ A server that first calls after the restore gets one too, since the active relay
 **Tests.** `FleetTest.aServerWhoseKeyARestoreShutsOutIsMissedUnderItsOwnLabels` and `SourceTableTest.anAgentWithAnotherKeyIsATwinThatNeedsAStandInIfItsLabelsDiffer`.
 
 **Cost.** A thief with another key for an id can widen the queries of the labels that it claims, within its zone's pins, as a twin with the same key can.
+
+**Test today.** [Runs](../who-counts.md) have replaced stand-ins and applications, and their tests. The nearest are `FleetTest.aRestoreReplacesTheRecordOfAServerWithAnotherKey` and `JoinTest.aServerThatARestoreGivesAnEarlierKeyIsMissingUntilItIsRetired`.

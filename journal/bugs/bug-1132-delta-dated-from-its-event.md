@@ -15,3 +15,5 @@ Found by a test of the fixes of the agent, with real processes.
 **Cost.** A sender whose every delta has one length, well short of its period, stays unknown. It sends exactly what one does that loses most of its collections.
 
 **The first case again.** The rare delta's rate was bounded in 15 of 15 answers.
+
+**Test today.** Deltas are [now refused](../otlp-without-guesses.md): `OtlpRefusalsTest.deltasAreNeverKnownEvenWhileTheyAreIdleAndSpoilNoOtherMetric`.

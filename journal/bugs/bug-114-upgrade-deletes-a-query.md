@@ -14,3 +14,5 @@ Found by the review of the catalog that examined bbc28c73.
 **Cost.** None. The budget for `every` is not checked again for such a put, so one that 0.1.0 refused only for that would now be kept.
 
 **Attack.** A review read the rules again and repeated the upgrade from 0.1.0 with real processes, and found nothing. A coordinator of bbc28c73 that replays the same log still drops the query.
+
+**Test today.** An old catalog is [now converted](../one-version.md), and this case has no test of its own. The nearest is `StoredDataTest.itsCatalogOpensWholeAndStaysSoThroughARestart`.

@@ -22,3 +22,5 @@ Found by reading, during the fix above. A stand-in's id was a hash if the server
 **Attacked.** No agent or relay can apply with so long an id. A catalog of version 5, whose older coordinators could not read one, refuses it in an inventory or a backup. A relay of version 5 puts no limit on the ids in its assignment (by reading).
 
 **Cost.** Clients can meet a source id of over 100 bytes.
+
+**Test today.** [Runs](../who-counts.md) have replaced stand-ins and applications, and their tests. The nearest is `SharedIdTest.aClaimantIsMissedUnderItsLatestLabels`.

@@ -16,3 +16,5 @@ Found by the review of the catalog that examined bbc28c73.
 
 **During an upgrade** the catalog cannot make that check. So an upgraded coordinator refuses a write of the settings that gives a sequence, as the libraries' do, with a 409
 (`UnfinishedUpgradeTest.aChangeOfTheSettingsThatCouldLoseAnotherIsRefused`). A plain `PUT` of all the settings still works. A coordinator of version 5 [cannot be made to refuse](bug-107-late-load.md#why-the-rest-cannot-be-mended).
+
+**Test today.** `LateWritesTest.twoChangesOfDifferentSettingsBothCount`. Coordinators and relays of two versions [no longer run together](../one-version.md), so the code for that has gone, with its tests.

@@ -27,3 +27,5 @@ To take it sooner was considered and not tried. Such an episode excuses nobody, 
 ## A review of the argument
 
 It had an independent review. **It is sound without an Alertmanager.** With one, a fix is left to try that needs no episode: to answer unknown, and not clear, for a group with a missing member until the coordinator has read the pages once.
+
+**Test today.** Coordinators and relays of two versions [no longer run together](../one-version.md), so the code for that has gone, with its tests.

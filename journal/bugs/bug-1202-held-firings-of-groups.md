@@ -17,3 +17,5 @@ With the second rule alone the original script had 33 to 36 pages. With both it 
 **The cost.** The end of such an episode is written up to 0.8 s later.
 
 **Not tried.** A coordinator that never saw a firing can end its episode while the only one that did still holds the answer. That takes a second write within the wait, and no run has shown it.
+
+**Test today.** `FiringRacesTest.aFiringThatIsStillUnwrittenWhenItsEndIsKnownIsPaged`.

@@ -21,3 +21,5 @@ That is open, since a server that was dead before the firing is promised to hold
 **A second attack.** One restart of three left no alert unknown, in three runs of 300 to 1,500 alerts. But a rolling restart of all three that began 4 s into an incident, whose server recovered meanwhile, left 683 and 298 of 1,000 unknown.
 The restart of a sole coordinator left 21 of 30, and 282 of 300 with the catalog on loopback. Without the fix of 402 all four runs cleared every alert. So did a rolling restart with it, if that began 24 s into the incident or the catalog was on loopback.
 Killing all three at once left 273 of 300 unknown, with that fix or without.
+
+**Test today.** `FiringRacesTest.aCoordinatorThatSawTheFiringTooKeepsTheListsOfOneThatHasStopped` and `FiringRacesTest.aServerThatWasDeadBeforeAFiringHoldsNothingUp`.

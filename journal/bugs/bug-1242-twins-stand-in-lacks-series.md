@@ -12,3 +12,5 @@ Its stand-in was in `excluded`, so the sum of its new pool was bounded without i
 **Cost.** A twin that really is another server is also missing from the queries of its namesake's metrics. Series that the entry lacks are bug 900's.
 
 The original script of the standby now finds the stand-in missing, and the alert unknown. That of the restore was not run again.
+
+**Test today.** [Runs](../who-counts.md) have replaced stand-ins and applications, and their tests. The nearest is `SharedIdTest.aCloneOfARunningAgentIsATwin`.

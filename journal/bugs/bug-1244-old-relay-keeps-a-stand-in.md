@@ -13,3 +13,5 @@ This bug is open.
 **Test.** `SharedIdTest.aStandInGoesOnceItsServerHasStoppedThoughItsRelaysHaveVersion5` is expected to fail. Its relays imitate version 5 only by asking for no stand-in's retirement, so a fix that looks at a relay's version will need more of it.
 
 **What would mend it.** The owner could retire a stand-in for which such a relay has stopped applying. That has not been tried, since a mistake in it would leave a server out of bounded answers, and the stand-in goes once the relay is upgraded.
+
+**Test today.** Coordinators and relays of two versions [no longer run together](../one-version.md), so the code for that has gone, with its tests.

@@ -27,3 +27,5 @@ Either way such a firing is shorter than Alertmanager's default `group_wait` of 
 ## A review of the argument
 
 It had an independent review. **It is sound for an Alertmanager that is slow to take posts.** The test has one that is slow only to be read, and for that the file names the fix that is left to try: to post new firings during the read.
+
+**Test today.** `PageDeliveryTest.aBriefFiringReachesAnAlertmanagerThatIsSlow`.

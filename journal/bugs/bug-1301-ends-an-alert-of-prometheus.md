@@ -13,3 +13,5 @@ Found by a test of the clients and connectors, with a real Prometheus and Alertm
 **Cost.** None. An alert that someone posts with this cluster's labels, the id of one of its alerts as `query`, and neither of those marks still looks just like an earlier release's.
 
 **The first case again.** The receiver was told of one firing and of no end.
+
+**Test today.** [Pages](../pages.md) have replaced episodes and their tests. The nearest is `PageDeliveryTest.aClusterEndsNoPageOfOneThatHasItsLabelsAndMore`.

@@ -20,3 +20,5 @@ This bug is open. No answer is wrong.
 
 It had an independent review. **It is sound while an old coordinator owns a zone.** What is left to try is to make the remedy automatic, so that upgraded coordinators take every zone while such a query stands.
 That could put a whole fleet on the first of them, which is why it is left to the operator.
+
+**Test today.** Coordinators and relays of two versions [no longer run together](../one-version.md), so the code for that has gone, with its tests.

@@ -13,3 +13,5 @@ Found by a test of the operator's tools, with real processes.
 **Cost.** Each change of a window looks through the roster's ids. The mistake in the label widens answers only once the window has ended.
 
 **The first case again.** The server's sum stayed bounded, with it excluded.
+
+**Test today.** `RelabellingTest.maintenanceCoversAServerWhoseNewLabelsAreRefused`.

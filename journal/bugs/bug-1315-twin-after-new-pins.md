@@ -13,3 +13,5 @@ This bug is open, and older than that fix.
 **What is left to try.** The owner could accept a twin with labels that the roster gave its id a moment before. That would let a zone go on speaking for labels that its pins rule out, which is what pins prevent, and it has not been built.
 
 **Test.** `StolenCredentialTest.aServerWhoseLabelsThePinsNoLongerAllowIsStillMissedAfterATwinHasRelabelledIt` is expected to fail.
+
+**Test today.** [Runs](../who-counts.md) have replaced stand-ins and applications, and their tests. The nearest are `StolenCredentialTest` and `RelabellingTest.aServerStaysAMemberWhenItsTwinIsTakenForARestart`.

@@ -63,3 +63,5 @@ A fleet of full size has not been run with all its queries corrected.
 
 The same review read the checks that these fixes had changed. Those of a ratio, of the truth's members and labels, the planted bug and the expected text of a term are as strict as before.
 That of a query which is read as series was weaker than those of a query of gauges. It took any server's lack of a gauge for a reason, let members be counted twice, and ignored the tolerance. `GaugesAsSeries` now checks all three.
+
+**Test today.** A query is now [compiled once](../compiled-once.md), with no schema of the fleet. The nearest is `QueryScriptsTest`.

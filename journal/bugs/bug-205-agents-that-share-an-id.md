@@ -26,3 +26,5 @@ original's packet numbers, and is refused as a replay until its own numbers get 
 relabelled was not missed where it now belonged. It now follows the claimant (`SharedIdTest.aStandInFollowsItsServersLabels`).
 
 A second review read that change. A stand-in that follows its server is limited by the zone's allowance of writes, like any relabelling. A server that is refused first for its labels and then for its id keeps both stand-ins while it runs, which only widens.
+
+**Test today.** `SharedIdTest.anIdWithSeveralTwinsIsMissingUntilOneAgentIsLeft` and `SharedIdTest.aClaimantIsMissedUnderItsLatestLabels`.

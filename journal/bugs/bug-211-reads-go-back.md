@@ -27,3 +27,5 @@ Reads of beats added no entry, and the others at most 86 a second, since a coord
 **A third attack** found that the order had a gap at the end of an upgrade, which is [bug 926](bug-926-read-goes-back-as-an-upgrade-ends.md).
 
 With real processes, an upgraded coordinator beside one of bbc28c73 gave 135 plain reads, most of them with a server dead. None failed or was of an instant before it was sent, and the slowest took 2.0 s.
+
+**Test today.** `ReadOrderTest` and `ReadInstantsTest`. Coordinators and relays of two versions [no longer run together](../one-version.md), so the code for that has gone, with its tests.

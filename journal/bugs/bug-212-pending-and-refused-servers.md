@@ -98,3 +98,5 @@ Another review agreed that each open part has a core that cannot be mended, but 
 
 It had a second independent review. **It is sound for a zone that is cut off, and for relays whose hosts are lost. Three fixes are left to try.** Two are named above: the wait for the zones whose pins allow a query, and the relay's file.
 The third is to sum up as a `Crowd` the applicants beyond the hundredth, until the catalog has them. What stands against it is only that a fleet which starts at once would have fewer answers, and that is a cost, where today's answers are wrong.
+
+**Test today.** `ApplicantsTest.aServerIsMissedWhileItsApplicationIsOnItsWay` and `ApplicantsTest.aServerIsMissedThoughItsZonesListIsFull`.

@@ -42,3 +42,5 @@ The old seeds also passed, with their limits, when that promise was taken away.
 
 **A third attack,** by reading, found nothing new. Every delta that the first rule took for a whole total is still taken for one. Honest deltas cannot be in doubt for good unless each follows a gap and is no less than the last,
 since the sum that they are compared with only grows once one has passed.
+
+**Test today.** `OtlpSendersTest.aTotalThatACallbackFindsLateIsNotOneStepsRise`. Deltas are [now refused](../otlp-without-guesses.md): `OtlpRefusalsTest.deltasAreNeverKnownEvenWhileTheyAreIdleAndSpoilNoOtherMetric`.

@@ -41,3 +41,5 @@ Any answer that is cautious about them is just as cautious about every healthy s
 Their counters still show by a total that falls, or by deltas that overlap. `OtlpConnectionsTest.workersThatShareAConnectionAreNotOneSender` is expected to fail.
 
 **A review agreed.** Uneven gaps between pushes would betray some such pairs, but not one that is evenly spaced, and an honest SDK that is told to flush makes them too. That review found [bug 945](bug-945-idle-connection-closed.md).
+
+**Test today.** `OtlpTest.twoSendersWithOneResourceAreAmbiguous` and `OtlpConnectionsTest.workersBehindAnIntermediaryThatNamesItselfAreNotOneSender`.

@@ -41,3 +41,5 @@ So until that part arrives, the agent has heard byte for byte what a healthy sen
 `OtlpSendersTest.aNewSeriesThatIsStillOnItsWayIsNotLeftOut` is expected to fail.
 
 **A further review agreed.** No field of a request says that another belongs with it, so the two histories are the same until the late part has come.
+
+**Test today.** `OtlpSendersTest.aSplitWithOnlyNewSeriesInItsSecondPartIsRefusedAsSoonAsThatArrives`. Deltas are [now refused](../otlp-without-guesses.md): `OtlpRefusalsTest.deltasAreNeverKnownEvenWhileTheyAreIdleAndSpoilNoOtherMetric`.

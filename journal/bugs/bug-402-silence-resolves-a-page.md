@@ -199,3 +199,5 @@ That is no proof: each case has a finer record that was not built, since it woul
 
 It had an independent review. **The first case is sound if A is cut off from its peers too, or if every coordinator crashes,** as in its test. It does not cover a slow catalog with peers in reach.
 A could send its peers the firing and whom it lacked before it tells a client, and the two histories would then differ for them. That is left to try. So are the two finer records, and the digest in a mark, as the file says.
+
+**Test today.** `PageModelTest.noPageEndsWhileAServerThatMadeItFireWasLastHeardAtFault` and `PageRacesTest`.

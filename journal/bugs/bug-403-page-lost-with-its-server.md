@@ -39,3 +39,5 @@ Servers choose the labels, and can make any number of groups fire and fall silen
 To send every page that may have fired would page falsely, and to withhold a page that has no room would lose it at once. The cautious answer is given: the overflow keeps the alert unknown, and `LeewayAlertUnknown` names the missing servers.
 
 **A review** agreed. Coordinators could keep the labels on their own disks, but that room ends too, and servers choose how much is needed. No answer is wrong meanwhile, and a page with the alert's own labels still names the silent servers.
+
+**Test today.** `AlertmanagerTest.aPageThatIsUnknownComesBackWhenAlertmanagerHasForgottenIt` and `PageDeliveryTest.aPageWhoseServerFellSilentWhileAlertmanagerWasDownIsSentAndEnds`.

@@ -60,3 +60,5 @@ It also took up the three ways in which a partition could still deliver a late p
   `AlertmanagerClientTest.aPostAfterASlowOneIsCalledBackOnceAlertmanagerIsOutOfReach` failed before. The cost is two empty connections a second while such a post is waited for.
 - *A short partition* cannot be mended. The post's answer is still current, or was half a second ago, and the sender cannot know that another coordinator has posted a later one. A shorter wait would narrow that, but any delay lets two posts cross.
 - *A paused sender* runs no code, so only its kernel could call the post back. Linux does with `TCP_USER_TIMEOUT`, which Java 17 cannot set without a native library, and Leeway [ships none](../hosting-machines.md). That was not tried. It would not help when the whole machine is paused.
+
+**Test today.** `PageDeliveryTest.anEndThatArrivesLateLeavesTheNextPageOpen` and `AlertmanagerClientTest.nothingIsPostedFromAnAnswerThatExpiredWhileTheConnectionWasMade`.

@@ -13,3 +13,5 @@ Found by the review of alerts and clients that examined bbc28c73.
 **The cost.** None.
 
 **The attack.** A review tried a new bound, a new threshold and a new expression against the rule, by reading, and found nothing. The reported case no longer shows the bug on real processes.
+
+**Test today.** `ServerRankingsTest.aRankingOfAFormerExpressionIsDeleted` and `ServerRankingsTest.onlyTheServersAtFaultAreNamed`.

@@ -22,3 +22,5 @@ A server whose report does not fit is `over_limit` for series, and returns by it
 A zone of 200 servers with the largest reports keeps about 30 MB, by arithmetic, so it is not refused.
 
 A second review found three ways in which `ReportMemory` refused honest servers for good, which are [bug 852](bug-852-idle-dictionaries.md). By reading, a refused report is unknown wherever it is used, and a dictionary that is forgotten is never read by the wrong numbers.
+
+**Test today.** `TrueTalliesTest.aRankingKeepsItsLeadersAndBoundsTheRestTogether`.

@@ -41,3 +41,5 @@ After `revoke-source` the first was missing for about 7 s, until it had used a t
 With real agents it tried a lost key file and a restore of an earlier key (`JoinTest.aServerThatLostItsSaltedKeyReturnsWithATokenForItsIdWhichEndsThatKey`, `aServerThatARestoreGivesAnEarlierKeyIsMissingUntilItIsRetired`).
 Both recover, but the steps of a restore did not say how, and now do. The hash by which a relay says that it holds a roster covered salts only through a checksum, which a thief's labels could match.
 It now covers them (`UplinkTest.aRosterWithAnotherSaltHasAnotherHash`).
+
+**Test today.** `SourceTableTest.aKeyThatLostTheRaceToEnrolIsNoLongerServed` and `JoinServerTest.aKeyRenewsOnlyItsOwnIdAndOnlyWhileThatIsEnrolled`.

@@ -20,3 +20,5 @@ and that case is far less likely than a script that runs for weeks.
 **Tests.** `WriteOrderTest.aScriptThatWritesEveryDayMeetsNoMoreRefusalsAsTheDaysPass` and `aFloodMakesNoKeyForgottenWithinADayAndLeavesNoTraceAfterTwo`.
 
 A further review, by reading only, found only what is said above: two stamps that differ by a day, as from one wrong clock, drop both generations.
+
+**Test today.** None. The filter has gone, since [writes name what they replace](../writes-name-what-they-replace.md).

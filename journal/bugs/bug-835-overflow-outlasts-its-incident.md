@@ -21,3 +21,5 @@ When the lists of all overflows have filled their megabyte, a slot also waits fo
 
 **A second attack** read the slots for races between a closing and an opening, and ran 3,000 histories of three sites with sends at any moment. It found no slot that stayed open or was lost,
 but it found bugs [955](bug-955-page-without-room-ended-in-ignorance.md) and [957](bug-957-innocent-server-at-fault-again.md).
+
+**Test today.** `PageOverflowTest.outagesThatOverlapDoNotHoldAnOverflow`.

@@ -15,3 +15,5 @@ and nobody reports in a zone that has only stand-ins. So the two relays took tur
 `SharedIdTest.aStandInGoesThoughItsZonesServersAreSilent` shows it.
 
 **Cost.** A relay that had counted one lease in an earlier turn retires a stand-in after one more, and not two.
+
+**Test today.** `SharedIdTest.aStoppedClaimantGoesThoughItsZoneHasNoOtherServer` and `SharedIdTest.aStoppedClaimantGoesThoughItsZonesServersAreSilent`.

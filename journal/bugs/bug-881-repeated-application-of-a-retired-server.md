@@ -13,3 +13,5 @@ A server that still runs is heard again, and enrols. A first attempt sent the ap
 **Test.** `ReplacedRelayTest.aRelayThatReturnsBringsNoRetiredServerBack`, and `ApplicantsTest.aServerWhoseZoneIsFullIsMissedUntilItHasRoomOrIsRetired` for a stand-in.
 
 **Cost.** `RosterRequests` and snapshots are longer in version 6. The catalog keeps the last 20,000 retirements; one that it has forgotten, or an application from a relay of version 5, behaves as before.
+
+**Test today.** [Runs](../who-counts.md) have replaced stand-ins and applications, and their tests. The nearest is `ReturningRelayTest.hellosThatWaitedInAPausedStandbyUndoNoRelabellingOrRetirement`.

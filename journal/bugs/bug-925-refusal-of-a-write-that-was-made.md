@@ -12,3 +12,5 @@ The client tries an upgraded one, with the same key, and gets a 409 with `confli
 **Cost.** A first try is told `uncertain` too.
 
 **Test.** `UnfinishedUpgradeTest.aRefusalDoesNotSayThatTheWriteWasNotMade`. A real coordinator gave that reply beside one of bbc28c73, and took the load as soon as the other was upgraded.
+
+**Test today.** Coordinators and relays of two versions [no longer run together](../one-version.md), so the code for that has gone, with its tests.

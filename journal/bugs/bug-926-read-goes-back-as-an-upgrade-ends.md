@@ -18,3 +18,5 @@ Now each coordinator also dates such a change by when it learned of it (`ReadOrd
 That costs one more confirmation for such a read during an upgrade. In a cluster that has ever been upgraded or changed its lease, a coordinator that has just started gives plain reads a fresh answer until the next beat.
 
 **An attack** on real processes made 7,282 reads through an upgrade, changes of the lease and restarts, and found nothing.
+
+**Test today.** Coordinators and relays of two versions [no longer run together](../one-version.md), so the code for that has gone, with its tests.

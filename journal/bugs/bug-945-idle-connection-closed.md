@@ -14,3 +14,5 @@ No answer was wrong.
 **Test.** `ConnectionsTest`. The same real SDK was then bounded at 500 from its second push on, both with `metrics_listen` and without.
 
 **Cost.** An idle connection to either port is held for ten minutes, and the JDK holds at most 200 for each. So more senders than that on one server need `unique_resources`, as does one that closes its own connection between pushes.
+
+**Test today.** The nearest is `OtlpTest.byDefaultASenderThatPushesOnceAMinuteIsAwaitedAfterAStartAndThenAlwaysKnown`.

@@ -14,3 +14,5 @@ It may then end that one by its own witnesses, which the coordinator that made t
 **The cost.** If one coordinator lacks a bystander at the beat at which another ends such an episode, the page is resolved for a moment and starts again, until the first hears that server.
 
 **The attack** was not independent, with those histories, and found nothing more. A review then found [bug 957](bug-957-innocent-server-at-fault-again.md) beside it, in which the coordinator that knows better has restarted.
+
+**Test today.** `PageRacesTest.aRowWithoutItsListOutlastsTheSilenceOfAServerThatOneCoordinatorHeard`.

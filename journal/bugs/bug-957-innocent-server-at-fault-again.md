@@ -16,3 +16,5 @@ Nor do a coordinator's own witnesses stand in for an episode's list if it did no
 An overflow has one such instant for all of its slots, so a firing at one site can make another wait for a bystander. A crash within a beat of the firing still loses it, which is the rest of bug 402.
 
 **The attack** was not independent, with the existing random histories and the model, and found nothing more.
+
+**Test today.** `PageRacesTest.aServerThatOneCoordinatorHeardAtFaultAgainIsAwaitedAfterItsRestart`.

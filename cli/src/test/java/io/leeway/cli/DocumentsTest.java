@@ -3,18 +3,24 @@ package io.leeway.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checks the links in the repository's Markdown files, and the journal's index. */
+/** Checks the links in the repository's Markdown files, and the journal's index and tests. */
 class DocumentsTest {
   private static final Path ROOT = Path.of("..");
 
@@ -24,6 +30,13 @@ class DocumentsTest {
   private static final Pattern HEADING = Pattern.compile("^#+ (.*)$", Pattern.MULTILINE);
 
   private static final Pattern EXAMPLE_QUERY = Pattern.compile("query add \\w+ '([^']+)'");
+
+  /** A class of tests, alone or with a method, or the beginning of a method's name. */
+  private static final Pattern NAMED_TEST =
+      Pattern.compile("`([A-Z]\\w*[a-z0-9](?:Test|IT))\\b(?:\\.(?!java\\b)([a-z]\\w*))?");
+
+  /** Begins the last paragraph of an entry whose earlier text names tests that have gone. */
+  private static final String TEST_TODAY = "**Test today.**";
 
   @Test
   void everyRelativeLinkResolves() throws IOException {
@@ -54,6 +67,23 @@ class DocumentsTest {
         .isSubsetOf(find(RELATIVE_LINK, index));
   }
 
+  @Test
+  void everyTestThatABugsEntryNamesExists() throws IOException {
+    Map<String, String> sources = sourcesOfTestsByClass();
+    List<String> missing = new ArrayList<>();
+    for (Path entry : markdownIn(ROOT.resolve("journal/bugs"), 1)) {
+      String text = Files.readString(entry);
+      Matcher named = NAMED_TEST.matcher(text.substring(Math.max(0, text.indexOf(TEST_TODAY))));
+      while (named.find()) {
+        String source = sources.get(named.group(1));
+        if (source == null || (named.group(2) != null && !source.contains(" " + named.group(2)))) {
+          missing.add(entry.getFileName() + " names " + named.group().substring(1));
+        }
+      }
+    }
+    assertThat(missing).isEmpty();
+  }
+
   /** The cluster that the README has its reader start always has a dead server. */
   @Test
   void theReadmesExampleToleratesADeadServer() throws IOException {
@@ -72,6 +102,32 @@ class DocumentsTest {
     assertThat(ROOT.resolve("pom.xml"))
         .content()
         .doesNotContainPattern("<artifactId>leeway</artifactId>\\s*<version>0\\.1\\.0<");
+  }
+
+  /** Classes of one name, in different modules, are joined. */
+  private static Map<String, String> sourcesOfTestsByClass() throws IOException {
+    Map<String, String> sources = new HashMap<>();
+    Files.walkFileTree(
+        ROOT,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
+            return Stream.of("target", "node_modules", ".git").anyMatch(folder::endsWith)
+                ? FileVisitResult.SKIP_SUBTREE
+                : FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
+            String name = file.getFileName().toString();
+            if (name.endsWith("Test.java") || name.endsWith("IT.java")) {
+              sources.merge(name.replace(".java", ""), Files.readString(file), String::concat);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    return sources;
   }
 
   private static List<Path> documents() throws IOException {
