@@ -13,3 +13,5 @@ Found by a test of queries and alerts, with real processes.
 **Cost.** A match `on (id)` alone of undeclared metrics is refused, as it is for any other label of series.
 
 **Attack.** An independent test reran the first cases, and took 16 old queries through an upgrade and two restores. None was lost.
+
+**Test today.** `MatchingOnIdTest.anIdThatOnlyAMatchingNamesIsALabelOfSeriesToo`.

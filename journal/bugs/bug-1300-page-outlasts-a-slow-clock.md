@@ -15,3 +15,5 @@ Found by a test of the clients and connectors, with a real Alertmanager.
 **The first case again.** With skews of 3 and 30 s the page ended after 15 and 31 s.
 
 **Attack.** With a skew of 5 s and three coordinators, an independent test found firings again, deletions and ends all right.
+
+**Test today.** `MirrorTest.anEndReachesAnAlertmanagerWhoseClockIsBehind`. The first test was deleted with the reconciler, and the bug came back as [1780](bug-1780-slow-alertmanager-clock.md).

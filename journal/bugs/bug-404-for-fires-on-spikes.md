@@ -19,3 +19,5 @@ An alert on each series does not have that cost.
 `EpisodeModelTest` demands that a `for` fires exactly when it has held for a window, while bystanders come and go. The replaced parts of `alerts-end.test` are as strict as before.
 
 **A second attack** read `AlertHistory` and `AlertDecider` for a wait that outlasts a failure, and found none. A failure that an overflow keeps from clearing an alert still starts the wait again.
+
+**Test today.** `AlertHistoryTest`. [Pages](../pages.md) have replaced episodes and their tests.

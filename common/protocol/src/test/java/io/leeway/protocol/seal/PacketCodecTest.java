@@ -1,5 +1,6 @@
 package io.leeway.protocol.seal;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.datagram.Datagram;
@@ -21,6 +22,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PacketCodecTest {
   private static final long BEAT_US = 1_800_000;
@@ -53,6 +55,16 @@ class PacketCodecTest {
       agent.tell(relay, report(beat));
       assertThat(site.recording).hasSize(1);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1645: packets are authenticated, and not encrypted",
+      withExceptions = AssertionError.class)
+  void aPacketDoesNotShowItsDatagram() {
+    Packet packet = new Packet(1, 2, 3, ByteBuffer.wrap("team=payments".getBytes(ISO_8859_1)));
+
+    assertThat(new String(packet.seal(Side.SOURCE, zone), ISO_8859_1)).doesNotContain("payments");
   }
 
   @Test

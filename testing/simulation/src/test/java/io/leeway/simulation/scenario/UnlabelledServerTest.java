@@ -131,7 +131,7 @@ class UnlabelledServerTest {
   private Answer latest(String id) {
     return fleet.world.coordinators().stream()
         .map(host -> fleet.latestAt(host, id))
-        .filter(answer -> answer.status() != Status.UNAVAILABLE)
+        .filter(answer -> answer.reason() != Reason.NO_CURRENT_ANSWER)
         .max(comparingLong(Answer::timestampUs))
         .orElseGet(() -> fleet.latest(id));
   }
