@@ -1,5 +1,7 @@
 # Bug 611: checks that found false offences
 
+**Partly open.** With series, the bench falls up to 11 s behind when all its agents begin a window in one step, and that fails its run, in the warm-up too. Its answers are still judged. Use fewer sources or more cores.
+
 Found by the reviews of a failed audit over lossy links and of the limits that the documents admitted that examined bbc28c73.
 
 **How it showed.** Once any answer had a second instant, the judge found offences in alerts with `for` that were right: 41 on one seed of series.
@@ -37,3 +39,5 @@ and did not grow during the run or in any fault. `Sizing` gave that thread 10,00
 **Cost.** At full size the fleet's heaps may take 10 GB in place of 8.
 
 The lag was later [traced to compiling](../living-bench.md#why-the-bench-fell-behind).
+
+No small test can show the lag. It takes a run such as `./leeway bench --series --living --sources 60000 --queries 5000 --seed 44012`.

@@ -81,7 +81,8 @@ class UnlabelledServerTest {
     assertThat(counted).hasSize(EncodedReadings.MAX_EXPRESSIONS - 1);
     IntStream.of(counted)
         .filter(rack -> rack < RACKS)
-        .forEach(rack -> assertBounded("q" + rack, rack < QUERIES_WITH_ITS_VALUE ? 1000 + rack : rack));
+        .forEach(
+            rack -> assertBounded("q" + rack, rack < QUERIES_WITH_ITS_VALUE ? 1000 + rack : rack));
 
     fleet.show(unlabelled, Scrape.EMPTY);
     fleet.runBeats(2);

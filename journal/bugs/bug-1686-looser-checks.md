@@ -1,0 +1,11 @@
+# Bug 1686: some checks are looser than they were
+
+**Open.** Some checks of the simulation, the bench and the audit were eased after failed runs, and not all have been restored and reviewed. Runs that passed under them prove less.
+
+Found by a review of the documents and the journal. [changed-checks](../changed-checks.md) has what is known of it.
+
+**Test.** It is a gap in the evidence, which no small test can show. 
+
+**Restored.** `UnlabelledServerTest` has two coordinators, values in 255 queries and a report that is too large. `RelayLearnsTest` no longer demands bug 518.
+The bench fails for lag at any step. The audit gives 900 s to all parts but lossy upheavals, allows the declared range only to a claimant, and demands that bystanders lack only claimants.
+Its `doubt_recovers` subtracts the least cover of 1 ms and not 15, since no client sees a cover's length. So it can also fail for a cover that stays long. Neither the bench nor the audit was run with these changes as they were made.

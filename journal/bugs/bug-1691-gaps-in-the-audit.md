@@ -1,0 +1,7 @@
+# Bug 1691: the audit leaves some operations out
+
+**Open.** The audit never tries five catalog members, `accept-loss`, a backup under writes, forged frames, the rotation of keys, a long `for` or several Alertmanagers. Rehearse those that you rely on.
+
+Found by a review of the documents and the journal. [audit](../../docs/audit.md) has what is known of it.
+
+**Test.** It is a gap in the evidence, which no small test can show.
