@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -16,11 +17,6 @@ public record ClusterLabels(SortedMap<String, String> labels, long untilUs) {
   private static final long IN_USE = Long.MAX_VALUE;
   private static final int MAX_FORMER = 3;
 
-  /**
-   * The coordinators that start within this time of each other are taken for one rolling restart.
-   */
-  private static final long ROLLING_US = 3_600_000_000L;
-
   /** Returns the sets, the latest first, after a coordinator has started with some labels. */
   public static List<ClusterLabels> afterStart(
       List<ClusterLabels> known, SortedMap<String, String> labels, long nowUs) {
@@ -29,7 +25,9 @@ public record ClusterLabels(SortedMap<String, String> labels, long untilUs) {
             .filter(set -> !set.labels.equals(labels))
             .map(
                 set ->
-                    set.untilUs > nowUs - ROLLING_US ? new ClusterLabels(set.labels, nowUs) : set)
+                    set.untilUs > nowUs - CatalogTimes.ROLLING_RESTART_US
+                        ? new ClusterLabels(set.labels, nowUs)
+                        : set)
             .limit(MAX_FORMER);
     return Stream.concat(Stream.of(new ClusterLabels(labels, IN_USE)), former).toList();
   }

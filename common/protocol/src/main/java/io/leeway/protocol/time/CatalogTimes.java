@@ -102,6 +102,11 @@ public final class CatalogTimes {
   /** The wait of an alert's "for" is written to the catalog about this often, or more often. */
   public static final long WAIT_RECORD_US = 30_000_000;
 
+  /**
+   * The coordinators that start within this time of each other are taken for one rolling restart.
+   */
+  public static final long ROLLING_RESTART_US = 3_600_000_000L;
+
   private CatalogTimes() {}
 
   /**
