@@ -309,19 +309,40 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1632](bug-1632-killed-while-founding.md) | Members that were killed while founding a catalog waited for ever. |
 | [1633](bug-1633-refuted-clock-is-never-believed-again.md) | One pause of a relay cost its agents their declared clocks. |
 | [1634](bug-1634-splitter-refused-for-good.md) | A sender that had split a collection stayed refused after it was put right. |
+| [1640](bug-1640-expired-token-widens.md) | An expired join token still makes missing members. |
+| [1641](bug-1641-stolen-token-enrols.md) | A stolen join token enrols made-up servers. |
+| [1642](bug-1642-token-crowds-out-others.md) | One API token can crowd out others. |
+| [1643](bug-1643-strangers-flood-the-api.md) | Strangers can flood the API. |
+| [1644](bug-1644-fingerprint-is-a-crc.md) | A member's fingerprint can be forged. |
+| [1645](bug-1645-datagrams-in-the-clear.md) | Agents' datagrams are in the clear. |
+| [1650](bug-1650-traffic-on-many-machines.md) | The target of 10% is missed on many machines. |
+| [1652](bug-1652-answers-expire-early.md) | Answers expire before the next arrives. |
 | [1653](bug-1653-relabelled-server-in-a-ratio.md) | One relabelled server makes a ratio unusable for a whole window. |
 | [1654](bug-1654-late-list-makes-queries-unavailable.md) | A late list of new servers makes queries unavailable. |
 | [1655](bug-1655-not-bounded-after-faults.md) | Some answers are not bounded again after the faults have ended. |
 | [1656](bug-1656-claimant-takes-a-limit-away.md) | A dead server also costs the range of a claimant of its id. |
 | [1657](bug-1657-half-deaf-standby.md) | A relay is called safe to restart although its standby hears only some agents. |
+| [1658](bug-1658-coordinators-disagree-on-suspension.md) | Coordinators can disagree about suspending a query. |
+| [1659](bug-1659-query-inherits-low-priority.md) | A query can inherit a question's low priority. |
 | [1661](bug-1661-bounded-after-a-clone-starts.md) | Answers stayed bounded just after a twin was launched. |
 | [1663](bug-1663-checks-that-disagree.md) | Two answers disagree with the checks of the simulation. |
 | [1664](bug-1664-too-wide-under-jitter.md) | Three queries stayed too wide under 40 ms of jitter. |
+| [1665](bug-1665-questions-widen-queries.md) | Standing queries were widened while clients asked questions. |
 | [1667](bug-1667-member-vanished.md) | A member's process once vanished, and a coordinator once stopped following the catalog. |
+| [1668](bug-1668-zones-change-owners.md) | Zones kept changing owners on noisy data. |
 | [1669](bug-1669-two-unchecked-leftovers.md) | Two old faults have not been shown to be gone. |
 | [1680](bug-1680-no-test-cuts-power.md) | No test cut the power, so a missing sync would have passed. |
+| [1682](bug-1682-three-fixes-without-tests.md) | Three fixes have no test. |
+| [1683](bug-1683-no-whole-audit.md) | No whole audit has passed. |
+| [1684](bug-1684-no-real-chronyd.md) | No cluster has run on a real chronyd. |
+| [1685](bug-1685-questions-at-full-size.md) | Questions were never asked of a full fleet. |
+| [1686](bug-1686-looser-checks.md) | Some checks are looser than they were. |
+| [1687](bug-1687-few-seeds.md) | The simulation has run too few seeds. |
+| [1688](bug-1688-storm-not-rerun.md) | No storm in one region has checked the fix of a late silence. |
 | [1689](bug-1689-conversion-is-not-exact.md) | Converting a catalog of protocol version 6 or earlier is not exact. |
 | [1690](bug-1690-never-run-against-prometheus-3.md) | The match with Prometheus 3 has never been tested. |
+| [1691](bug-1691-gaps-in-the-audit.md) | The audit leaves some operations out. |
+| [1692](bug-1692-older-fixes-without-tests.md) | Some older fixes have no test. |
 | [1701](bug-1701-follower-hangs-on-a-lost-leader.md) | Losing the leader's host left no quorum for 940 s. |
 | [1702](bug-1702-upgrade-loses-queries.md) | The upgrade from 5f83fb2f deleted queries with `every`. |
 | [1703](bug-1703-restore-skips-a-server.md) | A restore left out a server, and a sum of 960 was bounded at 10. |
