@@ -34,7 +34,8 @@ def random_query(chance: random.Random) -> str:
         tests.append(chance.choice(['pool="a"', 'pool!="a"']))
     by = chance.choice(["", "by (site)", f"by ({server})"] + ["by (pool)"] * (metric == "queue"))
     operation = chance.choice(["sum", "max", "min", "avg"])
-    ending = chance.choice(["within 1", "within 5% every 900ms", "> 50", "< 5",
+    every_ms = chance.choice([200, 300, 900])
+    ending = chance.choice(["within 1", f"within 5% every {every_ms}ms", "> 50", "< 5",
                             "> 50 tolerate 1 missing"])
     return f"{operation} {by} ({metric}{{{','.join(tests)}}}) {ending}"
 
