@@ -24,7 +24,6 @@ class UnmendedSeedsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1663: a formula's interval allows for a dead twin in only one term")
   void aFormulaAllowsForADeadTwin() {
     assertPasses(4_060_293, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES);
   }
