@@ -20,6 +20,13 @@ final class FakeAlertmanager implements AutoCloseable {
   private final List<JsonNode> posted = new CopyOnWriteArrayList<>();
   volatile boolean isDown;
 
+  /**
+   * Unless it is zero, every other request gets this, as from one of two servers behind a balancer.
+   */
+  volatile int everyOtherStatus;
+
+  private boolean wasBusy;
+
   /** A post that has an alert of this name is refused whole, as by a proxy. */
   volatile String refusedName = "";
 
@@ -72,8 +79,9 @@ final class FakeAlertmanager implements AutoCloseable {
 
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
-      if (isDown) {
-        exchange.sendResponseHeaders(503, -1);
+      wasBusy = everyOtherStatus != 0 && !wasBusy;
+      if (isDown || wasBusy) {
+        exchange.sendResponseHeaders(isDown ? 503 : everyOtherStatus, -1);
       } else if (exchange.getRequestMethod().equals("POST")) {
         JsonNode alerts = Http.JSON.readTree(exchange.getRequestBody());
         if (alerts.findValuesAsText("alertname").contains(refusedName)) {

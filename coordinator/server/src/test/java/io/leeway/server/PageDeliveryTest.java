@@ -22,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages go from real agents to an Alertmanager that is down, slow or shared. */
@@ -64,6 +66,17 @@ class PageDeliveryTest {
     await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
     assertThat(alertmanager.active(HOT).get(0).at("/annotations/waiting_for").asText())
         .isEqualTo("hot");
+    incident.setLoad(100, Alert.CLEAR);
+    await(() -> alertmanager.active(HOT), List::isEmpty);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {429, 503})
+  void aPageStartsAndEndsThoughEveryOtherRequestIsTurnedAway(int status) throws Exception {
+    alertmanager.everyOtherStatus = status;
+    Incident incident = fire(cluster);
+    await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+
     incident.setLoad(100, Alert.CLEAR);
     await(() -> alertmanager.active(HOT), List::isEmpty);
   }

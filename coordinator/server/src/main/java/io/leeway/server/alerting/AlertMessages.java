@@ -47,13 +47,26 @@ final class AlertMessages {
    * server can neither change one nor make two groups one alert.
    */
   Map<String, String> labels(String query, Metadata metadata, Page page) {
+    return labels(query, metadata, page, /* ruleWins= */ true);
+  }
+
+  /**
+   * Returns the labels under which protocol version 9 posted a page, where the cluster's won over a
+   * rule's.
+   */
+  Map<String, String> labelsBeforeUpgrade(String query, Metadata metadata, Page page) {
+    return labels(query, metadata, page, /* ruleWins= */ false);
+  }
+
+  private Map<String, String> labels(String query, Metadata metadata, Page page, boolean ruleWins) {
     Map<String, String> series = seriesOf(metadata, page);
     Map<String, String> labels = new TreeMap<>(metadata.labels());
     Map<String, String> ofCluster = new TreeMap<>(clusterLabels);
     if (metadata.isOfRuleFile()) {
       labels.putAll(labelsOfRule(metadata, series));
+      labels.values().removeIf(value -> !ruleWins && value.isEmpty());
       series.entrySet().removeAll(labels.entrySet());
-      ofCluster.keySet().removeIf(name -> !labels.getOrDefault(name, "").isEmpty());
+      ofCluster.keySet().removeIf(name -> ruleWins && !labels.getOrDefault(name, "").isEmpty());
     }
     labels.putIfAbsent(AlertmanagerAlert.NAME_LABEL, query);
     labels.put(AlertmanagerAlert.QUERY_LABEL, query);

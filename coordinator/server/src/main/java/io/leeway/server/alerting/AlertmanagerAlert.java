@@ -38,6 +38,10 @@ record AlertmanagerAlert(
     return labels.getOrDefault(QUERY_LABEL, "");
   }
 
+  AlertmanagerAlert under(Map<String, String> others) {
+    return new AlertmanagerAlert(others, facts, written, link, startsAt, endsAt);
+  }
+
   /** Alertmanager refuses an alert that ends before it starts. */
   AlertmanagerAlert endingAt(Instant end) {
     return new AlertmanagerAlert(

@@ -61,6 +61,10 @@ final class AlertmanagerClient implements AutoCloseable {
 
   private static final int MAX_REDIRECTS = 10;
   private static final Set<Integer> REDIRECTS = Set.of(301, 302, 307, 308);
+
+  /** Only these replies can be about what a request holds. */
+  private static final Set<Integer> OF_CONTENT = Set.of(400, 403, 406, 413, 422);
+
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** What became of a post. */
@@ -82,7 +86,11 @@ final class AlertmanagerClient implements AutoCloseable {
     InetAddress[] addressesOf(String host) throws UnknownHostException;
   }
 
-  record Delivery(Fate fate, String problem) {}
+  record Delivery(Fate fate, String problem, boolean mayBlameContent) {
+    Delivery(Fate fate, String problem) {
+      this(fate, problem, /* mayBlameContent= */ false);
+    }
+  }
 
   record AlertJson(
       Map<String, String> labels,
@@ -228,7 +236,9 @@ final class AlertmanagerClient implements AutoCloseable {
           default -> Fate.REFUSED;
         };
     return new Delivery(
-        fate, "it replied %d: %.300s".formatted(response.status, response.body).strip());
+        fate,
+        "it replied %d: %.300s".formatted(response.status, response.body).strip(),
+        OF_CONTENT.contains(response.status));
   }
 
   /** The host is found as by any Java program: through the JDK's proxy, or by its resolver. */

@@ -213,9 +213,16 @@ final class Mirror {
   List<AlertmanagerAlert> endsOf(List<PageEnds.End> ends, AlertSnapshot snapshot) {
     List<PageEnds.End> over = ends.stream().filter(hasNoOpenPage(snapshot)).toList();
     List<AlertmanagerAlert> alerts = new ArrayList<>();
-    over.forEach(
-        end ->
-            alerts.add(startOf(end, snapshot).endingAt(snapshot.pastInstantOf(end.page().atUs()))));
+    for (PageEnds.End end : over) {
+      AlertmanagerAlert ended =
+          startOf(end, snapshot).endingAt(snapshot.pastInstantOf(end.page().atUs()));
+      alerts.add(ended);
+      Map<String, String> former =
+          messages.labelsBeforeUpgrade(end.query(), end.metadata(), end.page());
+      if (!former.equals(ended.labels())) {
+        alerts.add(ended.under(former));
+      }
+    }
     for (ClusterLabels other : snapshot.clusterLabels()) {
       if (!other.labels().equals(clusterLabels)) {
         alerts.addAll(endsUnder(other, over, snapshot));

@@ -105,6 +105,7 @@ final class Notifier implements AutoCloseable {
     if (rejectedAt.plus(REJECTION_MEMORY).isBefore(seen.now())) {
       rejection = null;
     }
+    BooleanSupplier isCurrent = lifetimeFromNow();
     boolean isInReach = true;
     if (!mirror.due(seen, true).isEmpty()) {
       triedAt = seen.now();
@@ -117,7 +118,11 @@ final class Notifier implements AutoCloseable {
     List<PageEnds.End> repeats = mirror.endsToRepeat(seen);
     if (settle(coordinator) && isInReach) {
       List<PageEnds.End> due = mirror.dueEnds(seen);
-      sendEnds(nextOf(due), receiver(), coordinator);
+      List<PageEnds.End> next = nextOf(due);
+      if (sendEnds(next, receiver(), coordinator) == Fate.IN_DOUBT && isCurrent.getAsBoolean()) {
+        // This is a post of its own, so the catalog still knows that the first may arrive.
+        sendEnds(next, receiver(), coordinator);
+      }
       if (problem == null) {
         sendEnds(nextOf(repeats), mirror.receiverOfRepeats(), coordinator);
         retryRejectedEnds(seen, coordinator);
@@ -245,7 +250,12 @@ final class Notifier implements AutoCloseable {
   private Fate post(List<AlertmanagerAlert> batch, BooleanSupplier isCurrent, Instant now)
       throws InterruptedException {
     Delivery delivery = alertmanager.post(batch, isCurrent);
-    if (delivery.fate() != Fate.REFUSED
+    if (delivery.fate() == Fate.REFUSED && !delivery.mayBlameContent()) {
+      // Behind a balancer, the empty posts could otherwise take every turn of the server that
+      // works.
+      delivery = alertmanager.post(batch, isCurrent);
+    }
+    if (!delivery.mayBlameContent()
         || note(alertmanager.post(List.of(), () -> true)) != Fate.TAKEN) {
       mirror.onPosted(batch, delivery.fate(), now);
       return note(delivery);

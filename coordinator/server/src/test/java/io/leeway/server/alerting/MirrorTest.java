@@ -293,6 +293,17 @@ class MirrorTest {
   }
 
   @Test
+  void aRulesPageAlsoEndsUnderTheLabelsThatItHadBeforeTheUpgrade() {
+    Metadata rule = Metadata.of(Map.of("monitor", "own"), Map.of(Metadata.RULE_FILE, "rules.yml"));
+    query = new StandingQuery("Hot", query.query(), 3, 0, "", rule);
+    end("another");
+
+    assertThat(mirror.endsOf(ends, snapshot()))
+        .extracting(end -> end.labels().get("monitor"))
+        .containsExactly("own", "leeway");
+  }
+
+  @Test
   void aWatchdogLapsesSoonAfterItsSendersAndAnyOtherPageOnlyAfterADay() {
     assertThat(post(Fate.UNSENT).get(0).endsAt())
         .isEqualTo(snapshot().now().plus(Duration.ofDays(1)));
