@@ -33,6 +33,10 @@ import java.util.stream.Stream;
 final class RulePlan {
   private static final Pattern METRIC_NAME = Pattern.compile("[a-zA-Z_:][\\w:]*");
 
+  /** A query that an earlier release put may have these before a recorded number. */
+  private static final Pattern BEFORE_NUMBER =
+      Pattern.compile("\\bscalar(?=\\(+-?\\d)| on \\(\\) group_left \\(\\)(?= \\(*-?\\d)");
+
   private final ClusterFacts facts;
   private final List<Query> registered;
   private final Map<String, String> renamings;
@@ -84,6 +88,7 @@ final class RulePlan {
         own.stream().filter(rule -> !rule.isAlert()).map(Rule::name).collect(toSet());
     refuseIfReadersCannotFollow(others, recorded, registered);
     others.rules().forEach((rule, query) -> follow(rule, query, recorded));
+    registered.forEach(this::keepSpelling);
     leaveOutWhatWasRefused();
   }
 
@@ -269,6 +274,32 @@ final class RulePlan {
     readBefore.stream()
         .filter(name -> !translator.records(name))
         .forEach(name -> warnings.add(rule.remark(name + " is no longer recorded")));
+  }
+
+  /** The cluster would take a new spelling of an unchanged alert for an edit, and end its pages. */
+  private void keepSpelling(Query old) {
+    Rule rule = byId.get(old.id());
+    Manifest.Entry next = entries.get(rule);
+    String respelled = BEFORE_NUMBER.matcher(old.query()).replaceAll("");
+    if (rule != null
+        && next != null
+        && !respelled.equals(old.query())
+        && rule.isAlert()
+        && rule.isWrittenAs(old)
+        && requireNonNull(RuleSource.of(old)).wasPutWith(rule.flags())
+        && meansTheSame(respelled, next)) {
+      entries.put(
+          rule,
+          new Manifest.Entry(io.leeway.model.query.Query.parse(old.query()), next.metadata()));
+    }
+  }
+
+  private static boolean meansTheSame(String text, Manifest.Entry entry) {
+    try {
+      return io.leeway.model.query.Query.parse(text).meansTheSameAs(entry.query());
+    } catch (IllegalArgumentException notAQuery) {
+      return false;
+    }
   }
 
   private void translate(Rule rule) {

@@ -51,10 +51,6 @@ final class RuleTranslator {
   private static final Pattern READS_VALUE = Pattern.compile("\\{\\{[^}]*(\\$value|\\.Value)\\b");
 
   private final RecordedRules recorded;
-
-  /** These also read series that servers do not give yet, which not every query has room for. */
-  private final RecordedRules anticipating;
-
   private final Predicate<String> isExported;
   private final Map<String, String> recordedElsewhere;
   private final Map<String, List<Rule>> recordsByName;
@@ -67,8 +63,7 @@ final class RuleTranslator {
   RuleTranslator(
       Stream<Rule> rules, Map<String, String> recordedElsewhere, Predicate<String> isExported) {
     this.isExported = isExported;
-    this.recorded = new RecordedRules(isExported, false);
-    this.anticipating = new RecordedRules(isExported, true);
+    this.recorded = new RecordedRules(isExported);
     this.recordedElsewhere = recordedElsewhere;
     // The order makes a reader's text the same, whichever files are applied together.
     this.recordsByName =
@@ -76,10 +71,8 @@ final class RuleTranslator {
             .filter(rule -> !rule.isAlert())
             .sorted(comparing(rule -> rule.labels() + canonical(rule.expression())))
             .collect(groupingBy(Rule::name));
-    for (RecordedRules writer : List.of(recorded, anticipating)) {
-      recordsByName.forEach(
-          (name, some) -> some.forEach(rule -> writer.add(name, rule.expression(), rule.labels())));
-    }
+    recordsByName.forEach(
+        (name, some) -> some.forEach(rule -> recorded.add(name, rule.expression(), rule.labels())));
   }
 
   /** Returns the names that a rule reads, by itself or through recording rules. */
@@ -116,7 +109,8 @@ final class RuleTranslator {
     }
     try {
       return new Manifest.Entry(
-          queryOf(rule), withSource(metadataOf(rule), sourceOf(rule).toJson()));
+          rule.isAlert() ? alertOf(rule) : recordOf(rule),
+          withSource(metadataOf(rule), sourceOf(rule).toJson()));
     } catch (QuerySyntaxException e) {
       // The column is of a text that the user has not seen.
       throw new IllegalArgumentException(e.problem(), e);
@@ -129,17 +123,9 @@ final class RuleTranslator {
         Query.parse(PLACEHOLDER), withSource(metadataOf(record), sourceOf(record).toJson()));
   }
 
-  private Query queryOf(Rule rule) {
-    try {
-      return rule.isAlert() ? alertOf(rule, anticipating) : recordOf(rule, anticipating);
-    } catch (QuerySyntaxException mayFitWithout) {
-      return rule.isAlert() ? alertOf(rule, recorded) : recordOf(rule, recorded);
-    }
-  }
-
-  private Query alertOf(Rule rule, RecordedRules writer) {
+  private Query alertOf(Rule rule) {
     RuleFlags flags = rule.flags();
-    Syntax syntax = writer.writtenOut(rule.expression(), Collections.emptySortedMap());
+    Syntax syntax = recorded.writtenOut(rule.expression(), Collections.emptySortedMap());
     boolean countsSilence = Liveness.saysTargetIsDown(syntax);
     Query query =
         Query.parse(
@@ -177,9 +163,9 @@ final class RuleTranslator {
             .anyMatch(part -> part instanceof Syntax.Reduce it && it.aggregate() == Aggregate.MIN);
   }
 
-  private static Query recordOf(Rule rule, RecordedRules writer) {
+  private Query recordOf(Rule rule) {
     RuleFlags flags = rule.flags();
-    Syntax syntax = writer.writtenOut(rule.expression(), rule.labels());
+    Syntax syntax = recorded.writtenOut(rule.expression(), rule.labels());
     String clauses =
         " within %s tolerate %s allow partial windows"
             .formatted(flags.bound == null ? BOUND_OF_RECORDS : flags.bound, flags.tolerance);

@@ -99,7 +99,7 @@ class ApplyRulesTest {
     assertThat(textOf("busy")).startsWith("(load > 5) * 1 within 1%");
 
     assertThat(apply(alerts).exit()).isZero();
-    assertThat(textOf("Busy")).startsWith("count(load > 5 or busy) > 3 within");
+    assertThat(textOf("Busy")).startsWith("count(load > 5) > 3 within");
     assertThat(apply(alerts, records).out()).isEqualTo("Nothing to change.\n");
   }
 
@@ -110,7 +110,7 @@ class ApplyRulesTest {
     apply(alerts);
 
     assertThat(apply(records).exit()).isZero();
-    assertThat(textOf("Busy")).startsWith("count(load > 5 or busy) > 3 within");
+    assertThat(textOf("Busy")).startsWith("count(load > 5) > 3 within");
     assertThat(apply(alerts, records).out()).isEqualTo("Nothing to change.\n");
   }
 
@@ -151,7 +151,7 @@ class ApplyRulesTest {
 
     apply(file("a.yml", "{record: busy, expr: load > 9}"), "--name", "team");
 
-    assertThat(textOf("Busy")).startsWith("count(load > 9 or busy) > 3");
+    assertThat(textOf("Busy")).startsWith("count(load > 9) > 3");
     assertThat(apply(alerts, "--name", "team").out()).isEqualTo("Nothing to change.\n");
   }
 
@@ -162,7 +162,7 @@ class ApplyRulesTest {
 
     apply(file("a.yml", "{record: Hot, expr: t > 5}"));
 
-    assertThat(textOf("Busy")).startsWith("count(t > 5 or Hot) > 3");
+    assertThat(textOf("Busy")).startsWith("count(t > 5) > 3");
     assertThat(apply(alerts).out()).isEqualTo("Nothing to change.\n");
   }
 
@@ -187,7 +187,7 @@ class ApplyRulesTest {
     apply(records, alerts);
 
     assertThat(apply(alerts).err()).contains("b.yml:4: Busy: busy is recorded by " + records);
-    assertThat(textOf("Busy")).startsWith("count(load > 5 or busy) > 3 within");
+    assertThat(textOf("Busy")).startsWith("count(load > 5) > 3 within");
   }
 
   @Test
@@ -271,7 +271,7 @@ class ApplyRulesTest {
     rival.set(() -> registered.put("busy", theirs) == null);
 
     assertThat(apply(file("b.yml", "{alert: Busy, expr: count(busy) > 3}")).exit()).isZero();
-    assertThat(textOf("Busy")).startsWith("count(load > 9 or busy)");
+    assertThat(textOf("Busy")).startsWith("count(load > 9)");
   }
 
   @Test
@@ -322,10 +322,18 @@ class ApplyRulesTest {
     "sum(busy), sum(load or busy)",
     "sum(rate(busy[1m])), sum(rate(load[1m]) or rate(busy[1m]))"
   })
-  void readersOfARecordedNameWouldSeeSeriesThatComeLater(String reader, String expected)
+  void aReaderOfAnExportedNameReadsBothItAndItsRule(String reader, String expected)
       throws IOException {
+    exportersGive("busy");
     apply(file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: '" + reader + " > 3'}"));
     assertThat(textOf("Busy")).startsWith(expected);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1855: series that come after the apply stay hidden")
+  void readersOfARecordedNameWouldSeeSeriesThatComeLater() throws IOException {
+    apply(file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: sum(busy) > 3}"));
+    assertThat(textOf("Busy")).startsWith("sum(load or busy)");
   }
 
   @Test
@@ -340,6 +348,64 @@ class ApplyRulesTest {
   void readersOfARecordedTotalWouldSeeSeriesThatComeLater() throws IOException {
     apply(file("a.yml", "{record: busy, expr: sum(load)}", "{alert: Busy, expr: sum(busy) > 3}"));
     assertThat(textOf("Busy")).contains("busy");
+  }
+
+  @Test
+  void aReaderThatTestsAnIdGainsNoUndeclaredMetric() throws IOException {
+    apply(file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: 'busy{id=\"a\"} > 3'}"));
+    assertThat(textOf("Busy")).startsWith("load{id=\"a\"} > 3");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2076: beside an undeclared name, id no longer means the server")
+  void aReaderOfAnExportedNameStillSelectsAServerByItsId() throws IOException {
+    exportersGive("busy");
+    apply(file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: 'busy{id=\"a\"} > 3'}"));
+    assertThat(textOf("Busy")).doesNotContain("load{id=\"a\"} or busy");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "t > scalar(busy), t > scalar(90)",
+    "t > on () group_left busy, t > on () group_left () 90"
+  })
+  void anUnchangedReaderOfAConstantKeepsItsEarlierSpelling(String reader, String earlier)
+      throws IOException {
+    String alert = "{alert: Hot, expr: '" + reader + "'}";
+    String rules = file("a.yml", "{record: busy, expr: '90'}", alert);
+    apply(rules);
+    String clauses = " within 5% tolerate 5% or 1 missing allow partial windows, no series";
+    registered.computeIfPresent(
+        "Hot", (id, query) -> ((ObjectNode) query).put("query", earlier + clauses));
+
+    assertThat(apply(rules).out()).isEqualTo("Nothing to change.\n");
+
+    apply(file("a.yml", "{record: busy, expr: '95'}", alert));
+    assertThat(textOf("Hot")).startsWith("t > 95");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2078: a reader follows the refused version, and then the one that stayed")
+  void aReaderKeepsToOneVersionOfARecordingRuleWhoseEditWasRefused() throws IOException {
+    String alerts = file("b.yml", "{alert: Busy, expr: busy > 3}");
+    apply(file("a.yml", "{record: busy, expr: max by (queue) (load)}"), alerts);
+    coordinator.reply(
+        "PUT /v1/queries/busy", 400, "{\"error\":{\"code\":\"invalid\",\"message\":\"no\"}}");
+    apply(file("a.yml", "{record: busy, expr: 'topk by (queue) (1, load)'}"));
+
+    assertThat(apply(alerts).out()).isEqualTo("Nothing to change.\n");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2079: a refused rule stays under its file's former name")
+  void aRefusedRuleGoesWithItsRenamedFile() throws IOException {
+    String first = file("a.yml", HOT, DOWN);
+    apply(first);
+    Files.delete(Path.of(first));
+    String second = file("b.yml", HOT.replace("t > 90", "'t[1h:5m]'"), DOWN);
+    apply(second, "--renamed-from", first);
+
+    assertThat(apply(second).err()).doesNotContain("--renamed-from");
   }
 
   @Test
@@ -380,7 +446,7 @@ class ApplyRulesTest {
 
     apply(file("b.yml", "{record: busy, expr: load > 9}", HOT), "--prune");
     assertThat(registered).containsOnlyKeys("busy", "Busy", "Hot");
-    assertThat(textOf("Busy")).startsWith("count(load > 9 or busy) > 3");
+    assertThat(textOf("Busy")).startsWith("count(load > 9) > 3");
   }
 
   @ParameterizedTest

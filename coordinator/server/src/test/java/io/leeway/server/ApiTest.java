@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The API of a healthy cluster: two coordinators, a relay, and agents that hold 10, 20 and 30. */
 @Timeout(90)
@@ -92,6 +93,28 @@ class ApiTest {
 
     assertThat(reply.text()).contains("all:load is recorded by a rule");
     assertThat(reply.status()).isEqualTo(400);
+  }
+
+  @Test
+  void aRecordingRuleLeavesAnExportersNameOpenToQuestions() throws Exception {
+    assertThat(askWhileRecorded("load").text()).doesNotContain("is recorded by a rule");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1878: a recorded name with no colon is taken for an exporter's")
+  void aQuestionOfARecordedNameWithNoColonIsRefused() throws Exception {
+    assertThat(askWhileRecorded("all_load").text()).contains("is recorded by a rule");
+  }
+
+  private Reply askWhileRecorded(String name) throws Exception {
+    client.putQuery(name, "sum(load) within 1", Map.of(), Map.of("leeway_rule_file", "a.yml"));
+    try {
+      Http writer = new Http(first.httpAddress());
+      await(() -> writer.get("/v1/queries/" + name).status(), status -> status == 200);
+      return writer.send("POST", "/api/v1/query", "query=sum(" + name + ")");
+    } finally {
+      client.deleteQuery(name);
+    }
   }
 
   @Test

@@ -29,23 +29,19 @@ public final class RecordedRules {
   private static final int MAX_PARTS = 2_000;
 
   private static final Set<String> ABSENCES = Set.of("absent", "absent_over_time");
-  private static final Set<String> LIVENESS = Set.of(Liveness.UP, Liveness.SOURCE_UP);
 
   private record Rule(String expression, SortedMap<String, String> labels) {}
 
   private final Map<String, List<Rule>> byName = new HashMap<>();
   private final Predicate<String> isExported;
-  private final boolean anticipates;
   private final Set<String> beingWritten = new HashSet<>();
 
   /**
    * Starts with no rules.
    *
    * @param isExported tests whether servers give series of a name, which its readers then see too
-   * @param anticipates whether readers also see the series that servers may give in future
    */
-  public RecordedRules(Predicate<String> isExported, boolean anticipates) {
-    this.anticipates = anticipates;
+  public RecordedRules(Predicate<String> isExported) {
     this.isExported = isExported;
   }
 
@@ -120,7 +116,7 @@ public final class RecordedRules {
 
   private Syntax fitted(Apply call, Syntax operand, Series reader) {
     boolean isAbsence = ABSENCES.contains(call.function()) && call.operands().size() == 1;
-    if (!reader.window().isZero() && mayHaveOwnSeries(reader, operand)) {
+    if (!reader.window().isZero() && isExported.test(reader.metric())) {
       String function = isAbsence ? "present_over_time" : call.function();
       List<Syntax> own = new ArrayList<>(call.operands());
       own.set(own.indexOf(operand), reader);
@@ -143,26 +139,6 @@ public final class RecordedRules {
     return infix.operator().kind() != Operator.Kind.SET
         && !Shapes.isScalar(infix.left())
         && (infix.matching().equals(toAll) || List.of().equals(Shapes.labelsOf(infix.left())));
-  }
-
-  /**
-   * An exporter may come to give what a rule makes of each server's series, as when a metric is
-   * renamed. By convention it uses no colon.
-   */
-  private boolean mayHaveOwnSeries(Series reader, Syntax written) {
-    return isExported.test(reader.metric())
-        || (anticipates
-            && !reader.metric().contains(":")
-            && Shapes.isPerServer(written, Schema.GAUGES)
-            && written
-                .parts()
-                .allMatch(part -> !(part instanceof Series it) || isAsWide(it, reader)));
-  }
-
-  /** Adding the reader must add no servers to the query, and liveness must stay plain. */
-  private static boolean isAsWide(Series series, Series reader) {
-    return reader.selector().matchers().containsAll(series.selector().matchers())
-        && !LIVENESS.contains(series.metric());
   }
 
   /** An absence takes its labels from the selector that was written, whatever that stands for. */
@@ -201,7 +177,7 @@ public final class RecordedRules {
         throw reader.refusal("written out, it is too long");
       }
       // A window cannot be over both, so the call around it is made twice instead.
-      return reader.window().isZero() && mayHaveOwnSeries(reader, written)
+      return reader.window().isZero() && isExported.test(reader.metric())
           ? either(written, reader)
           : written;
     } catch (QuerySyntaxException e) {

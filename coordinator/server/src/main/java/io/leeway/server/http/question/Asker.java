@@ -40,10 +40,16 @@ public final class Asker {
     return gateway.ask(api -> api.catalog().rosters().latest());
   }
 
-  /** A recorded name has no series, so a question of one would seem to find nothing. */
+  /**
+   * A recorded name has no series, so a question of one would seem to find nothing. One with no
+   * colon may also be an exporter's, and is asked.
+   */
   private static void askUnlessRecorded(
       CoordinatorApi api, Query question, boolean willRepeat, Consumer<QuestionResult> reply) {
     for (String metric : question.expression().metrics()) {
+      if (!metric.contains(":")) {
+        continue;
+      }
       // A rule's id is its name, or that and a dash and a number, which sort before a full stop.
       for (StandingQuery query : api.catalog().queries().subMap(metric, metric + ".").values()) {
         if (query.metadata().isOfRuleFile() && query.metadata().labels().isEmpty()) {
