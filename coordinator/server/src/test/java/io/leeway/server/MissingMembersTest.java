@@ -119,7 +119,8 @@ class MissingMembersTest {
   private static String backupOfDeadServers() {
     String sources =
         IntStream.range(0, DEAD)
-            .mapToObj("{'id':'dead%d','labels':{},'limits':{'load':10}}"::formatted)
+            .mapToObj(
+                "{'id':'dead%d','labels':{},'limits':{'load':10},'metrics':['load']}"::formatted)
             .collect(Collectors.joining(","));
     return """
         {'format':2,'revision':1,'settings':{'lease_ms':2000,'retire_after_ms':0},'queries':[],
