@@ -74,7 +74,7 @@ public final class MissingMembers {
           wereHeard);
     }
 
-    private Stream<String> ids() {
+    public Stream<String> ids() {
       return IntStream.range(0, sources.size()).mapToObj(this::id);
     }
   }

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -42,6 +43,7 @@ final class Holders {
    * What is known of one term's holders at an instant.
    *
    * @param unheard the members that have been missing from every result since {@code firstUs}
+   * @param wasHeld whether any of those results had series
    */
   private record Seen(
       long firstUs,
@@ -49,7 +51,8 @@ final class Holders {
       MissingMembers missing,
       Held held,
       LostSeries lost,
-      Servers unheard) {
+      Servers unheard,
+      boolean wasHeld) {
     static Seen first(TermResult result, Held held) {
       MissingMembers missing = result.missingMembers();
       return new Seen(
@@ -58,13 +61,15 @@ final class Holders {
           missing,
           held,
           LostSeries.NONE,
-          Servers.of(missing, any -> true));
+          Servers.of(missing, any -> true),
+          held.cells() > 0);
     }
 
     Seen then(TermResult result, Held now) {
       MissingMembers latest = result.missingMembers();
+      boolean hasBeenHeld = wasHeld || now.cells() > 0;
       if (latest.areListedAs(missing)) {
-        return new Seen(firstUs, result.instantUs(), latest, now, lost, unheard);
+        return new Seen(firstUs, result.instantUs(), latest, now, lost, unheard, hasBeenHeld);
       }
       Servers servers = Servers.of(latest, any -> true);
       return new Seen(
@@ -73,7 +78,8 @@ final class Holders {
           latest,
           now,
           lost.after(Servers.of(missing, any -> true), held, servers, now),
-          unheard.within(servers));
+          unheard.within(servers),
+          hasBeenHeld);
     }
   }
 
@@ -143,8 +149,11 @@ final class Holders {
     if (isSought && seen.instantUs() < seen.firstUs() + AnswerTimes.FIRST_REPORTS_US) {
       return seen.unheard();
     }
+    // A failed exporter may have any series, so it is suspected only until a real holder is seen.
+    Predicate<Reason> isSuspect =
+        reason -> reason.isOfLivingMember() && !(seen.wasHeld() && reason == Reason.VALUE_UNKNOWN);
     return isSought || !hasSeries
-        ? seen.unheard().within(Servers.of(seen.missing(), Reason::isOfLivingMember))
+        ? seen.unheard().within(Servers.of(seen.missing(), isSuspect))
         : Servers.NONE;
   }
 

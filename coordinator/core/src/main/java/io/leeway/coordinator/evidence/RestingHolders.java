@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Roster;
@@ -9,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps an {@code absent} from firing because the servers with its series are in maintenance. */
@@ -16,7 +19,7 @@ final class RestingHolders {
   /** By term, the servers in maintenance when it last had series, or lacked their holders. */
   private final Map<Integer, Set<String>> restingBefore = new HashMap<>(0);
 
-  /** By term, the servers whose maintenance began as its series went, and still lasts. */
+  /** By term, the servers whose maintenance began as its series went, until they can answer again. */
   private final Map<Integer, Set<String>> holders = new HashMap<>(0);
 
   private @Nullable Roster known;
@@ -52,11 +55,21 @@ final class RestingHolders {
     }
     Set<String> suspects = new HashSet<>(resting);
     suspects.removeAll(restingBefore.getOrDefault(term, resting));
-    holders.getOrDefault(term, Set.of()).stream().filter(resting::contains).forEach(suspects::add);
+    Set<String> earlier = holders.getOrDefault(term, Set.of());
+    earlier.stream().filter(resting::contains).forEach(suspects::add);
+    if (!suspects.containsAll(earlier)) {
+      warmingUpIn(result).filter(earlier::contains).forEach(suspects::add);
+    }
     if (result.isSettled() && !result.isBlank()) {
       restingBefore.remove(term);
       holders.put(term, suspects);
     }
     return suspects;
+  }
+
+  private static Stream<String> warmingUpIn(TermResult result) {
+    return result.missingMembers().parts().stream()
+        .filter(part -> part.reason() == Reason.WARMING_UP)
+        .flatMap(MissingMembers.Part::ids);
   }
 }

@@ -197,6 +197,98 @@ class QueryScriptsTest {
         """);
   }
 
+  @Test
+  @ExpectedToFail("Bug 2034: a failed exporter may have any series that no server has shown")
+  void anUnrelatedExporterLeavesSeriesThatNeverExistedDecided() {
+    run(
+        "never held",
+        """
+        page a other=1
+        page b other=1
+        page c other=1
+        source a site=ams
+        source b site=ams
+        source c site=ams
+        fail b
+        source b site=ams
+        beat 3
+        query failing sum(errors) > 0 tolerate 1 missing allow no series
+        beat 12
+        expect failing: clear
+        """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2035: counts do not say which of the silent servers had the series")
+  void aPageEndsWhenItsCulpritReturnsBeforeAnotherServer() {
+    run(
+        "shared silence",
+        """
+        page a errors=5
+        page b other=1
+        page c other=1
+        source a site=ams
+        source b site=ams
+        source c site=ams
+        query failing sum(errors) > 0 tolerate 2 missing allow no series
+        beat 12
+        pages failing
+        cut a b
+        beat 4
+        page a other=1
+        mend a
+        beat 20
+        pages none
+        """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2036: a server that returns from maintenance is not known as a holder")
+  void aToleranceIsOfTheHoldersAfterMaintenance() {
+    run(
+        "holders after maintenance",
+        """
+        page a requests=100
+        page b requests=100
+        page c other=1
+        source a site=ams
+        source b site=ams
+        source c site=ams
+        query total sum(avg_over_time(requests[1m])) within 1 tolerate 40% missing
+        beat 40
+        rest a
+        beat 20
+        source a site=ams
+        beat 18
+        expect total: missing a, reason warming_up
+        expect total: unusable
+        """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2037: a query that is regrouped forgets which holders it has lost")
+  void aToleranceIsOfTheHoldersAfterARegrouping() {
+    run(
+        "holders after a regrouping",
+        """
+        page a requests{app=web}=100
+        page b requests{app=web}=100
+        page c other=1
+        page d other=1
+        source a site=ams
+        source b site=ams
+        source c site=ams
+        query apps sum by (app) (requests) within 1 tolerate 40% missing
+        beat 6
+        cut a
+        beat 4
+        expect apps app=web: reported 100, unusable
+        source d site=ams app=db
+        beat 10
+        expect apps app=web: unusable
+        """);
+  }
+
   private static void run(String name, String text) {
     Script script = new Script();
     List<String> lines = text.lines().toList();
