@@ -46,7 +46,7 @@ record Shortfall(Kind kind, double share, boolean isFutile) {
    */
   static @Nullable Shortfall of(LiveGroup group, Certifier.Batch batch, WorkMeter meter) {
     Query query = group.query().standing().query();
-    Evaluation evaluation = batch.evaluationOf(query, group, meter);
+    Evaluation evaluation = batch.evaluationOf(group.query().standing(), group, meter);
     Shortfall found = evaluation.isUndecided() ? new Shortfall(Kind.UNDECIDED, 0) : null;
     for (Result value : evaluation.results()) {
       if (!value.withinBound()) {

@@ -320,19 +320,19 @@ public final class Certifier {
         if (isUnlisted) {
           continue;
         }
-        AnswerAssembler.Part own = partOf(group, ownEvaluationOf(standing.query(), group, meter));
+        AnswerAssembler.Part own = partOf(group, ownEvaluationOf(standing, group, meter));
         MissingMembers guests = guards.guestsOf(group);
         withoutGuests.add(own);
         if (overlaps != null && merged != null) {
           Evaluation borrowing =
-              withMovers.evaluateWithLoans(standing.query(), group, merged, overlaps, meter);
+              withMovers.evaluateWithLoans(standing, group, merged, overlaps, meter);
           withMovers.withLoans.put(group, borrowing);
           parts.add(withMovers.partOf(group, borrowing));
         } else if (guests.count() > 0) {
-          parts.add(partOf(group, withMovers.evaluate(standing.query(), group, guests, meter)));
+          parts.add(partOf(group, withMovers.evaluate(standing, group, guests, meter)));
           hasGuests = true;
         } else if (withMovers != this && withMovers.countRunsIn(group) > countRunsIn(group)) {
-          parts.add(partOf(group, withMovers.ownEvaluationOf(standing.query(), group, meter)));
+          parts.add(partOf(group, withMovers.ownEvaluationOf(standing, group, meter)));
           hasGuests = true;
         } else {
           parts.add(own);
@@ -354,9 +354,11 @@ public final class Certifier {
     }
 
     /** What one of a query's groups comes to, whether or not the catalog is confirmed. */
-    public Evaluation evaluationOf(Query query, Group group, WorkMeter meter) {
+    public Evaluation evaluationOf(StandingQuery standing, Group group, WorkMeter meter) {
       Evaluation merged = withLoans.get(group);
-      return merged != null ? merged : batchFor(query).ownEvaluationOf(query, group, meter);
+      return merged != null
+          ? merged
+          : batchFor(standing.query()).ownEvaluationOf(standing, group, meter);
     }
 
     /** Returns the groups that have {@linkplain Overlaps lent} series to one in its last answer. */
@@ -364,8 +366,9 @@ public final class Certifier {
       return lenders.getOrDefault(group, List.of());
     }
 
-    private Evaluation ownEvaluationOf(Query query, Group group, WorkMeter meter) {
-      Supplier<Evaluation> anew = () -> evaluate(query, group, MissingMembers.NONE, meter);
+    private Evaluation ownEvaluationOf(StandingQuery standing, Group group, WorkMeter meter) {
+      Query query = standing.query();
+      Supplier<Evaluation> anew = () -> evaluate(standing, group, MissingMembers.NONE, meter);
       boolean mayRecur = confirmed && query.expression().isGrouped();
       return evaluations.computeIfAbsent(
           group, absent -> mayRecur ? drafts.of(query, group, results, meter, anew) : anew.get());
@@ -522,10 +525,12 @@ public final class Certifier {
     }
 
     /** The guests are {@linkplain Guards missing members of other groups}. */
-    private Evaluation evaluate(Query query, Group group, MissingMembers guests, WorkMeter meter) {
+    private Evaluation evaluate(
+        StandingQuery standing, Group group, MissingMembers guests, WorkMeter meter) {
+      Query query = standing.query();
       Query asked = group.groupQuery().of(query, group);
       if (group.isSharing()) {
-        return evaluatePicks(query, group, meter);
+        return evaluatePicks(standing, group, meter);
       }
       List<TermResult> terms = new ArrayList<>(group.terms().size());
       for (int index = 0; index < asked.expression().termsBeforeGuards(); index++) {
@@ -535,6 +540,7 @@ public final class Certifier {
           countMembers(group.terms().subList(0, terms.size()), group.groupQuery().widestTerm())
               + guests.count();
       return evaluate(
+          standing.id(),
           asked,
           group,
           terms,
@@ -545,7 +551,8 @@ public final class Certifier {
     }
 
     /** An undescribed run that has the picked value as a label is missing, as a guest. */
-    private Evaluation evaluatePicks(Query query, Group group, WorkMeter meter) {
+    private Evaluation evaluatePicks(StandingQuery standing, Group group, WorkMeter meter) {
+      Query query = standing.query();
       Expression expression = query.expression();
       boolean mayHaveGuests = undescribed.anyHasLabel(expression.schema().sharedLabel());
       List<TermResult> terms = new ArrayList<>(group.terms().size());
@@ -569,11 +576,24 @@ public final class Certifier {
                 - undescribed.countInAny(expression.sharedTerms());
         agree &= !undescribed.divide(expression.terms());
       }
-      return evaluate(query, group, terms, group.groupQuery().ownHolders(), members, agree, meter);
+      return evaluate(
+          standing.id(),
+          query,
+          group,
+          terms,
+          group.groupQuery().ownHolders(),
+          members,
+          agree,
+          meter);
     }
 
     private Evaluation evaluateWithLoans(
-        Query query, Group group, List<TermResult> terms, Overlaps overlaps, WorkMeter meter) {
+        StandingQuery standing,
+        Group group,
+        List<TermResult> terms,
+        Overlaps overlaps,
+        WorkMeter meter) {
+      Query query = standing.query();
       int members = countMembers(group.terms(), -1);
       boolean agree = termsAgree(query, group);
       for (Group lender : lendersTo(group)) {
@@ -592,7 +612,14 @@ public final class Certifier {
       Query asked = (isTolerated ? query : query.withoutTolerance()).ofGroup(group.labels());
       Evaluation evaluation =
           evaluate(
-              asked, group, terms, group.groupQuery().holdersWithLoans(), members, agree, meter);
+              standing.id(),
+              asked,
+              group,
+              terms,
+              group.groupQuery().holdersWithLoans(),
+              members,
+              agree,
+              meter);
       if (asked.alert() == null) {
         return evaluation;
       }
@@ -601,6 +628,7 @@ public final class Certifier {
     }
 
     private Evaluation evaluate(
+        String queryId,
         Query asked,
         Group group,
         List<TermResult> terms,
@@ -635,7 +663,7 @@ public final class Certifier {
                 && Dilution.lacksTooMany(
                     asked.tolerance(), term, resultOf(term), answeredBy, scanner);
       }
-      Holders.Lack lack = holders.observe(asked, terms);
+      Holders.Lack lack = holders.observe(asked, terms, () -> isPaged(queryId, group));
       Query tolerant = isDiluted || lack.isOfAll() ? asked.withoutTolerance() : asked;
       RestingHolders resting = group.groupQuery().resting();
       List<TermResult> doubted =
@@ -665,6 +693,12 @@ public final class Certifier {
                   terms,
                   group.terms().stream().map(ResolvedTerm::questions).toList(),
                   picksOf(group, asked)));
+    }
+
+    private boolean isPaged(String queryId, Group group) {
+      return view.catalog().pages().of(queryId).values().stream()
+          .anyMatch(
+              row -> row.isSent() && row.group().entrySet().containsAll(group.labels().entrySet()));
     }
 
     private static Map<Term, Pick> picksOf(Group group, Query asked) {

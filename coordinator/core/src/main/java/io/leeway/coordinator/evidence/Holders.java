@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -65,6 +66,17 @@ final class Holders {
           held.cells() > 0);
     }
 
+    /** Whether one of the servers that went missing with the only holder is no longer missing. */
+    boolean mayRegainOnlyHolderBy(Seen next) {
+      return held.cells() == 0
+          && lost.cells() == 1
+          && !lost.suspects().without(next.lost.suspects()).isEmpty();
+    }
+
+    Seen withNothingLost() {
+      return new Seen(firstUs, instantUs, missing, held, LostSeries.NONE, unheard, wasHeld);
+    }
+
     Seen then(TermResult result, Held now) {
       MissingMembers latest = result.missingMembers();
       boolean hasBeenHeld = wasHeld || now.cells() > 0;
@@ -85,8 +97,12 @@ final class Holders {
 
   private final Map<Integer, Seen> byTerm = new HashMap<>(0);
 
-  /** Takes the results of the query's terms. It remembers only the latest that await nobody. */
-  Lack observe(Query query, List<TermResult> results) {
+  /**
+   * Takes the results of the query's terms. It remembers only the latest that await nobody.
+   *
+   * @param isPaged whether the group of members has a page
+   */
+  Lack observe(Query query, List<TermResult> results, BooleanSupplier isPaged) {
     if (query.tolerance().isNone()
         || query.expression().isOfGauges()
         || (query.alert() != null && query.alert().countsSilence())) {
@@ -98,16 +114,27 @@ final class Holders {
     for (int index = 0; index < results.size(); index++) {
       TermResult result = results.get(index);
       if (countsHolders(query, index) && !result.isBlank()) {
-        present.put(index, follow(index, result, heldIn(query.expression(), index, result)));
+        present.put(index, follow(query.expression(), index, result, isPaged));
         lacksAny |= result.missing() > 0;
       }
     }
     return lacksAny ? lackOf(query, present) : Lack.NONE;
   }
 
-  private Seen follow(int index, TermResult result, Held held) {
+  private Seen follow(
+      Expression expression, int index, TermResult result, BooleanSupplier isPaged) {
+    Held held = heldIn(expression, index, result);
     Seen last = byTerm.get(index);
     Seen next = last == null ? Seen.first(result, held) : last.then(result, held);
+    if (last != null
+        && last.mayRegainOnlyHolderBy(next)
+        && !expression.testsAbsenceOf(index)
+        && !expression.formula().mayHaveResult(other -> other != index)
+        && isPaged.getAsBoolean()) {
+      // The page is that holder's. It ends only on the last values of those still missing, which
+      // tell what the counts cannot.
+      next = next.withNothingLost();
+    }
     if (result.isSettled() && (last == null || last.instantUs() <= result.instantUs())) {
       byTerm.put(index, next);
     }

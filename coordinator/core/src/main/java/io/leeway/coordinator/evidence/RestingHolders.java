@@ -19,7 +19,9 @@ final class RestingHolders {
   /** By term, the servers in maintenance when it last had series, or lacked their holders. */
   private final Map<Integer, Set<String>> restingBefore = new HashMap<>(0);
 
-  /** By term, the servers whose maintenance began as its series went, until they can answer again. */
+  /**
+   * By term, the servers whose maintenance began as its series went, until they can answer again.
+   */
   private final Map<Integer, Set<String>> holders = new HashMap<>(0);
 
   private @Nullable Roster known;

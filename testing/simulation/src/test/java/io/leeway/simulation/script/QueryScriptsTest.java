@@ -219,18 +219,18 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2035: counts do not say which of the silent servers had the series")
-  void aPageEndsWhenItsCulpritReturnsBeforeAnotherServer() {
+  @ExpectedToFail("Bug 2035: counts do not say whether several lost series were of one server")
+  void pagesOfSeveralGroupsEndWhenTheirCulpritReturnsFirst() {
     run(
         "shared silence",
         """
-        page a errors=5
+        page a errors{code=500}=5 errors{code=503}=5
         page b other=1
         page c other=1
         source a site=ams
         source b site=ams
         source c site=ams
-        query failing sum(errors) > 0 tolerate 2 missing allow no series
+        query failing sum by (code) (errors) > 0 tolerate 2 missing allow no series
         beat 12
         pages failing
         cut a b
