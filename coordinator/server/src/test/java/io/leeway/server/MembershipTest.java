@@ -14,6 +14,13 @@ import io.leeway.client.LeewayClient;
 import io.leeway.client.MaintenanceWindow;
 import io.leeway.client.Metric;
 import io.leeway.relay.host.RelayHost;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -28,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Maintenance, the inventory and sources without a metric, as a client sees them. */
 @Timeout(120)
@@ -223,6 +231,24 @@ class MembershipTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 2053: an inventory asks only the active relay who is silent")
+  void anInventoryDoesNotRetireAServerThatOnlyTheStandbyHears() throws Exception {
+    try (DatagramSocket gate = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+        Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      LeewayClient client = populate(cluster, host);
+      InetSocketAddress standby = cluster.relay("ams", "standby", host).address();
+      new Thread(() -> forwardUntilClosed(gate, standby)).start();
+      cluster.agent("s3", (InetSocketAddress) gate.getLocalSocketAddress(), 30);
+      await(() -> client.answer("all"), answer -> answer.members() == 3);
+      retireBy(client, 1, ",\"s3\"");
+      await(client::status, status -> status.silentSources() == 2);
+
+      assertThat(retireBy(client, 1, "").retired()).isZero();
+    }
+  }
+
+  @Test
   void aDeclarationThatWouldChangeWhatAQueryMeansByIdIsRefused() throws Exception {
     try (Cluster cluster = new Cluster(dir)) {
       LeewayClient client = cluster.client(cluster.coordinator("c1"));
@@ -235,6 +261,27 @@ class MembershipTest {
       client.putMetric(memory);
       client.putQuery("server", "sum(memory{id='s1'}) within 1");
       client.putMetric(new Metric("memory", "", 0, 200, 1));
+    }
+  }
+
+  /** Carries datagrams between their first sender and one relay, and drops all others. */
+  private static void forwardUntilClosed(DatagramSocket gate, SocketAddress relay) {
+    SocketAddress agent = null;
+    try {
+      while (true) {
+        DatagramPacket packet = new DatagramPacket(new byte[2_048], 2_048);
+        gate.receive(packet);
+        SocketAddress from = packet.getSocketAddress();
+        agent = agent == null ? from : agent;
+        if (from.equals(agent) || from.equals(relay)) {
+          packet.setSocketAddress(from.equals(agent) ? relay : agent);
+          gate.send(packet);
+        }
+      }
+    } catch (IOException e) {
+      if (!gate.isClosed()) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 

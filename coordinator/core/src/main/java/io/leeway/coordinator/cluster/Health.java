@@ -122,6 +122,9 @@ public final class Health {
       peers.forgetAgreements(nowUs);
     }
     clockSound = loaded && isClockSound(now);
+    if (isClockConfirmed()) {
+      peers.forgetDisagreementsOfLost(nowUs);
+    }
     long beatUs = replica.catalog().settings().timetable().beatAtOrBefore(now.time().earliestUs());
     if (!checking && (beatUs != checkedBeatUs || !catalogCurrent)) {
       checking = true;

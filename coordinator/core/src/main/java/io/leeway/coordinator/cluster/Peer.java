@@ -209,6 +209,12 @@ final class Peer {
     }
   }
 
+  void forgetDisagreement() {
+    if (comparison == Comparison.DISAGREES) {
+      comparison = Comparison.NONE;
+    }
+  }
+
   void onClosed(Link link) {
     if (link == outgoing) {
       outgoing = null;

@@ -220,14 +220,24 @@ public final class Peers {
     peers.values().forEach(peer -> peer.forgetAgreement(nowUs));
   }
 
+  /** This coordinator's clock is confirmed, so the lost peers that disagreed were outvoted. */
+  void forgetDisagreementsOfLost(long nowUs) {
+    for (Peer peer : peers.values()) {
+      if (peer.state(listenedUntil(nowUs)) == State.LOST) {
+        peer.forgetDisagreement();
+      }
+    }
+  }
+
   boolean isAlone() {
     return peers.isEmpty();
   }
 
   /**
    * Counts the peers' votes on this coordinator's clock. A disagreement stands until the next
-   * comparison, so a wrong clock stays suspect if those peers fail. An agreement counts only while
-   * its peer is in touch, since the clock may have drifted since.
+   * comparison or until its lost peer is outvoted, so a wrong clock stays suspect if those peers
+   * fail. An agreement counts only while its peer is in touch, since the clock may have drifted
+   * since.
    */
   int count(Comparison comparison, long nowUs) {
     int count = 0;

@@ -32,4 +32,39 @@ class ClockVotesTest {
     assertThat(answersTo("all", scene.run(3 * BEAT_US)))
         .noneMatch(answer -> answer.status() == Status.BOUNDED);
   }
+
+  @Test
+  void aDeadCoordinatorThatWasOutvotedDoesNotStopTheLastOne() {
+    List<CoordinatorHost> all = scene.world.coordinators();
+    driftUntilItStops(all.get(2));
+    all.get(2).kill();
+    scene.run(10 * BEAT_US);
+
+    all.get(1).kill();
+    scene.run(10 * BEAT_US);
+
+    assertThat(all.get(0).coordinatorApi().problem()).isNull();
+    assertThat(answersTo("all", scene.run(BEAT_US)))
+        .extracting(Answer::status)
+        .containsOnly(Status.BOUNDED);
+  }
+
+  @Test
+  void aWrongClockStaysSuspectWhenThoseThatRefutedItHaveDied() {
+    List<CoordinatorHost> all = scene.world.coordinators();
+    driftUntilItStops(all.get(2));
+
+    all.subList(0, 2).forEach(CoordinatorHost::kill);
+    scene.run(20 * BEAT_US);
+
+    assertThat(all.get(2).coordinatorApi().problem()).contains("clock");
+  }
+
+  private void driftUntilItStops(CoordinatorHost host) {
+    Runnable endSlew = host.clock().slew(-6_000);
+    scene.run(14 * BEAT_US);
+    endSlew.run();
+    scene.run(20 * BEAT_US);
+    assertThat(host.coordinatorApi().problem()).contains("clock");
+  }
 }

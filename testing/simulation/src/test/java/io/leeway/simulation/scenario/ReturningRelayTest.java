@@ -44,6 +44,26 @@ class ReturningRelayTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 2052: a zone's only relay forgets twins while it hears nobody")
+  void twinsStayMissingThroughOutagesOfTheOnlyRelay() {
+    RelayHost relay = relayOfB(true);
+    relayOfB(false).kill();
+    scene.addTwin("b1");
+    scene.run(8 * BEAT_US);
+
+    for (int outage = 0; outage < 7; outage++) {
+      relay.kill();
+      scene.world.coordinators().forEach(CoordinatorHost::kill);
+      scene.run(5 * BEAT_US + BEAT_US / 7);
+      relay.start();
+      scene.world.coordinators().forEach(CoordinatorHost::start);
+      assertThat(answersTo("b", scene.run(8 * BEAT_US)))
+          .isNotEmpty()
+          .noneMatch(answer -> answer.status() == Status.BOUNDED);
+    }
+  }
+
+  @Test
   void hellosThatWaitedInAPausedStandbyUndoNoRelabellingOrRetirement() {
     Runnable resume = relayOfB(false).pause();
     scene.run(6 * BEAT_US);
