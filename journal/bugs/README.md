@@ -504,16 +504,25 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2020](bug-2020-fast-clock-ends-a-kept-page.md) | A page that a fast clock had closed was not kept firing. |
 | [2021](bug-2021-old-answer-told-clear.md) | An old answer was told again as clear. |
 | [2022](bug-2022-cut-relay-pages-its-zone.md) | Healthy servers were paged as dead when their relay returned from a cut. |
+| [2023](bug-2023-one-429-delays-a-page.md) | One 429 delayed a page by 15 s, and every other one blocked it. |
+| [2024](bug-2024-upgrade-strands-a-rules-page.md) | The upgrade stranded an open page whose rule had one of `--alert-labels`. |
 | [2030](bug-2030-holders-that-were-never-seen.md) | A tolerance cannot see which servers had the series unless it saw them go. |
 | [2031](bug-2031-and-of-disjoint-groups.md) | `a and b` of declared metrics was never clear if no group had both. |
 | [2032](bug-2032-open-range-of-a-silent-server.md) | A silent server's range was open above, although it had kept to its limit. |
 | [2033](bug-2033-empty-numerator-fires.md) | A ratio of gauges fired on the 0 of a sum that had no members. |
+| [2034](bug-2034-unrelated-exporter-keeps-a-page-open.md) | An unrelated exporter that was down kept pages open. |
+| [2035](bug-2035-shared-silence-keeps-a-page-open.md) | A server that fell silent with the one at fault kept its page open. |
+| [2036](bug-2036-end-of-maintenance-hides-the-holders.md) | Servers that returned from maintenance were not known as holders. |
+| [2037](bug-2037-regrouping-forgets-lost-holders.md) | A query that is regrouped forgets the holders that it has lost. |
 | [2040](bug-2040-first-error-with-an-old-date.md) | A first error counted as 0 if its counter had an old `_created`. |
 | [2041](bug-2041-federated-up-undated.md) | A federated `up` lost its timestamps. |
 | [2042](bug-2042-dropped-sample-hides-a-loss.md) | A dropped sample of the library took with it the note of a lost amount. |
 | [2043](bug-2043-gauge-windows-sample-slowly.md) | Windows over gauges missed spikes that the daemon had read. |
 | [2044](bug-2044-partial-rate-not-saved.md) | A young server lost its long partial rate at a restart. |
 | [2050](bug-2050-unpinned-zone-delays-other-sites.md) | A failing zone without pins delays the queries of other sites. |
+| [2051](bug-2051-a-dead-outvoted-coordinator-stopped-the-last-one.md) | A dead coordinator that had been outvoted stopped the last one. |
+| [2052](bug-2052-a-zones-only-relay-forgets-twins-in-an-outage.md) | A zone's only relay forgets twins in an outage. |
+| [2053](bug-2053-an-inventory-retires-a-server-that-only-the-standby-hears.md) | An inventory retires a server that only the standby hears. |
 | [2060](bug-2060-poll-lacks-a-site.md) | An autoscaler's poll left out a silent site. |
 | [2061](bug-2061-steps-with-no-answer.md) | A range showed a time with no answers as a condition that did not hold. |
 | [2062](bug-2062-alerts-cut.md) | `/api/v1/alerts` listed 100 of 150 firing series without a word. |
@@ -528,6 +537,11 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2071](bug-2071-reader-put-before-its-record.md) | One team's `apply` failed while another's was half done. |
 | [2072](bug-2072-repeated-put-starves-a-delete.md) | A repeated put kept an admin from deleting the query. |
 | [2073](bug-2073-plans-starve-apply.md) | One token's plans stopped everyone's `apply`. |
+| [2074](bug-2074-unchanged-file-ends-pages.md) | Applying an unchanged file after the upgrade ended pages. |
+| [2075](bug-2075-question-of-exported-name.md) | A question of an exported metric was refused once a rule recorded its name. |
+| [2076](bug-2076-reader-loses-declaration.md) | A reader of a recorded name lost its metric's declaration. |
+| [2078](bug-2078-reader-flips-between-versions.md) | A reader flips between two versions of a recording rule. |
+| [2079](bug-2079-refused-rule-keeps-former-file.md) | A refused rule stays under its file's former name. |
 | [2080](bug-2080-misleading-conflicts.md) | Conflicts were described wrongly. |
 | [2081](bug-2081-confirmation-after-back.md) | A confirmation outlived its page. |
 | [2082](bug-2082-example-replaces-the-draft.md) | An example replaced the draft for good. |
@@ -538,3 +552,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2087](bug-2087-dashes-merge.md) | A narrow widened band looked bounded. |
 | [2088](bug-2088-grouped-ranking-without-values.md) | A ranking in each group had no values. |
 | [2089](bug-2089-unlabelled-group-without-history.md) | A group with no labels had no past on the chart. |
+| [2100](bug-2100-selections-go-back.md) | A selection of `leeway_query_*` can go back a beat between coordinators. |
