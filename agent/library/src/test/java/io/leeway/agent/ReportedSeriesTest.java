@@ -213,6 +213,41 @@ class ReportedSeriesTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 2046: a step of the cluster's time is taken for a pause of the host")
+  void aRateIsKnownSoonAfterAStepOfTheClustersTime() {
+    ServerExpression rate = over(WindowCall.Function.RATE, "x", 80);
+    countByTheHostsClock();
+    order(rate, 0);
+    passBeats(60);
+
+    clock.trueUs += 500 * MS;
+    clock.wallErrorUs -= 500 * MS;
+    passBeats(24);
+
+    assertThat(reportOf(rate)).isNotEqualTo("WINDOW_FILLING");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2047: a relay's passing error about the time is taken for the host's")
+  void aRateStaysKnownAfterARelayHasBrieflyToldAWrongTime() {
+    countByTheHostsClock();
+    order(RATE, 0);
+    passBeats(30);
+
+    clock.trueUs -= 100 * MS;
+    clock.wallErrorUs += 100 * MS;
+    passBeats(2);
+    clock.trueUs += 100 * MS;
+    clock.wallErrorUs -= 100 * MS;
+    passBeats(5);
+
+    for (int beat = 0; beat < 20; beat++) {
+      passBeats(1);
+      assertThat(reportOf(RATE)).isNotEqualTo("WINDOW_FILLING");
+    }
+  }
+
+  @Test
   void aWindowOverAGaugeThatIsReadOftenSeesAShortSpike() {
     ServerExpression peak = over(WindowCall.Function.MAX_OVER_TIME, "load", 10);
     fixture.source.series().expectGaugesEvery(Duration.ofMillis(100));
@@ -225,6 +260,10 @@ class ReportedSeriesTest {
     passBeats(2);
 
     assertThat(reportOf(peak)).isEqualTo("1000.0");
+  }
+
+  private void countByTheHostsClock() {
+    exporter = scrape -> scrape.add("x", Labels.NONE, (double) clock.monotonicUs / 10_000);
   }
 
   private static ServerExpression matching(String pattern) {

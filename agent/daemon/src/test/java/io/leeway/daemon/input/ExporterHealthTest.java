@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exporters that have never answered, or that say they have failed. */
 class ExporterHealthTest {
@@ -331,6 +332,33 @@ class ExporterHealthTest {
     IntStream.range(0, 5).forEach(second -> read("probe_success 1"));
 
     assertThat(reader.series.read(mean)).isEqualTo("0.5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_050, 1_200, 1_500, 2_050})
+  void slowReadsCountForAsLongAsTheyTookTogether(long readMs) {
+    WindowCall count =
+        WindowCall.of(
+            WindowCall.Function.COUNT_OVER_TIME, SeriesSelector.of("up"), Duration.ofSeconds(60));
+    reader.series.want(count);
+    endpoint.onRequest(() -> reader.series.nowUs += readMs * 1_000);
+    for (int i = 0; i < 70; i++) {
+      read("part 1");
+      reader.series.nowUs -= 1_000_000;
+    }
+
+    assertThat(Double.parseDouble(reader.series.read(count))).isBetween(54.0, 66.0);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2048: a backend that is down costs metrics that it never had")
+  void aBackendThatIsDownLeavesTheMetricsThatItNeverHad() {
+    String web = "lb_server_up{server='web'} 1\nlb_server_responses{server='web'} 7";
+    reader.series.want("lb_server_responses");
+    read(web, "lb_server_up{server='db'} 1", "lb_server_bytes{server='db'} 5");
+    read(web, "lb_server_up{server='db'} 0", "lb_server_bytes{server='db'} 5");
+
+    assertThat(valuesOf("lb_server_responses")).containsExactly("[server, web]=7.0");
   }
 
   @Test

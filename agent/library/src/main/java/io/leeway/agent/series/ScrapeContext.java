@@ -16,11 +16,14 @@ record ScrapeContext(
   }
 
   /**
-   * Counts the intervals in which the scrape was being read. Its samples stand for as many, or else
-   * a mean would pass over the times in which an input hangs.
+   * Counts the intervals that began while the scrape was being read, and at least one. Its samples
+   * stand for as many, or else a mean would pass over the times in which an input hangs. Intervals
+   * begin at fixed times, so slow reads in a row count for as long as they took together.
    */
   long intervals() {
-    return 1 + Math.max(0, doubtUs - 1) / feed.intervalUs();
+    long intervalUs = feed.intervalUs();
+    // An interval that begins just as the read does is among them.
+    return Math.max(1, (Math.floorMod(atUs - 1, intervalUs) + doubtUs) / intervalUs);
   }
 
   /** Converts seconds since 1970 to the input's clock. The result may be early, and is not late. */

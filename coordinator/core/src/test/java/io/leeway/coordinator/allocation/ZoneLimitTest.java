@@ -24,14 +24,18 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.datagram.ExpressionOrder;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that are all admitted can ask more of one zone than its relay or its link can take. */
 class ZoneLimitTest {
@@ -86,6 +90,21 @@ class ZoneLimitTest {
     zone.add(bystander, all, null);
 
     assertThat(zone.subjectOf(bystander)).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2049: a subject keeps the token of the question that first needed it")
+  void aStandingQueryThatWasFirstAQuestionIsNoLongerChargedToQuestions() {
+    Map<Integer, Integer> tokens = new TreeMap<>();
+    for (String owner : List.of(StandingQuery.QUESTION_OWNER, "ops")) {
+      StandingQuery query =
+          new StandingQuery("q" + tokens.size(), Query.parse("max(depth) within 1"), 1, 0, owner);
+      zone.add(registry.put(query).terms().get(0), Positions.only(7), null);
+      Optional.ofNullable(zone.takeChanges())
+          .ifPresent(plan -> plan.added().forEach(it -> tokens.put(it.number(), it.token())));
+    }
+
+    assertThat(tokens.values()).anyMatch(token -> token != ExpressionOrder.TOKEN_OF_QUESTIONS);
   }
 
   /**
