@@ -519,6 +519,11 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2042](bug-2042-dropped-sample-hides-a-loss.md) | A dropped sample of the library took with it the note of a lost amount. |
 | [2043](bug-2043-gauge-windows-sample-slowly.md) | Windows over gauges missed spikes that the daemon had read. |
 | [2044](bug-2044-partial-rate-not-saved.md) | A young server lost its long partial rate at a restart. |
+| [2045](bug-2045-slow-read-counts-twice.md) | A read of just over one interval counted twice. |
+| [2046](bug-2046-step-of-the-clusters-time-empties-rates.md) | A small step of the cluster's time makes every rate unknown for a window. |
+| [2047](bug-2047-paused-relay-empties-rates.md) | A pause of a relay's machine makes its agents' rates unknown. |
+| [2048](bug-2048-failure-blinds-metrics-of-others.md) | A backend that is down, or a new exporter that fails, makes healthy windows unknown. |
+| [2049](bug-2049-alert-that-was-first-a-question.md) | An alert that was graphed first is still taken for a question. |
 | [2050](bug-2050-unpinned-zone-delays-other-sites.md) | A failing zone without pins delays the queries of other sites. |
 | [2051](bug-2051-a-dead-outvoted-coordinator-stopped-the-last-one.md) | A dead coordinator that had been outvoted stopped the last one. |
 | [2052](bug-2052-a-zones-only-relay-forgets-twins-in-an-outage.md) | A zone's only relay forgets twins in an outage. |
