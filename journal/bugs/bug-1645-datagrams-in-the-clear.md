@@ -1,7 +1,20 @@
-# Bug 1645: agents' datagrams are in the clear
+# Bug 1645: agents' datagrams were in the clear
 
-**Open.** Agents' datagrams show ids, labels and values to anyone on the network, and whoever can connect to your own ZooKeeper can change the catalog. Keep both on a private network.
+Found by a review of the documents and the journal.
 
-Found by a review of the documents and the journal. [SECURITY](../../SECURITY.md) has what is known of it.
+**How it showed.** Anyone on the network could read a server's labels and values, in its datagrams and in its requests to join.
 
-**Test.** `PacketCodecTest.aPacketDoesNotShowItsDatagram` is expected to fail. No test shows the part about ZooKeeper.
+**Cause.** Packets were authenticated, and not encrypted.
+
+**Fix.** An agent with a key encrypts all that follows its id, and the labels in its requests. A relay answers each source in the form in
+which it last heard it, so older agents still count. AES-GCM with the packet's number as its nonce was rejected: the clone of a running
+machine repeats numbers (bug 1619), which would give away the authentication key. The old tag of the plain bytes now also derives the
+packet's AES key, as in SIV. The id cannot be hidden without a key that all of a zone's servers share, since it tells the relay which key to
+try. The other half of the report was that whoever can connect to a user's own ZooKeeper can change the catalog. SECURITY.md tells how to
+set such an ensemble up, and Leeway cannot do that for it.
+
+**Test.** `PacketCodecTest.aPacketDoesNotShowItsDatagram` and `JoinServerTest.aRequestDoesNotShowItsLabels`.
+`PacketCodecTest.anAgentThatDoesNotEncryptIsHeardAndIsAnsweredInTheClear` shows that older agents count.
+
+**Cost.** No byte in a datagram. One more HMAC and one AES key for each packet at each end. A relay of an earlier version cannot read a new
+agent, so relays are upgraded first, as the manual has always said.

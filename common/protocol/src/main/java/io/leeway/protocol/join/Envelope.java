@@ -28,8 +28,12 @@ record Envelope(byte[] bytes) {
   private static final int TAG_BYTES = 32;
 
   static Envelope seal(int kind, Consumer<WireWriter> fields, SecretKey secret) {
+    return seal(kind, Versions.OLDEST_AGENT, fields, secret);
+  }
+
+  static Envelope seal(int kind, int version, Consumer<WireWriter> fields, SecretKey secret) {
     WireWriter out = new WireWriter();
-    fields.accept(out.octet(kind).octet(Versions.OLDEST_AGENT));
+    fields.accept(out.octet(kind).octet(version));
     byte[] covered = out.toBytes();
     byte[] tag = Hmac.of(secret, ByteBuffer.wrap(covered));
     return new Envelope(
@@ -54,7 +58,11 @@ record Envelope(byte[] bytes) {
         });
   }
 
-  boolean isSealedWith(SecretKey secret) {
+  int version() {
+ return Byte.toUnsignedInt(bytes[1]);
+}
+
+ boolean isSealedWith(SecretKey secret) {
     return MessageDigest.isEqual(tag(), Hmac.of(secret, covered()));
   }
 

@@ -71,7 +71,7 @@ public final class JoinExchange {
                   publicKey,
                   credential.salt(),
                   stated);
-          return Envelope.seal(Envelope.REQUEST, fields::write, credential.secret());
+          return fields.seal(credential.secret());
         };
     Envelope whole = stating.apply(credential.token() == null ? StatedMetrics.UNKNOWN : metrics);
     this.request =

@@ -1,5 +1,10 @@
 package io.leeway.protocol.join;
 
+import javax.crypto.SecretKey;
+import java.util.TreeMap;
+import java.nio.ByteBuffer;
+import io.leeway.protocol.wire.Versions;
+import io.leeway.protocol.seal.Keystream;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -32,8 +37,13 @@ record JoinRequest(
     Names.checkSource(source, labels);
   }
 
-  void write(WireWriter out) {
-    out.bytes(new byte[PADDING_BYTES]).text(source).labels(labels).fixed64(nonce);
+  Envelope seal(SecretKey secret) {
+    return Envelope.seal(Envelope.REQUEST, Versions.OLDEST_AGENT_THAT_ENCRYPTS, out -> write(out, secret), secret);
+  }
+
+  private void write(WireWriter out, SecretKey secret) {
+    byte[] encrypted = applyKeystream(new WireWriter().labels(labels).toBytes(), nonce, secret);
+    out.bytes(new byte[PADDING_BYTES]).text(source).fixed64(nonce).bytes(encrypted);
     out.optional(token, JoinToken.Claims::write).unsigned(rotationStep);
     out.optional(publicKey, (key, o) -> o.bytes(key));
     if (!metrics.equals(StatedMetrics.UNKNOWN)) {
@@ -43,16 +53,39 @@ record JoinRequest(
     }
   }
 
-  static JoinRequest read(WireReader in) {
+  /**
+   * Reads a request, without checking its tag.
+   *
+   * @param secret null to learn only which secret it claims. Encrypted labels are then left out
+   */
+  static JoinRequest open(Envelope envelope, @Nullable SecretKey secret) {
+    return envelope.read(Envelope.REQUEST, in -> read(in, envelope.version(), secret));
+  }
+
+  private static JoinRequest read(WireReader in, int version, @Nullable SecretKey secret) {
     WireReader.require(in.bytes().length >= PADDING_BYTES, "it is not padded");
-    return new JoinRequest(
-        in.text(),
-        in.labels(),
-        in.fixed64(),
-        in.optional(JoinToken.Claims::read),
+    String source = in.text();
+    SortedMap<String, String> labels;
+    long nonce;
+    if (version < Versions.OLDEST_AGENT_THAT_ENCRYPTS) {
+      labels = in.labels();
+      nonce = in.fixed64();
+    } else {
+      nonce = in.fixed64();
+      byte[] encrypted = in.bytes();
+      labels = secret == null ? new TreeMap<>() : WireReader.decode(ByteBuffer.wrap(applyKeystream(encrypted, nonce, secret)), WireReader::labels);
+    }
+    return new JoinRequest(source, labels, nonce,
+in.optional(JoinToken.Claims::read),
         in.index(),
         in.optional(WireReader::bytes),
         in.hasRemaining() ? in.unsigned() : 0,
         in.hasRemaining() ? StatedMetrics.read(in) : StatedMetrics.UNKNOWN);
+  }
+
+  private static byte[] applyKeystream(byte[] bytes, long nonce, SecretKey secret) {
+    byte[] unique = ByteBuffer.allocate(Long.BYTES).putLong(nonce).array();
+    Keystream.apply(secret, unique, bytes, 0, bytes.length);
+    return bytes;
   }
 }

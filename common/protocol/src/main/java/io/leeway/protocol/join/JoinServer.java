@@ -85,11 +85,12 @@ public final class JoinServer {
    */
   public void receive(InetSocketAddress from, ByteBuffer packet) {
     Envelope envelope = Envelope.copyOf(packet);
-    JoinRequest request = envelope.read(Envelope.REQUEST, JoinRequest::read);
+    JoinRequest claimed = JoinRequest.open(envelope, null);
     KeyRing keys = zoneKeys == null ? null : zoneKeys.get();
-    boolean wantsFirstKey = request.token() != null && request.publicKey() != null;
-    for (SecretKey secret : secretsFor(request, keys)) {
-      if (envelope.isSealedWith(secret)) {
+    boolean wantsFirstKey = claimed.token() != null && claimed.publicKey() != null;
+    for (SecretKey secret : secretsFor(claimed, keys)) {
+ if (envelope.isSealedWith(secret)) {
+ JoinRequest request = JoinRequest.open(envelope, secret);
         JoinReply reply = reply(from, request, envelope.tag(), keys);
         if (wantsFirstKey) {
           zone.onKeyRequest(request.source(), request.labels(), request.metrics(), reply.verdict());
@@ -105,7 +106,7 @@ public final class JoinServer {
       Verdict verdict = keys == null ? Verdict.NO_SECURITY : Verdict.WRONG_KEY;
       send(from, new JoinReply(envelope.tag(), verdict, "", null), Credential.NONE.secret());
     }
-    throw new MalformedMessageException(request.source() + " has the wrong key or join token");
+    throw new MalformedMessageException(claimed.source() + " has the wrong key or join token");
   }
 
   private static List<SecretKey> secretsFor(JoinRequest request, @Nullable KeyRing keys) {

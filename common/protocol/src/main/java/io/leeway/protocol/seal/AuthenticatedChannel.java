@@ -49,6 +49,9 @@ final class AuthenticatedChannel implements PacketCodec {
   /** This end's nonce in the next session. Nothing has been accepted under it. */
   private long offer = NONCES.nextLong();
 
+  /** A relay does as its source last did, since an agent before version 11 cannot decrypt. */
+  private boolean encrypts;
+
   /**
    * Creates one end.
    *
@@ -64,6 +67,7 @@ final class AuthenticatedChannel implements PacketCodec {
       Socket socket) {
     this.clock = clock;
     this.side = side;
+ this.encrypts = side == Side.SOURCE;
     this.source = source;
     this.keysBySalt = keysBySalt;
     this.expectedSalt = expectedSalt;
@@ -89,16 +93,17 @@ final class AuthenticatedChannel implements PacketCodec {
       require(replayCache.note(packet.senderNonce(), packet.number()), REPEATED);
       socket.send(
           from,
-          Packet.challenge(offer, packet.senderNonce(), source, generationToAnswer(packet))
+          Packet.challenge(offer, packet.senderNonce(), source, generationToAnswer(packet), encryptsAnswerTo(packet))
               .seal(side, keys));
       return null;
     }
     session.take(packet.number());
+ encrypts = encryptsAnswerTo(packet);
     session.sealWith(generationToAnswer(packet));
     int inUse = keys.inUse().generation();
     if (side == Side.RELAY && packet.generation() < inUse && session.noteAnnounced(inUse)) {
       // This names no session. A source that cannot open it asks for the new key at once.
-      socket.send(from, Packet.challenge(0, 0, source, inUse).seal(side, keys));
+      socket.send(from, Packet.challenge(0, 0, source, inUse, encrypts).seal(side, keys));
     }
     Datagram datagram = Datagram.WIRE.decode(packet.body());
     require(datagram.source().equals(source), "it names another source");
@@ -112,6 +117,10 @@ final class AuthenticatedChannel implements PacketCodec {
     return side == Side.RELAY ? packet.generation() : Packet.KEY_IN_USE;
   }
 
+  private boolean encryptsAnswerTo(Packet packet) {
+    return side == Side.SOURCE || packet.isEncrypted();
+  }
+
   /** A challenge ends the session that it names, so it has an effect only once. */
   private void onChallenge(Packet challenge, long salt) {
     Session refused = withOwnNonce(challenge.receiverNonce(), salt);
@@ -119,7 +128,8 @@ final class AuthenticatedChannel implements PacketCodec {
     if (refused != null && sent != null && sent.mayBeResent(clock.monotonicUs())) {
       Session next = begin(challenge.senderNonce(), refused.peer(), salt);
       next.sealWith(generationToAnswer(challenge));
-      transmit(next, sent.resent());
+      encrypts = encryptsAnswerTo(challenge);
+ transmit(next, sent.resent());
     }
   }
 
@@ -132,8 +142,11 @@ final class AuthenticatedChannel implements PacketCodec {
     if (session == null || session.peerNonce() != packet.senderNonce()) {
       return null;
     }
-    require(session.isNew(packet.number()), REPEATED);
-    return session.peer().equals(from) ? session : null;
+    boolean isFromPeer = session.peer().equals(from);
+    // The clone of a running machine repeats its numbers, and only a challenge tells it from a replay.
+    boolean mayBeClone = side == Side.RELAY && !isFromPeer;
+    require(mayBeClone || session.isNew(packet.number()), REPEATED);
+    return isFromPeer ? session : null;
   }
 
   private @Nullable Session withOwnNonce(long ownNonce, long salt) {
@@ -194,6 +207,6 @@ final class AuthenticatedChannel implements PacketCodec {
   }
 
   private void transmit(Session session, SentDatagram sent) {
-    socket.send(session.peer(), session.next(sent).seal(side, keysBySalt.apply(session.salt())));
+    socket.send(session.peer(), session.next(sent, encrypts).seal(side, keysBySalt.apply(session.salt())));
   }
 }

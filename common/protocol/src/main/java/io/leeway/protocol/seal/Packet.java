@@ -24,11 +24,15 @@ import java.util.Arrays;
  * header and then its source's id. A challenge has the number 0, and a body of a zeroed header and
  * the id, so it is never longer than the packet that it answers.
  *
+ * <p>If the first byte also has the bit 0x04, what follows the id in the body is encrypted. The tag
+ * is of the plain bytes, and chooses the {@link Keystream}, as in SIV (RFC 5297). The nonces and the
+ * number would not do for that, since the clone of a running machine repeats them.
+ *
  * @param number counts the sender's packets in this session, from 1
  * @param generation that of the key which opened it, or which is to seal it if the ring has that
  */
-record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body, int generation) {
-  /** Stands for the generation of whichever key is in use. */
+record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body, int generation, boolean isEncrypted) {
+ /** Stands for the generation of whichever key is in use. */
   static final int KEY_IN_USE = -1;
 
   private static final int HEADER_BYTES = 1 + 3 * Long.BYTES;
@@ -38,16 +42,17 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
   private static final int SEALED = 0x80;
 
   private static final int SALTED = 0x02;
+  private static final int ENCRYPTED = 0x04;
 
   private static final int BYTES_BEFORE_ID = MessageCodec.HEADER_BYTES;
 
   Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body) {
-    this(senderNonce, receiverNonce, number, body, KEY_IN_USE);
+    this(senderNonce, receiverNonce, number, body, KEY_IN_USE, true);
   }
 
-  static Packet challenge(long senderNonce, long receiverNonce, String source, int generation) {
+  static Packet challenge(long senderNonce, long receiverNonce, String source, int generation, boolean isEncrypted) {
     byte[] body = new WireWriter().octet(0).octet(0).octet(0).text(source).toBytes();
-    return new Packet(senderNonce, receiverNonce, 0, ByteBuffer.wrap(body), generation);
+    return new Packet(senderNonce, receiverNonce, 0, ByteBuffer.wrap(body), generation, isEncrypted);
   }
 
   boolean isChallenge() {
@@ -57,12 +62,27 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
   byte[] seal(Side sender, KeyRing keys) {
     ByteBuffer out =
         ByteBuffer.allocate(HEADER_BYTES + body.remaining() + saltBytes(keys) + TAG_BYTES);
-    out.put(mark(sender, keys)).putLong(senderNonce).putLong(receiverNonce).putLong(number);
-    out.put(body.duplicate());
+    out.put(mark(sender, keys, isEncrypted));
+out.putLong(senderNonce).putLong(receiverNonce).putLong(number);
+    int bodyEnd = out.put(body.duplicate()).position();
     if (keys.salt() != 0) {
       out.putLong(keys.salt());
     }
-    return out.put(tag(keyIn(keys), out.slice(0, out.position()))).array();
+    KeyRing.Key key = keyIn(keys);
+    byte[] tag = tag(key, out.slice(0, out.position()));
+    if (isEncrypted) {
+      applyKeystream(key, tag, out.array(), bodyEnd);
+    }
+    return out.put(tag).array();
+  }
+
+  /** The id stays readable, since it tells a relay which key to try. */
+  private static void applyKeystream(KeyRing.Key key, byte[] tag, byte[] packet, int bodyEnd) {
+    int lengthAt = HEADER_BYTES + BYTES_BEFORE_ID;
+    int idEnd = lengthAt + 1 + Byte.toUnsignedInt(packet[lengthAt]);
+    if (idEnd < bodyEnd) {
+      Keystream.apply(key.secret(), tag, packet, idEnd, bodyEnd);
+    }
   }
 
   private KeyRing.Key keyIn(KeyRing keys) {
@@ -102,21 +122,27 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
     int tagAt = bytes.limit() - TAG_BYTES;
     int bodyEnd = tagAt - saltBytes(keys);
     require(
-        isSealed(bytes) && bodyEnd > HEADER_BYTES, "it is not sealed, so its sender has no key");
+        isSealed(bytes) && bodyEnd > HEADER_BYTES + BYTES_BEFORE_ID, "it is not sealed, so its sender has no key");
     Side sender = receiver == Side.RELAY ? Side.SOURCE : Side.RELAY;
-    require(bytes.get(0) == mark(sender, keys), "it was not sealed for this end");
+    boolean isEncrypted = (bytes.get(0) & ENCRYPTED) != 0;
+    require(bytes.get(0) == mark(sender, keys, isEncrypted), "it was not sealed for this end");
     byte[] claimed = new byte[TAG_BYTES];
     bytes.get(tagAt, claimed);
+    byte[] plain = new byte[tagAt];
     for (KeyRing.Key key : keys.keys()) {
-      if (MessageDigest.isEqual(claimed, tag(key, bytes.slice(0, tagAt)))) {
-        ByteBuffer fields = bytes.slice(1, bodyEnd - 1);
+      bytes.get(0, plain);
+      if (isEncrypted) {
+        applyKeystream(key, claimed, plain, bodyEnd);
+      }
+      if (MessageDigest.isEqual(claimed, tag(key, ByteBuffer.wrap(plain)))) {
+        ByteBuffer fields = ByteBuffer.wrap(plain).slice(1, bodyEnd - 1);
         Packet packet =
             new Packet(
                 fields.getLong(),
                 fields.getLong(),
                 fields.getLong(),
                 fields.slice(),
-                key.generation());
+                key.generation(), isEncrypted);
         require(packet.number >= 0, "its number is negative");
         return packet;
       }
@@ -124,8 +150,9 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
     throw new MalformedMessageException("it is forged, or sealed with the wrong key");
   }
 
-  private static byte mark(Side sender, KeyRing keys) {
-    return (byte) (SEALED | (keys.salt() == 0 ? 0 : SALTED) | sender.ordinal());
+  private static byte mark(Side sender, KeyRing keys, boolean isEncrypted) {
+    int form = (keys.salt() == 0 ? 0 : SALTED) | (isEncrypted ? ENCRYPTED : 0);
+    return (byte) (SEALED | form | sender.ordinal());
   }
 
   private static int saltBytes(KeyRing keys) {

@@ -58,7 +58,7 @@ final class Session {
         : new SentDatagram(Arrays.copyOf(lastBody, lastLength), lastWrittenAtUs, lastResends);
   }
 
-  Packet next(SentDatagram datagram) {
+  Packet next(SentDatagram datagram, boolean isEncrypted) {
     lastLength = datagram.body().length;
     lastWrittenAtUs = datagram.writtenAtUs();
     lastResends = datagram.resends();
@@ -66,7 +66,7 @@ final class Session {
       lastBody = new byte[lastLength + lastLength / 4];
     }
     System.arraycopy(datagram.body(), 0, lastBody, 0, lastLength);
-    return new Packet(ownNonce, peerNonce, ++sent, ByteBuffer.wrap(datagram.body()), generation);
+    return new Packet(ownNonce, peerNonce, ++sent, ByteBuffer.wrap(datagram.body()), generation, isEncrypted);
   }
 
   /** Returns whether the peer has yet to be shown the key of this generation. */

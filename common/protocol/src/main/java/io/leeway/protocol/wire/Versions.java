@@ -17,8 +17,11 @@ public final class Versions {
   /** An agent of an earlier version cannot read some expressions, and holds at most 256. */
   public static final int OLDEST_AGENT_WITH_ALL_EXPRESSIONS = 9;
 
+  /** An agent of an earlier version sends its labels in the clear when it asks how it stands. */
+  public static final int OLDEST_AGENT_THAT_ENCRYPTS = 11;
+
   /**
-   * The version that datagrams and join packets are marked with. They have since only gained fields
+   * The version that datagrams and replies to joins are marked with. They have since only gained fields
    * at their ends, so one reader serves every agent from this version on.
    */
   public static final int OLDEST_AGENT = 5;

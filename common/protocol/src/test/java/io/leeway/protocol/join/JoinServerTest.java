@@ -1,5 +1,10 @@
 package io.leeway.protocol.join;
 
+import java.nio.charset.StandardCharsets;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import io.leeway.protocol.join.StatedMetrics;
+import io.leeway.protocol.wire.WireWriter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,6 +46,7 @@ class JoinServerTest implements JoinServer.Zone, Clock {
   private boolean linked = true;
   private boolean active = true;
   private long enrolledSalt;
+ private Map<String, String> statedLabels = Map.of();
   private long nowUs;
 
   @Test
@@ -48,6 +54,33 @@ class JoinServerTest implements JoinServer.Zone, Clock {
     KeyRing granted = requireNonNull(ask("new", token).keys());
     assertThat(granted.salt()).isPositive();
     assertThat(granted).isEqualTo(zoneKeys.forSource("new", granted.salt()));
+  }
+
+  @Test
+  void aRequestDoesNotShowItsLabels() {
+    JoinExchange exchange = new JoinExchange("new", new TreeMap<>(Map.of("team", "payments")), token, Purpose.GET_KEYS);
+
+    assertThat(new String(exchange.request(), StandardCharsets.ISO_8859_1)).doesNotContain("team", "payments");
+    assertThat(complete(exchange).keys()).isNotNull();
+    assertThat(statedLabels).isEqualTo(Map.of("team", "payments"));
+  }
+
+  @Test
+  void theLabelsOfAnAgentThatDoesNotEncryptAreRead() {
+    byte[] publicKey = EncryptedKeys.newKeyPair().getPublic().getEncoded();
+    Consumer<WireWriter> fields = out -> {
+      out.bytes(new byte[400]).text("new").labels(new TreeMap<>(Map.of("team", "a"))).fixed64(1);
+      out.optional(token.token(), JoinToken.Claims::write).unsigned(0).flag(true).bytes(publicKey);
+    };
+
+    deliver(Envelope.seal(Envelope.REQUEST, 5, fields, token.secret()).bytes());
+
+    assertThat(statedLabels).isEqualTo(Map.of("team", "a"));
+  }
+
+  @Override
+  public void onKeyRequest(String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
+    statedLabels = labels;
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.leeway.protocol.seal;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,13 +59,62 @@ class PacketCodecTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1645: packets are authenticated, and not encrypted",
-      withExceptions = AssertionError.class)
   void aPacketDoesNotShowItsDatagram() {
-    Packet packet = new Packet(1, 2, 3, ByteBuffer.wrap("team=payments".getBytes(ISO_8859_1)));
+    long instantUs = 1_800_000_123_456_789L;
+    String plain = new String(Datagram.WIRE.encode(ask(instantUs)), ISO_8859_1);
+    String instant = plain.substring(plain.indexOf("s1") + 2).substring(0, 6);
+    assertThat(new String(Datagram.WIRE.encode(report(instantUs)), ISO_8859_1)).contains(instant);
 
-    assertThat(new String(packet.seal(Side.SOURCE, zone), ISO_8859_1)).doesNotContain("payments");
+    agent.tell(relay, report(instantUs));
+    relay.tell(agent, ask(instantUs));
+
+    assertThat(relay.delivered).containsExactly(report(instantUs));
+    assertThat(agent.delivered).containsExactly(ask(instantUs));
+    assertThat(site.recording).noneMatch(flight -> new String(flight.bytes(), ISO_8859_1).contains(instant));
+  }
+
+  @Test
+  void clonesThatRepeatANumberDoNotShareAKeystream() {
+    byte[] one = sealed(1, 2, 3, report(4), true);
+    byte[] other = sealed(1, 2, 3, report(5), true);
+
+    long differing = IntStream.range(0, one.length - 16).filter(i -> one[i] != other[i]).count();
+    assertThat(differing).isGreaterThan(5);
+  }
+
+  @Test
+  void anAgentThatDoesNotEncryptIsHeardAndIsAnsweredInTheClear() {
+    KeyRing key = zone.forSource("s1");
+    InetSocketAddress old = Site.address(20);
+    site.deliver(new Flight(old, relay.address, sealed(1, 0, 1, report(1), false)));
+    Packet challenge = Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key);
+
+    site.deliver(new Flight(old, relay.address, sealed(2, challenge.senderNonce(), 1, report(1), false)));
+    relay.codec.send(old, ask(2));
+
+    assertThat(challenge.isEncrypted()).isFalse();
+    assertThat(relay.delivered).containsExactly(report(1));
+    assertThat(site.inFlight.remove().bytes()).startsWith(0x81).containsSequence(Datagram.WIRE.encode(ask(2)));
+  }
+
+  @Test
+  void theCloneOfARunningMachineIsHeardAtOnce() {
+    converse(relay, agent, 3);
+    KeyRing key = zone.forSource("s1");
+    Flight next = heldBack(agent, relay, report(3));
+    Packet original = Packet.open(ByteBuffer.wrap(next.bytes()), Side.RELAY, key);
+    site.inject(List.of(next));
+    relay.delivered.clear();
+    InetSocketAddress clone = Site.address(20);
+
+    byte[] sameNumber = sealed(original.senderNonce(), original.receiverNonce(), original.number(), report(4), true);
+    site.deliver(new Flight(clone, relay.address, sameNumber));
+    assertThat(site.inFlight).as("a challenge").hasSize(1);
+    Packet challenge = Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key);
+    site.deliver(new Flight(clone, relay.address, sealed(7, challenge.senderNonce(), 1, report(4), true)));
+    agent.tell(relay, report(5));
+
+    assertThat(relay.delivered).containsExactly(report(4), report(5));
   }
 
   @Test
@@ -139,11 +189,16 @@ class PacketCodecTest {
   }
 
   @Test
-  void aReplayIsRefusedInSilenceFromAnyAddress() {
+  void aReplayDeliversNothingAndIsChallengedOnlyOnceAndOnlyIfItMayBeAClones() {
     List<Flight> recorded = converse(relay, agent, 100);
+    List<Flight> fromElsewhere = recorded.stream().map(f -> f.from(ATTACKER)).toList();
 
     assertThat(site.inject(recorded)).isEmpty();
-    assertThat(site.inject(recorded.stream().map(f -> f.from(ATTACKER)).toList())).isEmpty();
+    List<Flight> challenges = site.inject(fromElsewhere);
+    assertThat(challenges).hasSizeLessThanOrEqualTo(100).allMatch(f -> f.from().equals(relay.address) && f.to().equals(ATTACKER));
+    assertThat(bytesOf(challenges)).isLessThan(bytesOf(recorded) / 2);
+    assertThat(site.inject(fromElsewhere)).isEmpty();
+
     assertThat(relay.delivered).hasSize(100);
     assertThat(agent.delivered).hasSize(100);
   }
@@ -352,6 +407,11 @@ class PacketCodecTest {
   private Flight heldBack(Host from, Host to, Datagram datagram) {
     from.codec.send(to.address, datagram);
     return site.inFlight.remove();
+  }
+
+  private byte[] sealed(long senderNonce, long receiverNonce, long number, Datagram datagram, boolean isEncrypted) {
+    ByteBuffer body = ByteBuffer.wrap(Datagram.WIRE.encode(datagram));
+    return new Packet(senderNonce, receiverNonce, number, body, Packet.KEY_IN_USE, isEncrypted).seal(Side.SOURCE, zone.forSource("s1"));
   }
 
   private static int bytesOf(List<Flight> flights) {
