@@ -1,14 +1,13 @@
-# Bug 2100: a selection of `leeway_query_*` can go back a beat between coordinators
-
-**Open.** Polls of `leeway_query_*` that alternate between coordinators can go back by a beat. Send them to one, or read
-`/v1/queries/ID/answer`.
+# Bug 2100: a selection of `leeway_query_*` went back a beat between coordinators
 
 Found by an independent test of the API.
 
 **How it showed.** Read at two coordinators 40 ms apart, in turn, `leeway_query_timestamp_seconds` went back in 67 of 7,702 reads.
 
-**Cause.** A selection reads the history as it is, and does not wait for the present beat's answer.
+**Cause.** A selection read the history as it was, though another coordinator might have had the present beat's answers.
 
-**Fix.** None has been tried. That of [bug 2065](bug-2065-question-goes-back.md) covers only questions.
+**Fix.** It waits until the present beat has closed.
 
-**Test.** It has none yet.
+**Test.** `ReadOrderTest.aSelectionOfAnswersWaitsForThePresentBeat`.
+
+**Cost.** A selection that comes between a beat and its answers waits for them.

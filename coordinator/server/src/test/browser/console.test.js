@@ -355,6 +355,22 @@ test("a secured coordinator is signed in to with a token, and a wrong one is ref
   await see(".processes tr", /^c1.* expires in [\d,]+ days/);
 });
 
+test("a stream whose coordinator is not healthy is given up for another", async () => {
+  await page.addInitScript(() => {
+    const parse = JSON.parse;
+    JSON.parse = (text) =>
+      parse(globalThis.isCutOff ? text.replace('"healthy":true', '"healthy":false') : text);
+  });
+  await visit("cluster");
+  await see("#connection", "Live from c1");
+  await page.waitForTimeout(1000);
+
+  const another = page.waitForRequest("**/v1/watch", { timeout: 10_000 });
+  await page.evaluate(() => (globalThis.isCutOff = true));
+
+  assert.equal((await another).method(), "POST");
+});
+
 test("a query with groups draws them together, and then the one that is chosen", async () => {
   await cluster.put("queries/each", { query: "sum by (id) (load) within 1" });
   const history = page.waitForResponse(/history\?label=id%3Ds3/);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
 import io.leeway.model.membership.RunId;
+import io.leeway.model.roster.Fingerprint;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveRule;
@@ -38,7 +39,11 @@ final class SourceState {
 
   /** One run of an agent. */
   record Incarnation(
-      long id, Member member, long fingerprint, List<String> gauges, AgentExpressions expressions) {
+      long id,
+      Member member,
+      Fingerprint fingerprint,
+      List<String> gauges,
+      AgentExpressions expressions) {
     /** Takes the hello's gauges as {@link SourceTable#intern} returned them. */
     static Incarnation of(Hello hello, Member member, List<String> gauges) {
       return new Incarnation(
@@ -93,7 +98,7 @@ final class SourceState {
 
   private int position = -1;
   private long enrolledSalt;
-  private long enrolledFingerprint;
+  private Fingerprint enrolledFingerprint = Fingerprint.NONE;
   private long movedAtUs = NEVER;
 
   SourceState(String id, long nowUs) {
@@ -132,8 +137,8 @@ final class SourceState {
   }
 
   /** Returns whether the roster has the source with this {@link Member#fingerprint}. */
-  boolean isEnrolledAs(long fingerprint) {
-    return position >= 0 && enrolledFingerprint == fingerprint;
+  boolean isEnrolledAs(Fingerprint fingerprint) {
+    return position >= 0 && enrolledFingerprint.equals(fingerprint);
   }
 
   /** Returns whether a key with this salt may speak for the source. */

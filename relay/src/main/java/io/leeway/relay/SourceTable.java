@@ -4,6 +4,7 @@ import io.leeway.link.AgentAddresses;
 import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.Frame;
+import io.leeway.model.roster.Fingerprint;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.LivenessTimes;
@@ -113,7 +114,7 @@ final class SourceTable {
   }
 
   /** Returns whether the roster has an id with this {@link Member#fingerprint}. */
-  boolean describes(String id, long fingerprint) {
+  boolean describes(String id, Fingerprint fingerprint) {
     SourceState source = byId.get(id);
     return source != null && source.isEnrolledAs(fingerprint);
   }

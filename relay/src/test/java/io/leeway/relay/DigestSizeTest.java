@@ -13,6 +13,7 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Fingerprint;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.HalfWidth;
@@ -142,7 +143,7 @@ class DigestSizeTest {
           new SourceReport(
               report,
               member,
-              0,
+              Fingerprint.NONE,
               List.of("load"),
               requireNonNull(new ReadingsDecoder().accept(encoded))));
     }
@@ -161,7 +162,8 @@ class DigestSizeTest {
   private static Session sessionOf(int sources) {
     List<Assignment.Enrolled> roster =
         IntStream.range(0, sources)
-            .mapToObj(source -> new Assignment.Enrolled("s" + source, 0, Limits.NONE))
+            .mapToObj(
+                source -> new Assignment.Enrolled("s" + source, Fingerprint.NONE, Limits.NONE))
             .toList();
     Assignment assignment =
         new Assignment(1, true, Timetable.DEFAULT, ReportTimes.SPREAD_US, List.of(), roster);

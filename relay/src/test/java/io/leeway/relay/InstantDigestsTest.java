@@ -16,6 +16,7 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.keyed.Question;
+import io.leeway.model.roster.Fingerprint;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.HalfWidth;
@@ -56,7 +57,8 @@ class InstantDigestsTest {
           ReportTimes.SPREAD_US,
           List.of(),
           IntStream.range(0, SOURCES)
-              .mapToObj(source -> new Assignment.Enrolled("s" + source, 0, Limits.NONE))
+              .mapToObj(
+                  source -> new Assignment.Enrolled("s" + source, Fingerprint.NONE, Limits.NONE))
               .toList());
   private final DigestChecker checker = new DigestChecker(assignment);
   private final Session session =
@@ -267,6 +269,7 @@ class InstantDigestsTest {
     Member member = new Member(report.source(), new TreeMap<>());
     reports.add(
         source,
-        new SourceReport(report, member, 0, List.of("load"), ReadingsDecoder.Readings.NONE));
+        new SourceReport(
+            report, member, Fingerprint.NONE, List.of("load"), ReadingsDecoder.Readings.NONE));
   }
 }

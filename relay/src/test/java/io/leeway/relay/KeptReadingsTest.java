@@ -7,6 +7,7 @@ import io.leeway.link.Assignment;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest.Begun;
+import io.leeway.model.roster.Fingerprint;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Report;
@@ -59,7 +60,7 @@ class KeptReadingsTest {
             Timetable.DEFAULT,
             ReportTimes.SPREAD_US,
             List.of(),
-            List.of(new Assignment.Enrolled("s", 0, Limits.NONE)));
+            List.of(new Assignment.Enrolled("s", Fingerprint.NONE, Limits.NONE)));
     sourceTable.assign(assignment.sources(), 0);
     ReportSchedule slots = ReportSchedule.of("z", 1, ReportTimes.SPREAD_US);
     collectors.attach(
@@ -100,7 +101,8 @@ class KeptReadingsTest {
     Readings readings = requireNonNull(agent.accept(report));
     kept.add(readings);
     SourceReport said =
-        new SourceReport(report, new Member("s", new TreeMap<>()), 0, List.of(), readings);
+        new SourceReport(
+            report, new Member("s", new TreeMap<>()), Fingerprint.NONE, List.of(), readings);
     assertThat(collectors.onReport(sourceTable.roster().get(0), said, NOW, 0)).isTrue();
   }
 

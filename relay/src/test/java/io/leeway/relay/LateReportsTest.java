@@ -12,6 +12,7 @@ import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.Subject;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Question;
+import io.leeway.model.roster.Fingerprint;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Limits;
@@ -233,7 +234,7 @@ class LateReportsTest {
   private Session sessionWith(int alive) {
     List<Enrolled> sources =
         IntStream.range(0, SOURCES)
-            .mapToObj(source -> new Enrolled("s" + source, 0, Limits.NONE))
+            .mapToObj(source -> new Enrolled("s" + source, Fingerprint.NONE, Limits.NONE))
             .toList();
     Assignment assignment =
         new Assignment(1, true, Timetable.DEFAULT, ReportTimes.SPREAD_US, List.of(), sources);
@@ -257,7 +258,7 @@ class LateReportsTest {
           new SourceReport(
               report,
               new Member(report.source(), new TreeMap<>()),
-              0,
+              Fingerprint.NONE,
               List.of(),
               ReadingsDecoder.Readings.NONE),
           false,

@@ -9,6 +9,7 @@ import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.Route;
 import io.leeway.link.ShortAssignment;
+import io.leeway.model.roster.Fingerprint;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.protocol.time.Echo;
@@ -219,7 +220,8 @@ class UplinkTest {
   @Test
   void aRosterWithAnotherSaltHasAnotherHash() {
     assertThat(List.of(0L, 7L, 8L))
-        .map(salt -> new Assignment.Enrolled("s", 1, Limits.NONE, List.of(), salt, 0))
+        .map(
+            salt -> new Assignment.Enrolled("s", Fingerprint.NONE, Limits.NONE, List.of(), salt, 0))
         .map(source -> ShortAssignment.hashOf(List.of(source)))
         .doesNotHaveDuplicates();
   }

@@ -4,6 +4,7 @@ import io.leeway.client.LatestAnswers.Held;
 import java.lang.System.Logger.Level;
 import java.net.URI;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,12 +19,27 @@ final class ListenerDispatcher {
 
   private static final System.Logger LOG = System.getLogger(Watch.class.getName());
 
+  /**
+   * A listener that has been busy for this long is given no more until the stream has been read.
+   */
+  private static final long LONGEST_TURN_US = 200_000;
+
+  private static final long READING_US = 20_000;
+
   private final WatchListener listener;
   private final Supplier<Selection> wanted;
   private final LatestAnswers latest;
   private final LocalClock clock;
   private final Map<String, Held> shown = new HashMap<>();
   private final RecentNotices recentNotices = new RecentNotices();
+
+  /** The queries whose newest answers a slow listener has yet to see, the longest waiting first. */
+  private final Map<String, Held> waiting = new LinkedHashMap<>();
+
+  /** How long the listener has taken over answers in this turn. */
+  private long busyUs;
+
+  private long readUntilUs = Long.MIN_VALUE;
 
   /** No shown answer expires before this. */
   private long nextExpiryUs = Long.MAX_VALUE;
@@ -38,31 +54,55 @@ final class ListenerDispatcher {
 
   void show(Event event, ServerTime time) {
     // A slow listener may take long over one batch of events.
-    poll();
+    withdrawExpired();
     if (event instanceof Event.Answered answered) {
-      showAnswer(Held.of(answered.answer(), time));
+      offerAnswer(Held.of(answered.answer(), time));
     } else if (event instanceof Event.Estimated estimated) {
       showEstimate(estimated.estimate());
     } else if (event instanceof Event.Noticed noticed) {
       showNotice(noticed.notice());
     } else if (event instanceof Event.Deleted deleted) {
-      shown.remove(deleted.query());
+      forget(Set.of(deleted.query()));
       tellOf(deleted.query(), () -> listener.onDeleted(deleted.query()));
     }
   }
 
-  /** Withdraws what has expired, and returns the local time by which to be called again. */
+  /** Shows what is due, and returns the local time by which to be called again. */
   long poll() {
+    withdrawExpired();
+    while (!waiting.isEmpty() && mayCallListener()) {
+      showAnswer(waiting.values().iterator().next());
+    }
+    if (busyUs >= LONGEST_TURN_US) {
+      busyUs = 0;
+      readUntilUs = clock.nowUs() + READING_US;
+    }
+    return waiting.isEmpty() ? nextExpiryUs : Math.min(nextExpiryUs, readUntilUs);
+  }
+
+  private boolean mayCallListener() {
+    return busyUs < LONGEST_TURN_US && clock.nowUs() >= readUntilUs;
+  }
+
+  private void withdrawExpired() {
     if (clock.nowUs() >= nextExpiryUs) {
       nextExpiryUs = Long.MAX_VALUE;
       List.copyOf(shown.values()).forEach(this::showAnswer);
     }
-    return nextExpiryUs;
+  }
+
+  private void offerAnswer(Held arrived) {
+    if (waiting.isEmpty() && mayCallListener()) {
+      showAnswer(arrived);
+    } else {
+      waiting.put(arrived.answer().query(), latest.admit(arrived));
+    }
   }
 
   /** After this, a query's current answer is delivered anew if the query is watched again. */
   void forget(Set<String> queries) {
     queries.forEach(shown::remove);
+    queries.forEach(waiting::remove);
   }
 
   /** Withdraws every answer, since none would expire once the watch has ended. */
@@ -87,6 +127,7 @@ final class ListenerDispatcher {
 
   private void showAnswer(Held arrived) {
     String query = arrived.answer().query();
+    waiting.remove(query);
     if (!wanted.get().includes(query)) {
       return;
     }
@@ -94,7 +135,9 @@ final class ListenerDispatcher {
     Held before = shown.put(query, now);
     nextExpiryUs = Math.min(nextExpiryUs, now.goodUntilUs());
     if (before == null || !before.answer().equals(now.answer())) {
+      long beganAtUs = clock.nowUs();
       tell(() -> listener.onAnswer(now.answer()));
+      busyUs += clock.nowUs() - beganAtUs;
     }
   }
 

@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(30)
 class WatchTest {
@@ -411,7 +410,6 @@ class WatchTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2002: answers queue for a slow listener, and expire before it sees them")
   void aSlowListenerSkipsToTheNewestAnswer() throws InterruptedException {
     for (int timestampUs = 1; timestampUs <= 100; timestampUs++) {
       first.opening.add(answered("a", "bounded", timestampUs));

@@ -1,6 +1,7 @@
 package io.leeway.link;
 
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Fingerprint;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.ReportTimes;
@@ -35,22 +36,22 @@ public record Assignment(
    */
   public record Enrolled(
       String id,
-      long fingerprint,
+      Fingerprint fingerprint,
       Limits limits,
       List<String> lostGauges,
       long salt,
       long fingerprintOfLabels) {
     /** Stands at each position that no source has. */
-    public static final Enrolled VACANT = new Enrolled("", 0, Limits.NONE);
+    public static final Enrolled VACANT = new Enrolled("", Fingerprint.NONE, Limits.NONE);
 
     /** Of a source that has lost no gauge. */
-    public Enrolled(String id, long fingerprint, Limits limits) {
+    public Enrolled(String id, Fingerprint fingerprint, Limits limits) {
       this(id, fingerprint, limits, List.of(), 0, 0);
     }
 
     /** Whether the roster chose it as a member by labels that its agent no longer has. */
-    public boolean isRelabelled(Member stated, long statedFingerprint) {
-      return statedFingerprint != fingerprint
+    public boolean isRelabelled(Member stated, Fingerprint statedFingerprint) {
+      return !statedFingerprint.equals(fingerprint)
           && fingerprintOfLabels != 0
           && fingerprintOfLabels != stated.fingerprintOfLabels();
     }
@@ -60,13 +61,19 @@ public record Assignment(
     }
 
     void write(WireWriter out) {
-      limits.write(out.text(id).unsigned(fingerprint));
+      fingerprint.write(out.text(id));
+      limits.write(out);
       out.texts(lostGauges).unsigned(salt).unsigned(fingerprintOfLabels);
     }
 
     static Enrolled read(WireReader in) {
       return new Enrolled(
-          in.text(), in.unsigned(), Limits.read(in), in.texts(), in.unsigned(), in.unsigned());
+          in.text(),
+          Fingerprint.read(in),
+          Limits.read(in),
+          in.texts(),
+          in.unsigned(),
+          in.unsigned());
     }
   }
 

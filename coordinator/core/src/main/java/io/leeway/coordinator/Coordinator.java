@@ -63,6 +63,7 @@ import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.WallClock;
+import io.leeway.protocol.wire.MalformedMessageException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -251,9 +252,20 @@ public final class Coordinator implements StateMachine, Link.Listener {
         relayManager.onFrame(link, frame, now);
       }
     } else {
-      peerFrames.onFrame(peer, frame, now);
+      onPeersFrame(peer, frame, now);
     }
     busyHeartbeats.onStep();
+  }
+
+  /** A link survives any exception, so one that may have left a round half changed is an error. */
+  private void onPeersFrame(String peer, Frame frame, TimeFix now) {
+    try {
+      peerFrames.onFrame(peer, frame, now);
+    } catch (MalformedMessageException refusal) {
+      throw refusal;
+    } catch (RuntimeException bug) {
+      throw new AssertionError("a frame of " + peer + " may be half applied", bug);
+    }
   }
 
   @Override

@@ -289,6 +289,13 @@ public final class CoordinatorApi {
     return readOrder.lastInstantOf(queryId);
   }
 
+  /** Returns false while another coordinator may have answers to a beat that this one lacks. */
+  public boolean hasBeatClosed() {
+    TimeFix now = wallClock.read();
+    long nextBeatUs = catalog().settings().timetable().beatAfter(now.time().earliestUs());
+    return now.time().latestUs() < nextBeatUs && rounds.hasBeatClosed(now);
+  }
+
   /** Calls back with true once no coordinator would give a later read an older answer than this. */
   public void recordRead(Answer answer, Consumer<Boolean> done) {
     readOrder.record(new RecordRead(answer.query(), answer.timestampUs()), done);

@@ -2,6 +2,7 @@ package io.leeway.coordinator;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
@@ -9,6 +10,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.Summaries;
+import io.leeway.coordinator.frame.PeerMoves;
 import io.leeway.link.AgentAddresses;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
@@ -30,24 +32,19 @@ class ContainedFailureTest {
 
   @Test
   void aFrameThatThrowsCostsItsRelayTheLink() {
-    List<AgentAddresses.Listing> throwing =
-        new AbstractList<>() {
-          @Override
-          public AgentAddresses.Listing get(int index) {
-            throw new IllegalStateException("a bug");
-          }
-
-          @Override
-          public int size() {
-            return 1;
-          }
-        };
-
-    rig.coordinator.onFrame(rig.toRelay, new AgentAddresses(throwing));
+    rig.coordinator.onFrame(rig.toRelay, new AgentAddresses(throwingList()));
 
     assertThat(rig.toRelay.closed).isTrue();
     assertThat(rig.failures).containsExactly("handling a frame of zone z");
     assertThat(answersOfTheNextBeat()).containsKey("first");
+  }
+
+  @Test
+  void aPeersFrameThatThrowsStopsTheCoordinatorRatherThanOnlyItsLink() {
+    assertThatThrownBy(
+            () -> rig.coordinator.onFrame(rig.fromPeer, new PeerMoves(throwingList(), List.of())))
+        .isInstanceOf(Error.class)
+        .hasRootCauseMessage("a bug");
   }
 
   @Test
@@ -84,5 +81,19 @@ class ContainedFailureTest {
     Map<String, Answer> byQuery = new HashMap<>();
     rig.answers.forEach(answer -> byQuery.put(answer.query(), answer));
     return byQuery;
+  }
+
+  private static <T> List<T> throwingList() {
+    return new AbstractList<>() {
+      @Override
+      public T get(int index) {
+        throw new IllegalStateException("a bug");
+      }
+
+      @Override
+      public int size() {
+        return 1;
+      }
+    };
   }
 }

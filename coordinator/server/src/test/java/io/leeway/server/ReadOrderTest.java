@@ -45,6 +45,27 @@ class ReadOrderTest {
   }
 
   @Test
+  void aSelectionOfAnswersWaitsForThePresentBeat(@TempDir Path dir) throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      LeewayClient client = cluster.client(host);
+      client.putMetric(Cluster.LOAD);
+      cluster.agent("a", cluster.builtInRelay("ams", host).address(), 10);
+      client.putQuery("total", "sum(load) within 1");
+      await(() -> client.answer("total"), answer -> answer.members() == 1 && answer.missing() == 0);
+      Http http = new Http(host.httpAddress());
+      String selection = "/api/v1/query?query=leeway_query_timestamp_seconds";
+      http.get(selection);
+
+      long beatUs = Timetable.DEFAULT.beatAfter(Clock.SYSTEM.wallUs());
+      TimeUnit.MICROSECONDS.sleep(beatUs + 1_000 - Clock.SYSTEM.wallUs());
+      double seconds = http.get(selection).json().at("/data/result/0/value/1").asDouble();
+
+      assertThat(Math.round(seconds * 1_000)).isGreaterThanOrEqualTo(beatUs / 1_000);
+    }
+  }
+
+  @Test
   void aReadFollowsAFreshAnswerThatItsCoordinatorNeverHeardOf(@TempDir Path dir) throws Exception {
     try (Cluster cluster = new Cluster(dir)) {
       CoordinatorHost host = cluster.coordinator("c1");

@@ -1,5 +1,6 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.model.roster.Fingerprint;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
@@ -17,7 +18,7 @@ import java.util.List;
 public record SourceReport(
     Report report,
     Member member,
-    long fingerprint,
+    Fingerprint fingerprint,
     List<String> gauges,
     ReadingsDecoder.Readings expressions) {
   SourceReport withOnlyGauges() {

@@ -310,7 +310,7 @@ final class ZoneReadings {
       if (requireNonNull(column).namesLostGauge(enrolled)) {
         // The agent would say that it has no such series, and so shrink a sum.
         reason = Unknown.INPUT_FAILED;
-      } else if (said.fingerprint() != enrolled.fingerprint()) {
+      } else if (!said.fingerprint().equals(enrolled.fingerprint())) {
         // The series have the labels that the agent states, and the roster chose it by its own.
         reason = Unknown.INVALID_KEY;
       }

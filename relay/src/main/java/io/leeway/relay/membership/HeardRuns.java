@@ -9,6 +9,7 @@ import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Fingerprint;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Hello;
@@ -45,7 +46,7 @@ public final class HeardRuns {
   /** The few ids that have something to list, claim or forget. */
   private final Set<RunsOfId> unsettled = new LinkedHashSet<>();
 
-  private final BiPredicate<String, Long> rosterDescribes;
+  private final BiPredicate<String, Fingerprint> rosterDescribes;
   private final long startedAtUs;
   private Timetable timetable = Timetable.DEFAULT;
 
@@ -59,7 +60,7 @@ public final class HeardRuns {
   private boolean hasNews;
 
   /** Takes a test of whether the roster has an id with a {@link Member#fingerprint}. */
-  public HeardRuns(BiPredicate<String, Long> rosterDescribes, long nowUs) {
+  public HeardRuns(BiPredicate<String, Fingerprint> rosterDescribes, long nowUs) {
     this.rosterDescribes = rosterDescribes;
     this.startedAtUs = nowUs;
   }
@@ -86,7 +87,9 @@ public final class HeardRuns {
       Run earlier = ofId.find(hello.predecessor());
       run.predecessor = hello.predecessor();
       run.inheritsReadiness =
-          earlier != null && ofId.isReady(earlier, nowUs) && earlier.fingerprint == run.fingerprint;
+          earlier != null
+              && ofId.isReady(earlier, nowUs)
+              && earlier.fingerprint.equals(run.fingerprint);
     }
     onHeard(ofId, run, hello.leaving(), hello.sentAtUs(), nowUs);
     unsettled.add(ofId);

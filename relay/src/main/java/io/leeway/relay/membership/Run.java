@@ -2,6 +2,7 @@ package io.leeway.relay.membership;
 
 import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
+import io.leeway.model.roster.Fingerprint;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.RunTimes;
 import io.leeway.protocol.time.Timetable;
@@ -16,7 +17,7 @@ final class Run {
   final long number;
 
   final Member member;
-  final long fingerprint;
+  final Fingerprint fingerprint;
 
   /** What it last told of its gauges while it did not count. */
   final LastHeard values = new LastHeard();

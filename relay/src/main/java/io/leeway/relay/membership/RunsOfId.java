@@ -76,7 +76,7 @@ final class RunsOfId {
               .orElseThrow();
       runs.remove(quietest);
       if (quietest.isAlive(run.heardAtUs, timetable)
-          && runs.stream().noneMatch(one -> one.fingerprint == quietest.fingerprint)) {
+          && runs.stream().noneMatch(one -> one.fingerprint.equals(quietest.fingerprint))) {
         crowdedAtUs = run.heardAtUs;
       }
     }

@@ -308,7 +308,7 @@ public final class Catalog {
         return Outcome.failed(Kind.CONFLICT, "a user's query has the id of this ranking");
       }
       return request.command() instanceof PutQuery put
-          ? put(put, request.key().writer(), stampUs)
+          ? put(put, request.key().writer(), request.version(), stampUs)
           : apply(request.command(), stampUs);
     } catch (RuntimeException e) {
       LOG.error("refused the command of revision {}, which could not be applied", revision, e);
@@ -403,14 +403,14 @@ public final class Catalog {
     return Outcome.done(revision);
   }
 
-  private Outcome put(PutQuery put, String token, long stampUs) {
+  private Outcome put(PutQuery put, String token, int version, long stampUs) {
     Query query = put.query().withDeclared(areGauges(put.query().expression()));
     StandingQuery old = queries.queryOrQuestion(put.id());
     if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
     }
     boolean costsNoMore = old != null && old.costsNoLessThan(query);
-    String problem = costsNoMore ? null : problemWith(put);
+    String problem = costsNoMore ? null : problemWith(put, version);
     if (problem != null) {
       return Outcome.failed(Kind.INVALID, problem);
     }
@@ -426,12 +426,12 @@ public final class Catalog {
     return Outcome.done(revision);
   }
 
-  private @Nullable String problemWith(PutQuery put) {
+  private @Nullable String problemWith(PutQuery put, int version) {
     Expression expression = put.query().expression();
     String problem = problemWith(expression);
     return problem != null
         ? problem
-        : queries.problemWith(put, rosters.latest(), settings.timetable());
+        : queries.problemWith(put, version, rosters.latest(), settings.timetable());
   }
 
   /**

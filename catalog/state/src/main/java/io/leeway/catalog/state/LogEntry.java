@@ -13,22 +13,29 @@ import java.util.List;
  * @param stampUs the proposer's time
  */
 public record LogEntry(long ticket, long stampUs, List<Request> requests) {
-  /** A command, with the key that makes a client's retries of it count once and in order. */
-  record Request(WriteKey key, Command command) {
+  /**
+   * A command, with the key that makes a client's retries of it count once and in order.
+   *
+   * @param version that which wrote it. What that version refused must be refused at every replay
+   */
+  record Request(WriteKey key, Command command, int version) {
+    Request(WriteKey key, Command command) {
+      this(key, command, Versions.STORED);
+    }
 
     Request(String key, Command command) {
       this(WriteKey.unchecked(key), command);
     }
 
     void write(WireWriter out) {
-      key.writeCheck(out.text(key.id()).octet(Versions.STORED));
+      key.writeCheck(out.text(key.id()).octet(version));
       Command.WIRE.write(command, out);
     }
 
     static Request read(WireReader in) {
       String key = in.text();
-      in.requireVersion(Versions.OLDEST_UNCONVERTED, Versions.STORED);
-      return new Request(WriteKey.readCheck(key, in), Command.WIRE.read(in));
+      int version = in.requireVersion(Versions.OLDEST_UNCONVERTED, Versions.STORED);
+      return new Request(WriteKey.readCheck(key, in), Command.WIRE.read(in), version);
     }
   }
 

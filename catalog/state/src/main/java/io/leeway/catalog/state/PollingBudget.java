@@ -1,6 +1,7 @@
 package io.leeway.catalog.state;
 
-import static java.util.stream.Collectors.partitioningBy;
+import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.model.query.Query;
@@ -10,13 +11,13 @@ import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.Timetable;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,7 @@ final class PollingBudget {
     addInstants(query, timetable, instants);
     long total = reports(instants, roster);
     long alone = reports(addInstants(query, timetable, new HashMap<>()), roster);
-    long budget = roster.sources() + SPARE_REPORTS;
+    long budget = budgetOf(roster);
     if (alone > budget / 2) {
       return "this query would poll %d extra reports a beat, and one query may poll %d; make \"every\" longer, or select fewer sources"
           .formatted(alone, budget / 2);
@@ -63,27 +64,26 @@ final class PollingBudget {
     return null;
   }
 
+  /** Returns whether one token's queries need no more than an equal share among so many tokens. */
+  boolean fitsShare(Collection<Query> own, int owners, Roster roster, Timetable timetable) {
+    Map<Selector, Integer> instants = new HashMap<>();
+    own.forEach(query -> addInstants(query, timetable, instants));
+    return reports(instants, roster) <= budgetOf(roster) / owners;
+  }
+
   /**
    * The queries that no longer fit since their selectors gained members, and how many answers a
    * beat each gets instead. A query's pace is halved until it fits beside the older ones. Those
-   * that want no more than an equal share come first, so others' growth does not slow them.
+   * that want no more than an equal share, or that fit in their token's, come first, so others do
+   * not slow them.
    */
   Map<String, Integer> slowDown(
       List<StandingQuery> oldestFirst, Roster roster, Timetable timetable) {
-    long budget = roster.sources() + SPARE_REPORTS;
+    long budget = budgetOf(roster);
     Map<String, Integer> slowed = new TreeMap<>();
     Map<Selector, Integer> granted = new HashMap<>();
     long spent = 0;
-    long share = budget / Math.max(1, oldestFirst.size());
-    Map<Boolean, List<StandingQuery>> byModesty =
-        oldestFirst.stream()
-            .collect(
-                partitioningBy(
-                    one ->
-                        reports(addInstants(one.query(), timetable, new HashMap<>()), roster)
-                            <= share));
-    for (StandingQuery standing :
-        Stream.of(true, false).map(byModesty::get).flatMap(List::stream).toList()) {
+    for (StandingQuery standing : inOrderOfClaim(oldestFirst, roster, timetable)) {
       Set<Selector> selectors = selectorsOf(standing.query());
       int parts = timetable.partsNoLongerThan(standing.query().everyUs());
       while (moreReports(selectors, parts - 1, Map.of(), roster) > budget / 2
@@ -98,6 +98,33 @@ final class PollingBudget {
     }
     membersBySelector.keySet().retainAll(granted.keySet());
     return slowed;
+  }
+
+  private List<StandingQuery> inOrderOfClaim(
+      List<StandingQuery> oldestFirst, Roster roster, Timetable timetable) {
+    long budget = budgetOf(roster);
+    Map<String, Long> costs = new HashMap<>();
+    oldestFirst.forEach(
+        one ->
+            costs.put(
+                one.id(), reports(addInstants(one.query(), timetable, new HashMap<>()), roster)));
+    List<StandingQuery> modestFirst = new ArrayList<>(oldestFirst);
+    modestFirst.sort(
+        comparing(one -> requireNonNull(costs.get(one.id())) > budget / oldestFirst.size()));
+    long owners = oldestFirst.stream().map(StandingQuery::owner).distinct().count();
+    Map<String, Long> spentByOwner = new HashMap<>();
+    List<StandingQuery> ordered = new ArrayList<>();
+    List<StandingQuery> beyondShare = new ArrayList<>();
+    for (StandingQuery one : modestFirst) {
+      long spent = spentByOwner.merge(one.owner(), requireNonNull(costs.get(one.id())), Long::sum);
+      (spent <= budget / owners ? ordered : beyondShare).add(one);
+    }
+    ordered.addAll(beyondShare);
+    return ordered;
+  }
+
+  private static long budgetOf(Roster roster) {
+    return roster.sources() + SPARE_REPORTS;
   }
 
   /** What it takes to poll some selectors at extra instants, beyond those that are granted. */

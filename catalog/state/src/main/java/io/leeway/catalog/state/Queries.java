@@ -9,11 +9,14 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -117,14 +120,33 @@ final class Queries {
   }
 
   /** Which limit the put would break, or null if none. */
-  @Nullable String problemWith(PutQuery put, Roster roster, Timetable timetable) {
+  @Nullable String problemWith(PutQuery put, int version, Roster roster, Timetable timetable) {
     String problem = problemWithCount(put);
     if (problem != null || put.query().everyUs() >= timetable.beatUs()) {
       return problem;
     }
     Map<String, Query> others = new HashMap<>(frequent);
     others.remove(put.id());
-    return polling.problemWith(put.query(), others.values(), roster, timetable);
+    boolean isWithinShare =
+        version >= Versions.OLDEST_WITH_SHARES_OF_POLLING
+            && isWithinShareOfPolling(put, roster, timetable);
+    return polling.problemWith(
+        put.query(), isWithinShare ? List.of() : others.values(), roster, timetable);
+  }
+
+  private boolean isWithinShareOfPolling(PutQuery put, Roster roster, Timetable timetable) {
+    Set<String> owners = new HashSet<>(Set.of(put.owner()));
+    Map<String, Query> own = new HashMap<>();
+    frequent.forEach(
+        (id, query) -> {
+          String owner = requireNonNull(byId.get(id)).owner();
+          owners.add(owner);
+          if (owner.equals(put.owner())) {
+            own.put(id, query);
+          }
+        });
+    own.put(put.id(), put.query());
+    return polling.fitsShare(own.values(), owners.size(), roster, timetable);
   }
 
   /** See {@link PollingBudget#slowDown}. */

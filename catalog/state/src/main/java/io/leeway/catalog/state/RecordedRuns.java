@@ -124,7 +124,7 @@ public final class RecordedRuns {
     long recorded = of(record.id()).number();
     return recorded == claim.number()
         || recorded == claim.replaces()
-        || (recorded == RunId.UNKNOWN && record.fingerprint() == claim.member().fingerprint());
+        || (recorded == RunId.UNKNOWN && record.fingerprint().equals(claim.member().fingerprint()));
   }
 
   /** Makes a source's record name a run, or none, and ends the run that it named. */

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four sites of 1,000 sources, and so a budget of 24,000 extra reports a beat. */
 class QueryLimitsTest {
@@ -166,15 +165,20 @@ class QueryLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2008: the budget for every knows no owners")
   void oneTokenLeavesSomeOfThePollingBudgetToOthers() {
     for (String site : List.of("a", "b", "c")) {
       apply(
           new PutQuery(
               site, Query.parse("sum(load{site='" + site + "'}) within 1 every 250ms"), "greedy"));
     }
+    Command refusedEarlier =
+        new PutQuery("d", Query.parse("sum(load{site='d'}) within 1 every 250ms"));
+    assertThat(
+            catalog.apply(new Request(WriteKey.unchecked(""), refusedEarlier, 10), NOW_US).kind())
+        .isEqualTo(Kind.INVALID);
 
     assertThat(pollFast("d").kind()).isEqualTo(Kind.DONE);
+    assertThat(catalog.slowedQueries()).containsOnlyKeys("c");
   }
 
   private Outcome pollFast(String site) {

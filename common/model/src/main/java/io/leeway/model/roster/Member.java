@@ -122,24 +122,20 @@ public record Member(
    * Lets a relay notice that an agent is not as it was enrolled, without holding the roster. It
    * covers only what the agent declares, and its salt.
    */
-  public long fingerprint() {
+  public Fingerprint fingerprint() {
     WireWriter out = new WireWriter();
     limits.write(out.text(id).labels(labels).flag(metrics.open()).texts(metrics.declared()));
     out.flag(metrics.storedInputsFlag());
     if (salt != 0) {
       out.unsigned(salt);
     }
-    return checksumOf(out);
+    return Fingerprint.of(out.toBytes());
   }
 
   /** Lets a relay tell an agent with other labels from one with only other gauges or limits. */
   public long fingerprintOfLabels() {
-    return checksumOf(new WireWriter().labels(labels));
-  }
-
-  private static long checksumOf(WireWriter out) {
     CRC32C checksum = new CRC32C();
-    checksum.update(out.toBytes());
+    checksum.update(new WireWriter().labels(labels).toBytes());
     return checksum.getValue();
   }
 

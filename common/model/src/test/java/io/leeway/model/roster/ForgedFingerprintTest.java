@@ -6,16 +6,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay knows a member's labels by their fingerprint alone. */
 class ForgedFingerprintTest {
   private static final int TRIES = 300_000;
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1644: a fingerprint is a CRC of 32 bits",
-      withExceptions = AssertionError.class)
   void aShortSearchFindsNoOtherLabelsWithTheSameFingerprint() {
     long fingerprints =
         new Random(1)
@@ -23,7 +19,7 @@ class ForgedFingerprintTest {
             .distinct()
             .limit(TRIES)
             .mapToObj(team -> Map.of("team", Long.toHexString(team)))
-            .mapToLong(labels -> new Member("a", new TreeMap<>(labels)).fingerprint())
+            .map(labels -> new Member("a", new TreeMap<>(labels)).fingerprint())
             .distinct()
             .count();
 

@@ -59,10 +59,10 @@ record Envelope(byte[] bytes) {
   }
 
   int version() {
- return Byte.toUnsignedInt(bytes[1]);
-}
+    return Byte.toUnsignedInt(bytes[1]);
+  }
 
- boolean isSealedWith(SecretKey secret) {
+  boolean isSealedWith(SecretKey secret) {
     return MessageDigest.isEqual(tag(), Hmac.of(secret, covered()));
   }
 

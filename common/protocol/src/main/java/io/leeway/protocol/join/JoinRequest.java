@@ -1,14 +1,14 @@
 package io.leeway.protocol.join;
 
-import javax.crypto.SecretKey;
-import java.util.TreeMap;
-import java.nio.ByteBuffer;
-import io.leeway.protocol.wire.Versions;
-import io.leeway.protocol.seal.Keystream;
 import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.seal.Keystream;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,8 @@ record JoinRequest(
   }
 
   Envelope seal(SecretKey secret) {
-    return Envelope.seal(Envelope.REQUEST, Versions.OLDEST_AGENT_THAT_ENCRYPTS, out -> write(out, secret), secret);
+    return Envelope.seal(
+        Envelope.REQUEST, Versions.OLDEST_AGENT_THAT_ENCRYPTS, out -> write(out, secret), secret);
   }
 
   private void write(WireWriter out, SecretKey secret) {
@@ -73,10 +74,17 @@ record JoinRequest(
     } else {
       nonce = in.fixed64();
       byte[] encrypted = in.bytes();
-      labels = secret == null ? new TreeMap<>() : WireReader.decode(ByteBuffer.wrap(applyKeystream(encrypted, nonce, secret)), WireReader::labels);
+      labels =
+          secret == null
+              ? new TreeMap<>()
+              : WireReader.decode(
+                  ByteBuffer.wrap(applyKeystream(encrypted, nonce, secret)), WireReader::labels);
     }
-    return new JoinRequest(source, labels, nonce,
-in.optional(JoinToken.Claims::read),
+    return new JoinRequest(
+        source,
+        labels,
+        nonce,
+        in.optional(JoinToken.Claims::read),
         in.index(),
         in.optional(WireReader::bytes),
         in.hasRemaining() ? in.unsigned() : 0,

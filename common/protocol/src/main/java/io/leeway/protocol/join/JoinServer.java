@@ -89,8 +89,8 @@ public final class JoinServer {
     KeyRing keys = zoneKeys == null ? null : zoneKeys.get();
     boolean wantsFirstKey = claimed.token() != null && claimed.publicKey() != null;
     for (SecretKey secret : secretsFor(claimed, keys)) {
- if (envelope.isSealedWith(secret)) {
- JoinRequest request = JoinRequest.open(envelope, secret);
+      if (envelope.isSealedWith(secret)) {
+        JoinRequest request = JoinRequest.open(envelope, secret);
         JoinReply reply = reply(from, request, envelope.tag(), keys);
         if (wantsFirstKey) {
           zone.onKeyRequest(request.source(), request.labels(), request.metrics(), reply.verdict());

@@ -67,7 +67,7 @@ final class AuthenticatedChannel implements PacketCodec {
       Socket socket) {
     this.clock = clock;
     this.side = side;
- this.encrypts = side == Side.SOURCE;
+    this.encrypts = side == Side.SOURCE;
     this.source = source;
     this.keysBySalt = keysBySalt;
     this.expectedSalt = expectedSalt;
@@ -93,12 +93,17 @@ final class AuthenticatedChannel implements PacketCodec {
       require(replayCache.note(packet.senderNonce(), packet.number()), REPEATED);
       socket.send(
           from,
-          Packet.challenge(offer, packet.senderNonce(), source, generationToAnswer(packet), encryptsAnswerTo(packet))
+          Packet.challenge(
+                  offer,
+                  packet.senderNonce(),
+                  source,
+                  generationToAnswer(packet),
+                  encryptsAnswerTo(packet))
               .seal(side, keys));
       return null;
     }
     session.take(packet.number());
- encrypts = encryptsAnswerTo(packet);
+    encrypts = encryptsAnswerTo(packet);
     session.sealWith(generationToAnswer(packet));
     int inUse = keys.inUse().generation();
     if (side == Side.RELAY && packet.generation() < inUse && session.noteAnnounced(inUse)) {
@@ -129,7 +134,7 @@ final class AuthenticatedChannel implements PacketCodec {
       Session next = begin(challenge.senderNonce(), refused.peer(), salt);
       next.sealWith(generationToAnswer(challenge));
       encrypts = encryptsAnswerTo(challenge);
- transmit(next, sent.resent());
+      transmit(next, sent.resent());
     }
   }
 
@@ -143,7 +148,8 @@ final class AuthenticatedChannel implements PacketCodec {
       return null;
     }
     boolean isFromPeer = session.peer().equals(from);
-    // The clone of a running machine repeats its numbers, and only a challenge tells it from a replay.
+    // The clone of a running machine repeats its numbers, and only a challenge tells it from a
+    // replay.
     boolean mayBeClone = side == Side.RELAY && !isFromPeer;
     require(mayBeClone || session.isNew(packet.number()), REPEATED);
     return isFromPeer ? session : null;
@@ -207,6 +213,7 @@ final class AuthenticatedChannel implements PacketCodec {
   }
 
   private void transmit(Session session, SentDatagram sent) {
-    socket.send(session.peer(), session.next(sent, encrypts).seal(side, keysBySalt.apply(session.salt())));
+    socket.send(
+        session.peer(), session.next(sent, encrypts).seal(side, keysBySalt.apply(session.salt())));
   }
 }

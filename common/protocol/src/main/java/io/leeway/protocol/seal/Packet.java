@@ -25,14 +25,20 @@ import java.util.Arrays;
  * the id, so it is never longer than the packet that it answers.
  *
  * <p>If the first byte also has the bit 0x04, what follows the id in the body is encrypted. The tag
- * is of the plain bytes, and chooses the {@link Keystream}, as in SIV (RFC 5297). The nonces and the
- * number would not do for that, since the clone of a running machine repeats them.
+ * is of the plain bytes, and chooses the {@link Keystream}, as in SIV (RFC 5297). The nonces and
+ * the number would not do for that, since the clone of a running machine repeats them.
  *
  * @param number counts the sender's packets in this session, from 1
  * @param generation that of the key which opened it, or which is to seal it if the ring has that
  */
-record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body, int generation, boolean isEncrypted) {
- /** Stands for the generation of whichever key is in use. */
+record Packet(
+    long senderNonce,
+    long receiverNonce,
+    long number,
+    ByteBuffer body,
+    int generation,
+    boolean isEncrypted) {
+  /** Stands for the generation of whichever key is in use. */
   static final int KEY_IN_USE = -1;
 
   private static final int HEADER_BYTES = 1 + 3 * Long.BYTES;
@@ -50,9 +56,11 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
     this(senderNonce, receiverNonce, number, body, KEY_IN_USE, true);
   }
 
-  static Packet challenge(long senderNonce, long receiverNonce, String source, int generation, boolean isEncrypted) {
+  static Packet challenge(
+      long senderNonce, long receiverNonce, String source, int generation, boolean isEncrypted) {
     byte[] body = new WireWriter().octet(0).octet(0).octet(0).text(source).toBytes();
-    return new Packet(senderNonce, receiverNonce, 0, ByteBuffer.wrap(body), generation, isEncrypted);
+    return new Packet(
+        senderNonce, receiverNonce, 0, ByteBuffer.wrap(body), generation, isEncrypted);
   }
 
   boolean isChallenge() {
@@ -63,7 +71,7 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
     ByteBuffer out =
         ByteBuffer.allocate(HEADER_BYTES + body.remaining() + saltBytes(keys) + TAG_BYTES);
     out.put(mark(sender, keys, isEncrypted));
-out.putLong(senderNonce).putLong(receiverNonce).putLong(number);
+    out.putLong(senderNonce).putLong(receiverNonce).putLong(number);
     int bodyEnd = out.put(body.duplicate()).position();
     if (keys.salt() != 0) {
       out.putLong(keys.salt());
@@ -122,7 +130,8 @@ out.putLong(senderNonce).putLong(receiverNonce).putLong(number);
     int tagAt = bytes.limit() - TAG_BYTES;
     int bodyEnd = tagAt - saltBytes(keys);
     require(
-        isSealed(bytes) && bodyEnd > HEADER_BYTES + BYTES_BEFORE_ID, "it is not sealed, so its sender has no key");
+        isSealed(bytes) && bodyEnd > HEADER_BYTES + BYTES_BEFORE_ID,
+        "it is not sealed, so its sender has no key");
     Side sender = receiver == Side.RELAY ? Side.SOURCE : Side.RELAY;
     boolean isEncrypted = (bytes.get(0) & ENCRYPTED) != 0;
     require(bytes.get(0) == mark(sender, keys, isEncrypted), "it was not sealed for this end");
@@ -142,7 +151,8 @@ out.putLong(senderNonce).putLong(receiverNonce).putLong(number);
                 fields.getLong(),
                 fields.getLong(),
                 fields.slice(),
-                key.generation(), isEncrypted);
+                key.generation(),
+                isEncrypted);
         require(packet.number >= 0, "its number is negative");
         return packet;
       }

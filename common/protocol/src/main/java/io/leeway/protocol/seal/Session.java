@@ -66,7 +66,8 @@ final class Session {
       lastBody = new byte[lastLength + lastLength / 4];
     }
     System.arraycopy(datagram.body(), 0, lastBody, 0, lastLength);
-    return new Packet(ownNonce, peerNonce, ++sent, ByteBuffer.wrap(datagram.body()), generation, isEncrypted);
+    return new Packet(
+        ownNonce, peerNonce, ++sent, ByteBuffer.wrap(datagram.body()), generation, isEncrypted);
   }
 
   /** Returns whether the peer has yet to be shown the key of this generation. */

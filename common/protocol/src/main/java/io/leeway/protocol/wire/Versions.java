@@ -11,6 +11,9 @@ public final class Versions {
   /** What was stored from this version on is read as it is, and anything older is converted. */
   public static final int OLDEST_UNCONVERTED = 7;
 
+  /** An earlier version refused any token's {@code every} once the whole budget was spent. */
+  public static final int OLDEST_WITH_SHARES_OF_POLLING = 11;
+
   /** An agent of an earlier version gave server expressions another meaning. */
   public static final int OLDEST_AGENT_WITH_SERIES = 7;
 
@@ -21,8 +24,8 @@ public final class Versions {
   public static final int OLDEST_AGENT_THAT_ENCRYPTS = 11;
 
   /**
-   * The version that datagrams and replies to joins are marked with. They have since only gained fields
-   * at their ends, so one reader serves every agent from this version on.
+   * The version that datagrams and replies to joins are marked with. They have since only gained
+   * fields at their ends, so one reader serves every agent from this version on.
    */
   public static final int OLDEST_AGENT = 5;
 

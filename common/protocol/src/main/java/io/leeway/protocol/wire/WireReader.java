@@ -94,7 +94,7 @@ public final class WireReader {
   }
 
   /** Reads the version of the following bytes, and refuses one that is outside a range. */
-  public void requireVersion(int oldest, int newest) {
+  public int requireVersion(int oldest, int newest) {
     int version = octet();
     if (version < oldest || version > newest) {
       throw new MalformedMessageException(
@@ -104,6 +104,7 @@ public final class WireReader {
                   newest,
                   version < oldest ? "the process that wrote it" : "this process"));
     }
+    return version;
   }
 
   public int octet() {

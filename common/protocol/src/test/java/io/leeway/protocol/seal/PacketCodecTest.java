@@ -1,6 +1,5 @@
 package io.leeway.protocol.seal;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,12 +17,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PacketCodecTest {
   private static final long BEAT_US = 1_800_000;
@@ -70,7 +69,8 @@ class PacketCodecTest {
 
     assertThat(relay.delivered).containsExactly(report(instantUs));
     assertThat(agent.delivered).containsExactly(ask(instantUs));
-    assertThat(site.recording).noneMatch(flight -> new String(flight.bytes(), ISO_8859_1).contains(instant));
+    assertThat(site.recording)
+        .noneMatch(flight -> new String(flight.bytes(), ISO_8859_1).contains(instant));
   }
 
   @Test
@@ -87,14 +87,18 @@ class PacketCodecTest {
     KeyRing key = zone.forSource("s1");
     InetSocketAddress old = Site.address(20);
     site.deliver(new Flight(old, relay.address, sealed(1, 0, 1, report(1), false)));
-    Packet challenge = Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key);
+    Packet challenge =
+        Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key);
 
-    site.deliver(new Flight(old, relay.address, sealed(2, challenge.senderNonce(), 1, report(1), false)));
+    site.deliver(
+        new Flight(old, relay.address, sealed(2, challenge.senderNonce(), 1, report(1), false)));
     relay.codec.send(old, ask(2));
 
     assertThat(challenge.isEncrypted()).isFalse();
     assertThat(relay.delivered).containsExactly(report(1));
-    assertThat(site.inFlight.remove().bytes()).startsWith(0x81).containsSequence(Datagram.WIRE.encode(ask(2)));
+    assertThat(site.inFlight.remove().bytes())
+        .startsWith(0x81)
+        .containsSequence(Datagram.WIRE.encode(ask(2)));
   }
 
   @Test
@@ -107,11 +111,15 @@ class PacketCodecTest {
     relay.delivered.clear();
     InetSocketAddress clone = Site.address(20);
 
-    byte[] sameNumber = sealed(original.senderNonce(), original.receiverNonce(), original.number(), report(4), true);
+    byte[] sameNumber =
+        sealed(
+            original.senderNonce(), original.receiverNonce(), original.number(), report(4), true);
     site.deliver(new Flight(clone, relay.address, sameNumber));
     assertThat(site.inFlight).as("a challenge").hasSize(1);
-    Packet challenge = Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key);
-    site.deliver(new Flight(clone, relay.address, sealed(7, challenge.senderNonce(), 1, report(4), true)));
+    Packet challenge =
+        Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key);
+    site.deliver(
+        new Flight(clone, relay.address, sealed(7, challenge.senderNonce(), 1, report(4), true)));
     agent.tell(relay, report(5));
 
     assertThat(relay.delivered).containsExactly(report(4), report(5));
@@ -195,7 +203,9 @@ class PacketCodecTest {
 
     assertThat(site.inject(recorded)).isEmpty();
     List<Flight> challenges = site.inject(fromElsewhere);
-    assertThat(challenges).hasSizeLessThanOrEqualTo(100).allMatch(f -> f.from().equals(relay.address) && f.to().equals(ATTACKER));
+    assertThat(challenges)
+        .hasSizeLessThanOrEqualTo(100)
+        .allMatch(f -> f.from().equals(relay.address) && f.to().equals(ATTACKER));
     assertThat(bytesOf(challenges)).isLessThan(bytesOf(recorded) / 2);
     assertThat(site.inject(fromElsewhere)).isEmpty();
 
@@ -409,9 +419,11 @@ class PacketCodecTest {
     return site.inFlight.remove();
   }
 
-  private byte[] sealed(long senderNonce, long receiverNonce, long number, Datagram datagram, boolean isEncrypted) {
+  private byte[] sealed(
+      long senderNonce, long receiverNonce, long number, Datagram datagram, boolean isEncrypted) {
     ByteBuffer body = ByteBuffer.wrap(Datagram.WIRE.encode(datagram));
-    return new Packet(senderNonce, receiverNonce, number, body, Packet.KEY_IN_USE, isEncrypted).seal(Side.SOURCE, zone.forSource("s1"));
+    return new Packet(senderNonce, receiverNonce, number, body, Packet.KEY_IN_USE, isEncrypted)
+        .seal(Side.SOURCE, zone.forSource("s1"));
   }
 
   private static int bytesOf(List<Flight> flights) {

@@ -170,7 +170,7 @@ public final class UndescribedMembers {
     if (home != null
         && !isTaken
         && home.member(position).labels().equals(run.member().labels())
-        && home.member(position).fingerprint() == run.member().fingerprint()) {
+        && home.member(position).fingerprint().equals(run.member().fingerprint())) {
       return Optional.empty();
     } else if (home == null || isTaken) {
       return !isTaken && isResting.test(id)
@@ -366,7 +366,8 @@ public final class UndescribedMembers {
       known.set(
           position,
           !earlier
-              .runsOf(member.id(), one -> one.run().member().fingerprint() == member.fingerprint())
+              .runsOf(
+                  member.id(), one -> one.run().member().fingerprint().equals(member.fingerprint()))
               .isEmpty());
     }
     return known.cardinality() == listed.size() ? NONE : besides(known);

@@ -209,7 +209,7 @@ class RosterRequestFloodTest {
 
   private RunClaim claimOf(Member member) {
     long recorded = replica.catalog().fleet().runs().of(member.id()).number();
-    return new RunClaim(member, member.fingerprint(), recorded, 0, false);
+    return new RunClaim(member, member.fingerprint().low() >>> Integer.SIZE, recorded, 0, false);
   }
 
   private void open(String zone) {

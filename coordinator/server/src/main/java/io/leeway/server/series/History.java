@@ -46,6 +46,8 @@ public final class History implements AnswerListener {
   /** The number of the oldest point that is held. */
   private long oldest;
 
+  private long newestUs;
+
   /** Takes the memory as it is needed. The index of tracks may take as much again. */
   public History(long maxBytes) {
     long pageCount = Math.max(1, maxBytes / (Page.POINTS * Page.BYTES_PER_POINT));
@@ -57,6 +59,7 @@ public final class History implements AnswerListener {
   public synchronized void onAnswers(List<Answer> answers) {
     for (Answer answer : answers) {
       add(answer);
+      newestUs = answer.timestampUs();
       rankings.add(answer);
       unlisted.add(answer);
     }
@@ -90,6 +93,11 @@ public final class History implements AnswerListener {
         });
     Collections.reverse(points);
     return points;
+  }
+
+  /** Returns the instant of the answer that came last. */
+  synchronized long newestUs() {
+    return newestUs;
   }
 
   synchronized List<Map<String, String>> tracks() {

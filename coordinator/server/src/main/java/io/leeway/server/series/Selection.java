@@ -8,6 +8,7 @@ import io.leeway.server.series.RecentRankings.Shown;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +38,9 @@ public final class Selection {
   /** As in Prometheus, a series ends this long after it was last heard of. */
   private static final long LOOKBACK_US = 300_000_000;
 
+  /** No answer comes this long after a later one. */
+  private static final long SETTLED_AFTER_US = 20_000_000;
+
   /** One series that is selected. */
   public record Match(MetricFamily series, Map<String, String> track) implements Comparable<Match> {
     /** A hash table needs an order to stay quick when hash codes collide. */
@@ -50,12 +54,6 @@ public final class Selection {
       SortedMap<String, String> labels = new TreeMap<>(track);
       labels.put(Series.NAME_LABEL, series.metricName());
       return labels;
-    }
-
-    private boolean passes(Matcher matcher, WorkMeter meter) {
-      boolean byName = matcher.label().equals(Series.NAME_LABEL);
-      return matcher.accepts(
-          byName ? series.metricName() : track.getOrDefault(matcher.label(), ""), meter);
     }
   }
 
@@ -80,6 +78,9 @@ public final class Selection {
   private final List<Matcher> matchers;
 
   private final WorkMeter meter;
+  private final Map<String, Boolean> passedByName = new HashMap<>();
+  private final Map<Map<String, String>, Boolean> passedByTrack =
+      new TreeMap<>(LabelOrder::compare);
 
   private Selection(List<Matcher> matchers, WorkMeter meter) {
     this.meter = meter;
@@ -131,6 +132,12 @@ public final class Selection {
    * this throws {@link NoUsableInterval} instead if an end of one query's interval is asked for.
    */
   public List<Result> evaluateAt(History history, long instantUs) {
+    if (instantUs < history.newestUs() - SETTLED_AFTER_US) {
+      return evaluateUnchanging(history, instantUs);
+    }
+    // The patterns may be costly, so they are tried before others are kept from the history.
+    forEachTracked(history, (series, match) -> {});
+    history.rankings().forEach(shown -> forEachRanked(shown, (match, entry, value) -> {}));
     // An answer that came in between would end some series, and its new ones would go unseen.
     synchronized (history) {
       return evaluateUnchanging(history, instantUs);
@@ -236,10 +243,11 @@ public final class Selection {
 
   private void forEachTracked(History history, BiConsumer<Series, Match> action) {
     for (Map<String, String> track : history.tracks()) {
-      for (Series series : Series.values()) {
-        Match match = new Match(series, track);
-        if (selects(match)) {
-          action.accept(series, match);
+      if (selectsTrack(track)) {
+        for (Series series : Series.values()) {
+          if (selectsName(series)) {
+            action.accept(series, new Match(series, track));
+          }
         }
       }
     }
@@ -270,18 +278,30 @@ public final class Selection {
 
   private void forEachRanked(Shown shown, RankVisitor action) {
     for (RankSeries.Entry entry : RankSeries.entriesOf(shown.answer())) {
-      for (RankSeries series : RankSeries.values()) {
-        Match match = new Match(series, entry.track());
-        if (selects(match)) {
-          action.accept(match, entry, series.read(entry));
+      if (selectsTrack(entry.track())) {
+        for (RankSeries series : RankSeries.values()) {
+          if (selectsName(series)) {
+            action.accept(new Match(series, entry.track()), entry, series.read(entry));
+          }
         }
       }
     }
   }
 
-  private boolean selects(Match match) {
+  private boolean selectsName(MetricFamily series) {
     meter.charge(1);
-    return matchers.stream().allMatch(matcher -> match.passes(matcher, meter));
+    return passedByName.computeIfAbsent(
+        series.metricName(), name -> maySelect(Map.of(Series.NAME_LABEL, name)));
+  }
+
+  private boolean selectsTrack(Map<String, String> track) {
+    meter.charge(1);
+    return passedByTrack.computeIfAbsent(
+        track,
+        first ->
+            matchers.stream()
+                .filter(test -> !test.label().equals(Series.NAME_LABEL))
+                .allMatch(test -> test.accepts(track.getOrDefault(test.label(), ""), meter)));
   }
 
   /** Collects values by series, and refuses too many. */

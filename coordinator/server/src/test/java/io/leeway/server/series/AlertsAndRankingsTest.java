@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -236,6 +237,29 @@ class AlertsAndRankingsTest {
     do {
       assertThat(highEnds("disk!=''", 11)).hasSize(2);
     } while (!writer.isDone());
+  }
+
+  @Test
+  void costlyPatternsDoNotKeepOthersFromTheHistory() {
+    IntStream.range(0, 300)
+        .forEach(n -> history.onAnswers(List.of(grouped(10, "a", "d".repeat(90) + n))));
+    String costly =
+        IntStream.range(0, 12)
+            .mapToObj("disk!~'(.*d){20}(x%d|y).*z'"::formatted)
+            .collect(Collectors.joining(","));
+    long beganAtNs = System.nanoTime();
+    CompletableFuture<?> reader = CompletableFuture.runAsync(() -> highEnds(costly, 11));
+
+    long longestWaitNs = 0;
+    while (!reader.isDone()) {
+      long askedAtNs = System.nanoTime();
+      history.tracks();
+      longestWaitNs = Math.max(longestWaitNs, System.nanoTime() - askedAtNs);
+      LockSupport.parkNanos(5_000_000);
+    }
+
+    reader.join();
+    assertThat(longestWaitNs).isLessThan((System.nanoTime() - beganAtNs) * 3 / 4);
   }
 
   private List<Selection.Result> highEnds(String test, long atS) {

@@ -111,7 +111,9 @@ public final class RelayPortTarget implements Target {
       runner.execute(() -> port.start((from, datagram) -> reader.read(datagram)));
       agent.connect(port.address());
       agent.setSoTimeout(PATIENCE_MS);
-      send(agent, new Packet(1, 0, 1, Packet.challenge(1, 0, SOURCE, Packet.KEY_IN_USE).body()));
+      send(
+          agent,
+          new Packet(1, 0, 1, Packet.challenge(1, 0, SOURCE, Packet.KEY_IN_USE, true).body()));
       DatagramPacket reply = new DatagramPacket(new byte[Datagram.MAX_BYTES], Datagram.MAX_BYTES);
       agent.receive(reply);
       ByteBuffer challenge = ByteBuffer.wrap(reply.getData(), 0, reply.getLength());

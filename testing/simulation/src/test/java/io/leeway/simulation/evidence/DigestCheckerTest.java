@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.link.Assignment;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.roster.Fingerprint;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.evidence.DigestChecker;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class DigestCheckerTest {
   private final List<Assignment.Enrolled> roster =
       RandomZone.ZONE.members().stream()
-          .map(member -> new Assignment.Enrolled(member.id(), 0, member.limits()))
+          .map(member -> new Assignment.Enrolled(member.id(), Fingerprint.NONE, member.limits()))
           .toList();
   private final InstantReports reports = new InstantReports(5, roster, List.of());
 

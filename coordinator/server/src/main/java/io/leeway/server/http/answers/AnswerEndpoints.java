@@ -218,7 +218,7 @@ public final class AnswerEndpoints {
 
   private Future<Answer> fresh(String id, long afterUs) {
     return gateway
-        .ask(coordinatorApi -> refresh(coordinatorApi, id))
+        .change(coordinatorApi -> refresh(coordinatorApi, id))
         .compose(
             refresh -> {
               Answer latest = usable(id, refresh.latest());

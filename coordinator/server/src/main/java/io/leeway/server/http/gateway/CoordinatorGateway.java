@@ -8,6 +8,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.WriteKey;
 import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.SharingTimes;
 import io.leeway.server.http.request.ApiClock;
@@ -36,13 +37,16 @@ import java.util.stream.Collectors;
  * The way from the API's loop to the coordinator's thread and back.
  *
  * <p>A question runs on that thread. It should copy what it needs and leave the rest of the work
- * for afterwards, and it must not throw: that would stop the process.
+ * for afterwards. A question only reads, so if it throws only its request fails. An exception from
+ * a change or an errand stops the process, since the coordinator may be half changed.
  */
 public final class CoordinatorGateway {
   private static final int MAX_WAITING = 20_000;
 
   /** As many as the coordinator can apply between two other pieces of work without being missed. */
   private static final int COMMANDS_AT_ONCE = 16;
+
+  private static final long BEAT_POLL_MS = 10;
 
   private final CoordinatorApi frontCoordinatorApi;
   private final Executor coordinatorThread;
@@ -57,13 +61,16 @@ public final class CoordinatorGateway {
   private final SingleFlight<Snapshot> allAnswers = new SingleFlight<>(() -> readAnswers(Set.of()));
   private final SingleFlight<Snapshot> allWatched =
       new SingleFlight<>(
-          () -> ask(coordinatorApi -> Snapshot.startWatch(coordinatorApi, Set.of())));
+          () -> change(coordinatorApi -> Snapshot.startWatch(coordinatorApi, Set.of())));
   private final SingleFlight<Boolean> allKept =
       new SingleFlight<>(
           () ->
               visit(
                   (coordinatorApi, reply) ->
                       coordinatorApi.whenAnswered(Set.of(), () -> reply.accept(true))));
+  private final SingleFlight<Void> beatClosed =
+      new SingleFlight<>(
+          () -> awaitClosedBeat(Clock.SYSTEM.monotonicUs() + AnswerTimes.LATEST_DEADLINE_US));
   private long allKeptUntilUs = Long.MIN_VALUE;
   private int waiting;
 
@@ -85,7 +92,21 @@ public final class CoordinatorGateway {
 
   /** Asks about the coordinator as it is, whose catalog may be behind. */
   public <T> Future<T> ask(Function<CoordinatorApi, T> question) {
-    return visit((coordinatorApi, reply) -> reply.accept(question.apply(coordinatorApi)));
+    return change(api -> attempt(question, api)).compose(result -> result);
+  }
+
+  /** Makes a change in the coordinator's own state, and returns its result. */
+  public <T> Future<T> change(Function<CoordinatorApi, T> change) {
+    return visit((coordinatorApi, reply) -> reply.accept(change.apply(coordinatorApi)));
+  }
+
+  private static <S, T> Future<T> attempt(Function<S, T> question, S subject) {
+    try {
+      return Future.succeededFuture(question.apply(subject));
+    } catch (RuntimeException bug) {
+      return Future.failedFuture(
+          new IllegalStateException("a read of the coordinator failed", bug));
+    }
   }
 
   /**
@@ -93,17 +114,22 @@ public final class CoordinatorGateway {
    * one at a time, and after each the thread is left alone for a multiple of the time that it took.
    */
   public <T> Future<T> askCostly(ApiRequest request, Function<CoordinatorApi, T> question) {
+    return changeCostly(request, api -> attempt(question, api)).compose(result -> result);
+  }
+
+  /** Like {@link #change}, for a change that is costly. */
+  public <T> Future<T> changeCostly(ApiRequest request, Function<CoordinatorApi, T> change) {
     return costlyQuestions.submit(
         request.owner(),
         request.bodyBytes(),
-        () -> ask(coordinatorApi -> Timed.of(() -> question.apply(coordinatorApi))));
+        () -> change(api -> Timed.of(() -> change.apply(api))));
   }
 
   /** Like {@link #visit}, for an errand that is costly to begin. */
   public <T> Future<T> visitCostly(
       ApiRequest request, BiConsumer<CoordinatorApi, Consumer<T>> errand) {
     Promise<T> result = Promise.promise();
-    return askCostly(
+    return changeCostly(
             request,
             coordinatorApi -> {
               errand.accept(coordinatorApi, value -> apiLoop.execute(() -> result.complete(value)));
@@ -169,6 +195,20 @@ public final class CoordinatorGateway {
         : readAnswers(ids);
   }
 
+  /** Completes once the present beat's answers have been given. */
+  public Future<Void> awaitPresentBeat() {
+    return beatClosed.ask();
+  }
+
+  private Future<Void> awaitClosedBeat(long giveUpAtUs) {
+    return ask(api -> api.hasBeatClosed() || Clock.SYSTEM.monotonicUs() >= giveUpAtUs)
+        .compose(
+            isOver ->
+                isOver
+                    ? Future.succeededFuture()
+                    : vertx.timer(BEAT_POLL_MS).compose(later -> awaitClosedBeat(giveUpAtUs)));
+  }
+
   /** Has every query answered here for the next few minutes, and completes once they are. */
   public Future<Boolean> keepAnsweringAll() {
     long nowUs = Clock.SYSTEM.monotonicUs();
@@ -188,29 +228,26 @@ public final class CoordinatorGateway {
   public Future<Snapshot> startWatch(Set<String> ids) {
     return ids.isEmpty()
         ? allWatched.ask()
-        : ask(coordinatorApi -> Snapshot.startWatch(coordinatorApi, ids));
+        : change(coordinatorApi -> Snapshot.startWatch(coordinatorApi, ids));
   }
 
-  /**
-   * Asks about a catalog that holds every write acknowledged so far, by any coordinator. The
-   * question must not return null.
-   */
+  /** Asks about a catalog that holds every write acknowledged so far, by any coordinator. */
   public <T> Future<T> read(Function<Catalog, T> question) {
-    Future<Optional<T>> reading =
+    Future<Future<T>> reading =
         visit(
-            (coordinatorApi, reply) ->
-                coordinatorApi.whenCurrent(
+            (api, reply) ->
+                api.whenCurrent(
                     current ->
                         reply.accept(
                             current
-                                ? Optional.of(question.apply(coordinatorApi.catalog()))
-                                : Optional.empty())));
-    return reading.map(
-        result ->
-            result.orElseThrow(
-                () ->
-                    ApiException.unavailable(
-                        "cannot reach the catalog; a watch, or a read with stale=true, gives what was last known")));
+                                ? attempt(question, api.catalog())
+                                : Future.failedFuture(cannotReachCatalog()))));
+    return reading.compose(result -> result);
+  }
+
+  private static ApiException cannotReachCatalog() {
+    return ApiException.unavailable(
+        "cannot reach the catalog; a watch, or a read with stale=true, gives what was last known");
   }
 
   /**

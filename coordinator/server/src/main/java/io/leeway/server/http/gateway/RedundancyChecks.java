@@ -49,7 +49,7 @@ public final class RedundancyChecks {
     vertx.setPeriodic(
         RECORD_RELAYS_MS,
         timer ->
-            gateway.ask(
+            gateway.change(
                 coordinatorApi -> {
                   coordinatorApi.recordRelays();
                   return true;

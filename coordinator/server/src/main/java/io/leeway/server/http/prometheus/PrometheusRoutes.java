@@ -41,7 +41,8 @@ record PrometheusRoutes(
     return gateway
         .confirmUnlessAny(query -> true)
         .compose(ready -> gateway.keepAnsweringAll())
-        .compose(kept -> historyWritten.get())
+        .compose(kept -> gateway.awaitPresentBeat())
+        .compose(closed -> historyWritten.get())
         .compose(written -> offLoop(request, read));
   }
 

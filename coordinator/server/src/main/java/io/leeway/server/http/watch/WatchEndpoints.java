@@ -90,7 +90,7 @@ public final class WatchEndpoints {
                     request,
                     wanted,
                     ids ->
-                        gateway.askCostly(
+                        gateway.changeCostly(
                             request, coordinatorApi -> Snapshot.startWatch(coordinatorApi, ids))));
   }
 

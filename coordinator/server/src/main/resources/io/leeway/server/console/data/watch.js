@@ -9,7 +9,7 @@ import { Timeline } from "./timeline.js";
 /** Heartbeats come every 250 ms. Changing streams and a busy page must not look like a loss. */
 const SILENCE_MS = 1500;
 
-/** How long a stream may be silent before another is tried. */
+/** How long a stream may be silent, or its coordinator unhealthy, before another is tried. */
 const RETRY_MS = 2500;
 
 /** Scrolling must pause for this long before the stream follows. */
@@ -26,6 +26,7 @@ export class Watch {
   #stream = null;
   #openedAt = moment();
   #heardAt = null;
+  #isHealthy = true;
   #startedAt = moment();
   #listener;
 
@@ -77,7 +78,7 @@ export class Watch {
       this.#wantedKey = key;
       clearTimeout(this.#settling);
       this.#settling = setTimeout(() => this.#change(ids), SETTLE_MS);
-    } else if (this.state === "lost" && elapsedMs(this.#openedAt) > RETRY_MS) {
+    } else if ((this.state === "lost" || !this.#isHealthy) && elapsedMs(this.#openedAt) > RETRY_MS) {
       this.#withHistory.clear();
       this.#reopen();
     }
@@ -129,6 +130,7 @@ export class Watch {
   #onEvent(name, data) {
     if (name === "heartbeat") {
       this.#heardAt = moment();
+      this.#isHealthy = data.healthy;
     } else if (name === "answer") {
       this.timeline(data.query).addAnswer(data);
       this.#listener.onAnswer(data);

@@ -1,0 +1,82 @@
+package io.leeway.server.http.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leeway.catalog.state.CatalogLog;
+import io.leeway.coordinator.Coordinator;
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.CoordinatorConfig;
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.share.Answering;
+import io.leeway.link.Link;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.ReportTimes;
+import io.leeway.server.http.request.ApiClock;
+import io.vertx.core.Vertx;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The test's thread is the coordinator's, so whatever is thrown at it would stop a process. */
+class CoordinatorGatewayTest {
+  private final Vertx vertx = Vertx.vertx();
+  private final CoordinatorGateway gateway =
+      new CoordinatorGateway(
+          idleCoordinator(), Runnable::run, vertx, Runnable::run, new ApiClock(Clock.SYSTEM));
+
+  @AfterEach
+  void stop() {
+    vertx.close().await();
+  }
+
+  @Test
+  void aReadThatThrowsFailsOnlyItsRequest() {
+    assertThat(gateway.ask(CoordinatorGatewayTest::meetBug).cause())
+        .hasRootCauseMessage("a bug in a");
+    assertThat(gateway.ask(CoordinatorApi::id).result()).isEqualTo("a");
+  }
+
+  @Test
+  void aChangeThatThrowsStopsTheCoordinator() {
+    assertThatThrownBy(() -> gateway.change(CoordinatorGatewayTest::meetBug))
+        .hasMessage("a bug in a");
+  }
+
+  private static String meetBug(CoordinatorApi api) {
+    throw new IllegalArgumentException("a bug in " + api.id());
+  }
+
+  private static CoordinatorApi idleCoordinator() {
+    CoordinatorConfig config =
+        new CoordinatorConfig(
+            "a",
+            "a:1",
+            "a:2",
+            () -> OptionalLong.of(1),
+            ReportTimes.SPREAD_US,
+            Allocator.PRICED,
+            Answering.SHARE,
+            512L << 20,
+            List::of);
+    return new Coordinator(
+            config,
+            Clock.SYSTEM,
+            new SplittableRandom(1),
+            address -> deaf(Link.class),
+            deaf(CatalogLog.class),
+            deaf(AnswerListener.class),
+            (work, failure) -> {})
+        .coordinatorApi();
+  }
+
+  private static <T> T deaf(Class<T> type) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(), new Class<?>[] {type}, (proxy, method, args) -> null));
+  }
+}
