@@ -1,6 +1,6 @@
 # Bug 1503: frequent gaps keep a `for` from ever firing
 
-**Open.** An alert with a `for` stays unknown, and pages as `LeewayAlertUnknown`, while its evidence has a gap at least every 10 s. Use a window such as `min_over_time` in place of the `for`.
+**Partly open.** An alert on an aggregate with a `for` stays unknown, and pages as `LeewayAlertUnknown`, while its evidence has a gap at least every 10 s. Use a condition on each series, or a window such as `min_over_time` in place of the `for`.
 
 Found by a review of what the manual admits.
 
@@ -8,6 +8,8 @@ Found by a review of what the manual admits.
 
 **Cause.** The last 10 s of a wait must be unbroken, since a condition that fails in just those gaps gives the same evidence.
 
-**Fix.** None yet. It needs what bug 1620 needs. Without the 10 s, that bug was far more frequent ([pages](../pages.md)).
+**Fix.** An alert on each series fires once its agent has told that the condition held at every beat of the window ([the design](../gaps-in-a-wait.md)).
 
-**Test.** `PagesStartOnEvidenceTest.anAlertFiresThoughItsServerIsCutOffForOneBeatInFive`, which is expected to fail.
+**Test.** `PagesStartOnEvidenceTest.anAlertFiresThoughItsServerIsCutOffForOneBeatInFive`. `PagesStartOnEvidenceTest.anAggregateFiresThoughItsServerIsCutOffForOneBeatInFive` is expected to fail.
+
+**Cost.** That of bug 1620.

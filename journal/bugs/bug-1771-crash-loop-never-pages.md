@@ -10,6 +10,8 @@ Found by an independent test of alerts and pages.
 
 **Fix.** Such a beat only pauses, for one `for` after the condition last held. To do so for as long as the row waits was rejected, since one death in a wait would then page as unknown.
 
-**Test.** `PagesStartOnEvidenceTest.anAlertWhoseExporterKeepsFailingIsNeverClearWhileItHoldsWheneverItIsRead`. The rest is bug 1503.
+**Test.** `PagesStartOnEvidenceTest.anAlertWhoseExporterKeepsFailingIsNeverClearWhileItHoldsWheneverItIsRead`. `PagesStartOnEvidenceTest.anAlertWhoseExporterKeepsFailingPages` is expected to fail.
+
+**Why the rest stays.** Asking the agent, which mended bug 1503 for such alerts, does not help: it has no reading while its exporter is down. Nobody saw those beats, so to fire across them is bug 1620. For `changes` alone, a window with gaps could give a lower limit. That has not been built.
 
 **Cost.** None.

@@ -1,5 +1,10 @@
 package io.leeway.relay;
 
+import io.leeway.relay.expression.RunningAgent;
+import io.leeway.protocol.datagram.StreakRequest;
+import io.leeway.protocol.datagram.Streak;
+import io.leeway.link.evidence.StreakAsked;
+import io.leeway.link.evidence.StreakTold;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -180,6 +185,10 @@ public final class Relay implements StateMachine, Link.Listener {
       onFragment(from, fragment, salt, assignment, now);
     } else if (datagram instanceof FailingInputs failing && sender != null) {
       failingInputs.onHeard(failing, now.monotonicUs());
+    } else if (datagram instanceof Streak streak && sender != null) {
+      if (sender.isTrusted(streak.incarnation(), now.monotonicUs()) && sender.limits().mayTellStreak(clock.monotonicUs())) {
+        tell(streak);
+      }
     } else if (datagram instanceof Move move) {
       onMove(move, assignment, now);
     }
@@ -580,10 +589,31 @@ public final class Relay implements StateMachine, Link.Listener {
       }
     } else if (frame instanceof Recall asked) {
       uplink.send(current.checker().recall(asked));
+    } else if (frame instanceof StreakAsked asked) {
+ askAgent(asked.request());
     } else if (frame instanceof GaugeRequest request) {
       uplink.send(requireNonNull(moves).statistics(request));
     } else if (frame instanceof Poll poll && now != null) {
       collectors.onPoll(poll, now);
+    }
+  }
+
+  private void askAgent(StreakRequest request) {
+    SourceState source = sourceTable.find(request.source());
+    RunningAgent agent = source == null ? null : source.agent();
+    if (source == null || agent == null) {
+      return;
+    }
+    if (!agent.expressions().keepsStreaks()) {
+      tell(Streak.unknown(request, agent.incarnation()));
+    } else if (source.limits().mayAskForStreak(clock.monotonicUs())) {
+      port.send(agent.address(), request);
+    }
+  }
+
+  private void tell(Streak streak) {
+    if (session != null) {
+      uplink.send(new StreakTold(session.assignment().session(), streak));
     }
   }
 

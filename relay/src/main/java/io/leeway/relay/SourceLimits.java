@@ -23,13 +23,20 @@ final class SourceLimits {
   /** Enough for all the pieces of the largest report, a hundred times a second. */
   private static final int DATAGRAMS_PER_SECOND = 2_000;
 
+  /** Those that are dropped are asked for at the next beat. */
+  private static final int STREAKS_PER_SECOND = 100;
+
   private final TokenBucket datagrams;
   private final TokenBucket asks;
   private final TokenBucket alarms;
   private final TokenBucket moves;
+  private final TokenBucket streakRequests;
+  private final TokenBucket streaks;
 
   SourceLimits(long nowUs) {
     this.datagrams = new TokenBucket(DATAGRAMS_PER_SECOND, DATAGRAMS_PER_SECOND, nowUs);
+    this.streakRequests = new TokenBucket(STREAKS_PER_SECOND, STREAKS_PER_SECOND, nowUs);
+    this.streaks = new TokenBucket(STREAKS_PER_SECOND, STREAKS_PER_SECOND, nowUs);
     this.asks = new TokenBucket(ASKS_AT_ONCE, ASKS_PER_SECOND, nowUs);
     this.alarms = new TokenBucket(ALARMS_AT_ONCE, ALARMS_PER_SECOND, nowUs);
     this.moves = new TokenBucket(MOVES_AT_ONCE, MOVES_PER_SECOND, nowUs);
@@ -42,6 +49,10 @@ final class SourceLimits {
   boolean mayAskAgain(long nowUs) {
     return asks.tryTake(nowUs);
   }
+
+boolean mayAskForStreak(long nowUs) { return streakRequests.tryTake(nowUs); }
+
+boolean mayTellStreak(long nowUs) { return streaks.tryTake(nowUs); }
 
   boolean mayMove(Move move, long nowUs) {
     return (move.isAlarm() ? alarms : moves).tryTake(nowUs);

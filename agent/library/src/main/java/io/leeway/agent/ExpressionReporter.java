@@ -1,5 +1,9 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.datagram.StreakRequest;
+import io.leeway.protocol.datagram.Streak;
+import io.leeway.agent.series.Streaks;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.agent.series.Sheet;
@@ -43,12 +47,16 @@ final class ExpressionReporter {
     }
   }
 
+  /** A condition on each series, and its row in the readings. */
+  private record Condition(int row, Streaks streaks) {}
+
   private final SeriesStore store;
   private final GaugeSeries gauges;
   private final ReadingsEncoder encoder = new ReadingsEncoder();
 
   private final Map<Long, Ordered> byId = new LinkedHashMap<>();
 
+  private final Map<Long, Condition> conditions = new LinkedHashMap<>();
   private Sheet sheet = new Sheet();
 
   private final DroppedWindows droppedWindows = new DroppedWindows();
@@ -63,6 +71,7 @@ final class ExpressionReporter {
     boolean onlyAdds = true;
     for (long id : order.dropped()) {
       Ordered dropped = byId.remove(id);
+conditions.remove(id);
       if (dropped != null) {
         dropped
             .decoded()
@@ -104,8 +113,11 @@ final class ExpressionReporter {
   /** Takes the time as a round trip has just given it. */
   void onTime(TimeFix now) {
     boolean hadNeverSlipped = store.slips().isEmpty();
-    if (store.slips().onTime(now) && hadNeverSlipped) {
+    if (store.slips().onTime(now)) {
+      conditions.values().forEach(condition -> condition.streaks().interrupt());
+      if (hadNeverSlipped) {
       evaluateAll();
+      }
     }
   }
 
@@ -138,7 +150,10 @@ final class ExpressionReporter {
   private void addLine(Ordered ordered) {
     Decoded decoded = ordered.decoded();
     Reader reader = decoded.expression().map(this::readerOf).orElse(Reader.NOT_EVALUATED);
-    sheet.add(decoded.encoded().id(), ordered.token(), reader);
+    int row = sheet.add(decoded.encoded().id(), ordered.token(), reader);
+    if (decoded.expression().filter(Streaks::areKeptOf).isPresent()) {
+      conditions.compute(decoded.encoded().id(), (id, known) -> new Condition(row, known == null ? new Streaks() : known.streaks()));
+    }
   }
 
   /**
@@ -164,6 +179,11 @@ final class ExpressionReporter {
     return expressions;
   }
 
+  Streak replyTo(StreakRequest request, long incarnation) {
+    Condition condition = conditions.get(request.expression());
+    return condition == null ? Streak.unknown(request, incarnation) : condition.streaks().replyTo(request, incarnation);
+  }
+
   /** The relay lacks names that earlier reports spelt out. */
   void onNewReader() {
     encoder.startAgain();
@@ -184,6 +204,18 @@ final class ExpressionReporter {
     readings.clear(encoder.keys());
     sheet.read(fromUs, untilUs, readings);
     return encoder.encode(readings);
+  }
+
+  /** Reads the first report of a beat, and remembers of which series each condition held. */
+  @Nullable EncodedReadings readBeat(long fromUs, long untilUs, long beatUs, Timetable timetable) {
+    EncodedReadings encoded = read(fromUs, untilUs);
+    for (Condition condition : conditions.values()) {
+      Readings readings = READINGS.get();
+      if (readings.reason(condition.row()) == null) {
+        condition.streaks().note(readings.values(), condition.row(), beatUs, timetable);
+      }
+    }
+    return encoded;
   }
 
   private static Decoded decode(EncodedExpression encoded) {

@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -272,6 +273,8 @@ public final class Source implements StateMachine {
     } else if (datagram instanceof ExpressionOrder order && order.incarnation() == incarnation) {
       expressions.obey(order);
 
+    } else if (datagram instanceof StreakRequest request) {
+ port.send(from, expressions.replyTo(request, incarnation));
     } else if (datagram instanceof MovePause) {
       filters.forEach(Filter::pause);
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
@@ -406,7 +409,7 @@ public final class Source implements StateMachine {
       cover.onBeat();
       recentreFilters(now);
       boolean wantsTime = wantsTime(now);
-      report(now, lastBeatUs, wantsTime);
+      report(now, lastBeatUs, wantsTime, /* isNewBeat= */ true);
       if (earliestUs - lastBeatUs < AnswerTimes.LOCAL_DUE_US) {
         reportedBeatAtUs = reportedAtUs;
       }
@@ -445,7 +448,7 @@ public final class Source implements StateMachine {
         askedForUs == reportedForUs
             && now.monotonicUs() - requestQueuedUs - reportedAtUs <= ReportTimes.SITE_ROUND_TRIP_US;
     if (!isOvertaken && !isUnderWay) {
-      report(now, askedForUs, false);
+      report(now, askedForUs, /* wantsTime= */ false, /* isNewBeat= */ false);
     }
     askedForUs = NEVER;
     return NEVER;
@@ -460,7 +463,7 @@ public final class Source implements StateMachine {
         || now.time().widthUs() > usualUncertaintyUs + ClockTimes.TOLERABLE_DRIFT_US;
   }
 
-  private void report(TimeFix now, long instantUs, boolean wantsTime) {
+  private void report(TimeFix now, long instantUs, boolean wantsTime, boolean isNewBeat) {
     TimeFix then = time.forInstant(instantUs, now);
     boolean isRedated = time.isConfirmedSince(instantUs, now);
     long coverUs = isRedated ? ClockTimes.UNSEEN_LAG_US : cover.lengthUs();
@@ -494,7 +497,8 @@ public final class Source implements StateMachine {
               .history()
               .hasStepBetween(fromUs - ClockTimes.NEAR_STEP_US, untilUs + ClockTimes.NEAR_STEP_US);
     }
-    EncodedReadings ofSeries = expressions.read(beforeUs - ClockTimes.UNSEEN_LAG_US, untilUs);
+    long seriesFromUs = beforeUs - ClockTimes.UNSEEN_LAG_US;
+EncodedReadings ofSeries = isNewBeat ? expressions.readBeat(seriesFromUs, untilUs, instantUs, timetable) : expressions.read(seriesFromUs, untilUs);
     long coveredUs =
         Math.min(coverUs + steadyUs, ofSeries == null ? NEVER : ClockTimes.UNSEEN_LAG_US);
     cover.onReport(coveredUs);

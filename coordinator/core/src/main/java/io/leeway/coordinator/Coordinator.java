@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.link.evidence.StreakTold;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -158,7 +159,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.plans = new ZonePlans(registry, wiring);
     this.estimator = new Estimator(wiring, registry, plans, answerListener);
     this.pages =
-        new PageKeeper(replica, new Recalls(config.id(), wiring), wiring::latestTimeUs, failures);
+        new PageKeeper(replica, config.id(), wiring, wiring::latestTimeUs, failures);
     this.latestAnswers = new LatestAnswers(estimator, clock, wallClock::steps, pages::review);
     this.sharing =
         new Sharing(
@@ -430,6 +431,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     public void onRecalled(Recalled reply) {
       pages.onRecalled(reply);
     }
+
+@Override
+public void onStreakTold(StreakTold reply) { pages.onStreakTold(reply); }
 
     @Override
     public void sendToZone(int zone, Frame frame) {

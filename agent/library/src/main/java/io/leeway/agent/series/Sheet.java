@@ -43,8 +43,9 @@ public final class Sheet {
 
   /**
    * Adds a line for an expression, given its id and the number of the token that it is charged to.
+   * Returns the number of the line's row.
    */
-  public void add(long id, int token, Reader reader) {
+  public int add(long id, int token, Reader reader) {
     if (lines == readers.length) {
       int room = Math.max(12, 2 * lines);
       readers = Arrays.copyOf(readers, room);
@@ -55,7 +56,8 @@ public final class Sheet {
     }
     fields[FIELDS * lines + ID] = id;
     fields[FIELDS * lines + TOKEN] = token;
-    readers[lines++] = reader;
+    readers[lines] = reader;
+return lines++;
   }
 
   /** Adds a row for each line, for an instant between two readings of the monotonic clock. */

@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import io.leeway.protocol.keyed.Key;
+import java.util.stream.Stream;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Reduction;
@@ -113,6 +115,16 @@ public record Term(
       labels.put(Schema.INSTANCE, key.get(0));
     }
     return Labels.of(labels);
+  }
+
+  /** Returns the key under which a server reports one series of a ranking, given its labels. */
+  public Key keyOnServerOf(Labels series) {
+    if (expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY) {
+      return new Key(keys().stream().map(series::get).toList());
+    }
+    SortedMap<String, String> own = series.toMap();
+    own.remove(Schema.INSTANCE);
+    return new Key(own.entrySet().stream().flatMap(label -> Stream.of(label.getKey(), label.getValue())).toList());
   }
 
   /** The term's name between coordinators, which each can work out without asking another. */

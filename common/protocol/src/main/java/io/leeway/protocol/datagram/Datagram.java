@@ -14,6 +14,8 @@ public sealed interface Datagram extends MessageCodec.Message
         MovePause,
         FailingInputs,
         ExpressionOrder,
+        StreakRequest,
+        Streak,
         Fragment {
   /** Leaves room in a 1,500-byte packet for IPv6 and UDP (48 bytes) and the seal (41). */
   int MAX_BYTES = 1_400;
@@ -32,7 +34,8 @@ public sealed interface Datagram extends MessageCodec.Message
           .with(12, MovePause.class, MovePause::read)
           .with(13, FailingInputs.class, FailingInputs::read)
           .with(20, ExpressionOrder.class, ExpressionOrder::read)
-          .with(21, Fragment.class, Fragment::read);
+          .with(21, Fragment.class, Fragment::read)
+.with(30, StreakRequest.class, StreakRequest::read).with(31, Streak.class, Streak::read);
 
   /** The id of the source that sends this, or to which it is sent. */
   String source();

@@ -75,7 +75,8 @@ public final class Readings {
     return tokens[row];
   }
 
-  @Nullable Unknown reason(int row) {
+  /** Returns why a row has no values, or null if it is known. */
+  public @Nullable Unknown reason(int row) {
     return reasons[row];
   }
 

@@ -23,6 +23,9 @@ public final class Versions {
   /** An agent of an earlier version sends its labels in the clear when it asks how it stands. */
   public static final int OLDEST_AGENT_THAT_ENCRYPTS = 11;
 
+  /** An agent of an earlier version does not remember since when a condition has held. */
+  public static final int OLDEST_AGENT_WITH_STREAKS = 11;
+
   /**
    * The version that datagrams and replies to joins are marked with. They have since only gained
    * fields at their ends, so one reader serves every agent from this version on.

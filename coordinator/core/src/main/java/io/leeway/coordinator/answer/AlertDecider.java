@@ -44,6 +44,9 @@ final class AlertDecider {
       Query query, Value value, @Nullable Page row, long instantUs, Timetable timetable) {
     long forUs = requireNonNull(query.alert()).forUs();
     Condition condition = requireNonNullElse(value.condition(), Condition.UNKNOWN);
+    if (!hasHeld() && value.holds() && Gap.isSeenByOneAgent(query)) {
+ overTolerated.askAgentOfGaps();
+ }
     heldAtUs = value.holds() ? instantUs : heldAtUs;
     overTolerated.follow(row);
     // A wait that has run out of pauses has not been seen to fail.
@@ -74,7 +77,7 @@ final class AlertDecider {
         overTolerated.waited(),
         overTolerated.restartedUs(),
         value.labels(),
-        overlooks ? silence : null);
+        overlooks ? silence : null, overTolerated.gap());
   }
 
   private AlertHistory.Verdict verdictOn(

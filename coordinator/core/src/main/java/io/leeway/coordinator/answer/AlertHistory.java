@@ -101,6 +101,19 @@ final class AlertHistory {
   /** The group's row, if that is waiting or open. */
   private @Nullable Page row;
 
+  /** The latest gap after which the condition has held. */
+  private @Nullable Gap gap;
+
+  private boolean isGapInWindow;
+  private boolean asksAgent;
+
+  /** From now on, no beat is left out before the agent that saw it has told of it. */
+  void askAgentOfGaps() { asksAgent = true; }
+
+  @Nullable Gap gap() {
+    return isGapInWindow ? gap : null;
+  }
+
   void follow(@Nullable Page current) {
     row = current != null && current.phase() != Page.Phase.CLOSING ? current : null;
   }
@@ -154,13 +167,32 @@ final class AlertHistory {
       run = run.after(recent[slotOf(past)], past, beatsBack, mayPause(past));
     }
     latest = run;
+    Gap unseen = asksAgent ? findGap(run, first, beat) : null;
     if (atInstant == AlertState.CLEAR || first <= run.failedAtBeat()) {
       return AlertState.CLEAR;
     }
     long firstUnbroken =
         Math.floorDiv(instantUs - Math.min(forUs, AnswerTimes.UNBROKEN_WAIT_US), current.beatUs());
     boolean held = run.held() > beat - first && run.unbroken() > beat - firstUnbroken;
+    if (unseen != null) {
+      long firstUs = first * current.beatUs();
+      // An agent knows nothing of maintenance, or of when the query was put.
+      boolean hasWaited = run.restartedAtBeat() < first && mayPause(first + 1);
+      held = (hasWaited && unseen.hasHeldFrom(firstUs)) || (held && !unseen.mayShowFailureFrom(firstUs));
+    }
     return held ? atInstant : AlertState.UNKNOWN;
+  }
+
+  /** Returns the gap of the window between two beats, if a wait has gone on after one. */
+  private @Nullable Gap findGap(Run run, long first, long beat) {
+    long lastUnseen = beat - run.unbroken();
+    long lastUnseenUs = lastUnseen * timetable.beatUs();
+    boolean wasWaiting = run.held() > run.unbroken() || (run.restartedAtBeat() < lastUnseen && mayPause(lastUnseen));
+    isGapInWindow = wasWaiting && run.unbroken() > 0 && first <= lastUnseen;
+    if (isGapInWindow && (gap == null || gap.lastBeatUs() != lastUnseenUs)) {
+      gap = new Gap(lastUnseenUs, gap);
+    }
+    return gap();
   }
 
   private void revise(long beat, Verdict verdict) {
@@ -181,6 +213,7 @@ final class AlertHistory {
       timetable = current;
       firstRecent = first;
       settled = Run.NONE;
+gap = null;
       Arrays.fill(recent, null);
       if (isNew && row != null) {
         resume(row, beat, beatsBack);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param restartedUs the latest beat at which that wait was seen to start again
  * @param series the labels that the group has besides those of its members
  * @param silence null unless the condition fails only because members are overlooked
+ * @param gap the beats of the wait about which the series' agent is to be asked, if there are any
  */
 public record Finding(
     Truth holds,
@@ -21,8 +22,8 @@ public record Finding(
     Page.Waited waited,
     long restartedUs,
     Labels series,
-    @Nullable Silence silence) {
+    @Nullable Silence silence, @Nullable Gap gap) {
   /** For a group of which nothing is known, or that has no row and needs none. */
   public static final Finding NONE =
-      new Finding(Truth.UNKNOWN, Truth.UNKNOWN, Page.Waited.NOTHING, 0, Labels.NONE, null);
+      new Finding(Truth.UNKNOWN, Truth.UNKNOWN, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
 }

@@ -74,6 +74,11 @@ public final class Subjects {
     return withVariants(members, variantsOf(zone, members)).question();
   }
 
+  /** Returns what one member evaluates, or null if that is beyond its agent. */
+  public @Nullable EncodedExpression expressionOf(Member member) {
+    return member.givesGaugeTo(term) ? question.expression() : askedWithout(member.lacking(openLabels)).expression();
+  }
+
   Subject of(Zone zone, Positions sources) {
     Question common = commonQuestion(zone);
     if (common != null) {

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.page;
 
+import io.leeway.link.evidence.StreakAsked;
+import io.leeway.link.evidence.StreakTold;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.CatalogReplica;
@@ -53,6 +55,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
 
   private final CatalogReplica replica;
   private final Recalls recalls;
+  private final GapInquiries gaps;
   private final LongSupplier latestTimeUs;
   private final FailureListener failures;
   private final Map<String, Followed> byQuery = new HashMap<>();
@@ -69,11 +72,12 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   /** Takes a clock that gives the latest that the time may be. */
   public PageKeeper(
       CatalogReplica replica,
-      Recalls recalls,
+      String self, Recalls.Links links,
       LongSupplier latestTimeUs,
       FailureListener failures) {
     this.replica = replica;
-    this.recalls = recalls;
+    this.recalls = new Recalls(self, links);
+this.gaps = new GapInquiries(self, links);
     this.latestTimeUs = latestTimeUs;
     this.failures = failures;
   }
@@ -101,6 +105,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       AlertPages.Review review =
           followed.pages.review(query, answer, replica.catalog(), latestTimeUs.getAsLong());
       queue(query, review.writes());
+if (query.query().waitsOnEachSeries()) { gaps.askAbout(query.query(), answer, replica.catalog()); }
       return review.told();
     } catch (RuntimeException e) {
       // A relay's last values are not checked as its digests are, and must cost only this alert.
@@ -154,6 +159,10 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public void onRecalled(Recalled reply) {
     stale.addAll(recalls.onReply(reply));
   }
+
+public void onStreakAsked(StreakAsked asked) { gaps.forward(asked); }
+
+public void onStreakTold(StreakTold reply) { gaps.onReply(reply); }
 
   /** Offers again each answer that is still current and may now be decided otherwise. */
   public void reconsider(LatestAnswers answers) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.link.evidence.StreakTold;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -77,6 +78,8 @@ public final class RelayManager {
     void onGauges(RelaySession relaySession, GaugeStatistics statistics);
 
     void onRecalled(Recalled reply);
+
+    void onStreakTold(StreakTold reply);
 
     /** Whether any coordinator had a digest of the zone at the last deadline. */
     boolean wasHeard(Zone zone);
@@ -454,6 +457,11 @@ public final class RelayManager {
       RelaySession relaySession = ownedZone.sessionOf(connection, reply.session());
       if (relaySession != null && relaySession.zone().number() == reply.zone()) {
         listener.onRecalled(reply);
+      }
+    } else if (frame instanceof StreakTold reply) {
+      RelaySession relaySession = ownedZone.sessionOf(connection, reply.session());
+      if (relaySession != null && relaySession.zone().number() == reply.streak().request().zone()) {
+        listener.onStreakTold(reply);
       }
     } else if (frame instanceof GaugeStatistics statistics) {
       RelaySession relaySession = ownedZone.sessionOf(connection, statistics.session());

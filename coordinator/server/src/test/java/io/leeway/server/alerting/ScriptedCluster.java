@@ -180,7 +180,7 @@ final class ScriptedCluster {
     private final PageKeeper keeper =
         new PageKeeper(
             replica,
-            new Recalls("c1", this),
+            "c1", this,
             () -> nowUs + 1,
             (work, failure) -> {
               throw failure;

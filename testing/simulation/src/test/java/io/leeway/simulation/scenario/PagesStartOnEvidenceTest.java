@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.catalog.state.Page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.AlertState;
@@ -73,9 +74,38 @@ class PagesStartOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1503: a wait whose evidence has a gap every 10 s never ends")
   void anAlertFiresThoughItsServerIsCutOffForOneBeatInFive() {
+    assertThat(pagesAfterFrequentGaps("temp")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1503: an aggregate's wait whose evidence has a gap every 10 s never ends")
+  void anAggregateFiresThoughItsServerIsCutOffForOneBeatInFive() {
+    assertThat(pagesAfterFrequentGaps("max(temp{instance='server'})")).hasSize(1);
+  }
+
+  @Test
+  void anAlertDoesNotFireAcrossADipThatOnlyItsAgentSaw() {
+    assertThat(pagesAfterAnUnseenDip("temp")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1620: an aggregate's wait leaves out beats that only the agents saw")
+  void anAggregateDoesNotFireAcrossADipThatOnlyItsAgentSaw() {
+    assertThat(pagesAfterAnUnseenDip("max(temp{instance='server'})")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1771: a wait whose exporter fails every 10 s never ends")
+  void anAlertWhoseExporterKeepsFailingPages() {
     fleet.put("q", "temp > 80 for 20s tolerate 1 missing");
+    crashLoop(10);
+
+    assertThat(fleet.activePages("q")).hasSize(1);
+  }
+
+  private List<Page> pagesAfterFrequentGaps(String value) {
+    fleet.put("q", value + " > 80 for 20s tolerate 1 missing");
     show(95);
     for (int turn = 0; turn < 10; turn++) {
       fleet.runBeats(4);
@@ -83,15 +113,11 @@ class PagesStartOnEvidenceTest {
       fleet.runBeats(1);
       mend.run();
     }
-
-    assertThat(fleet.activePages("q")).hasSize(1);
+    return fleet.activePages("q");
   }
 
-  @Test
-  @ExpectedToFail(
-      "Bug 1620: a wait leaves out beats at which only the agent saw the condition fail")
-  void anAlertDoesNotFireAcrossADipThatOnlyItsAgentSaw() {
-    fleet.put("q", "temp > 80 for 30s tolerate 1 missing");
+  private List<Page> pagesAfterAnUnseenDip(String value) {
+    fleet.put("q", value + " > 80 for 30s tolerate 1 missing");
     show(95);
     fleet.runBeats(10);
     Runnable mend = cutOff(server);
@@ -100,8 +126,7 @@ class PagesStartOnEvidenceTest {
     show(95);
     mend.run();
     fleet.runBeats(12);
-
-    assertThat(fleet.activePages("q")).isEmpty();
+ return fleet.activePages("q");
   }
 
   private Runnable cutOff(Host host) {

@@ -1,0 +1,91 @@
+package io.leeway.agent.series;
+
+import io.leeway.protocol.datagram.StreakRequest;
+import io.leeway.protocol.datagram.Streak;
+import java.util.Map;
+import java.util.HashMap;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.ServerExpression;
+
+/**
+ * Remembers since when one condition has held of each series, and when it last failed. A "for" asks
+ * for that after beats whose reports no coordinator got.
+ */
+public final class Streaks {
+  private static final long NEVER = Long.MIN_VALUE;
+
+  private static final class OfSeries {
+    final long id;
+    final long failedAtUs;
+    long heldFromUs;
+    long heldAtUs = NEVER;
+    long listedAtUs;
+
+    OfSeries(Key key, long failedAtUs) {
+      this.id = StreakRequest.idOf(key);
+      this.failedAtUs = failedAtUs;
+    }
+  }
+
+  /** The series of which it may have held at the latest beat that was read. */
+  private final Map<Key, OfSeries> byKey = new HashMap<>();
+
+  private long readAtUs = NEVER;
+
+  /** Returns whether an expression lists each series of which some condition holds. */
+  public static boolean areKeptOf(ServerExpression expression) {
+    return expression instanceof Aggregation root
+        && (root.function() == Aggregation.Function.MAX || root.function() == Aggregation.Function.MIN)
+        && (root.by().equals(LabelChoice.ALL)
+            ? root.parts().stream().anyMatch(Streaks::dropsSeries)
+            : areKeptOf(root.operand()));
+  }
+
+  /** Takes the row that has the condition's series at a beat. */
+  public void note(Rows rows, int row, long beatUs, Timetable timetable) {
+    if (beatUs <= readAtUs) {
+      // The clock was set back.
+      byKey.clear();
+      readAtUs = NEVER;
+    }
+    for (int cell = rows.start(row); cell < rows.end(row); cell++) {
+      OfSeries series = byKey.computeIfAbsent(rows.keyOf(cell), key -> new OfSeries(key, readAtUs));
+      series.listedAtUs = beatUs;
+      if (rows.surely(cell) > 0) {
+        boolean goesOn = series.heldAtUs == beatUs - timetable.beatUs();
+        series.heldFromUs = goesOn ? series.heldFromUs : beatUs;
+        series.heldAtUs = beatUs;
+      }
+    }
+    if (byKey.size() > rows.size(row)) {
+      byKey.values().removeIf(series -> series.listedAtUs != beatUs);
+    }
+    readAtUs = beatUs;
+  }
+
+  /** Vouches for no beat so far, since the clock that timed them was wrong. */
+  public void interrupt() {
+    byKey.values().forEach(series -> series.heldAtUs = NEVER);
+  }
+
+  public Streak replyTo(StreakRequest request, long incarnation) {
+    for (OfSeries series : byKey.values()) {
+      if (series.id == request.series()) {
+        long heldFromUs = series.heldAtUs >= request.beatUs() ? series.heldFromUs : Long.MAX_VALUE;
+        return new Streak(request, incarnation, series.failedAtUs, heldFromUs);
+      }
+    }
+    return Streak.unknown(request, incarnation);
+  }
+
+  private static boolean dropsSeries(ServerExpression part) {
+    return part instanceof Binary binary
+        && (binary.operator().kind() == Operator.Kind.FILTER || binary.operator().kind() == Operator.Kind.SET);
+  }
+}
