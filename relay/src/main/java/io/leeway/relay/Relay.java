@@ -1,10 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.relay.expression.RunningAgent;
-import io.leeway.protocol.datagram.StreakRequest;
-import io.leeway.protocol.datagram.Streak;
-import io.leeway.link.evidence.StreakAsked;
-import io.leeway.link.evidence.StreakTold;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -20,6 +15,8 @@ import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.StreakAsked;
+import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.roster.Member;
@@ -35,6 +32,8 @@ import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
+import io.leeway.protocol.datagram.Streak;
+import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
@@ -55,6 +54,7 @@ import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.SourceReport;
 import io.leeway.relay.evidence.ZoneBudget;
 import io.leeway.relay.expression.ExpressionOrderer;
+import io.leeway.relay.expression.RunningAgent;
 import io.leeway.relay.membership.HeardRuns;
 import io.leeway.relay.membership.RunReporter;
 import java.net.InetSocketAddress;
@@ -186,7 +186,8 @@ public final class Relay implements StateMachine, Link.Listener {
     } else if (datagram instanceof FailingInputs failing && sender != null) {
       failingInputs.onHeard(failing, now.monotonicUs());
     } else if (datagram instanceof Streak streak && sender != null) {
-      if (sender.isTrusted(streak.incarnation(), now.monotonicUs()) && sender.limits().mayTellStreak(clock.monotonicUs())) {
+      if (sender.isTrusted(streak.incarnation(), now.monotonicUs())
+          && sender.limits().mayTellStreak(clock.monotonicUs())) {
         tell(streak);
       }
     } else if (datagram instanceof Move move) {
@@ -590,7 +591,7 @@ public final class Relay implements StateMachine, Link.Listener {
     } else if (frame instanceof Recall asked) {
       uplink.send(current.checker().recall(asked));
     } else if (frame instanceof StreakAsked asked) {
- askAgent(asked.request());
+      askAgent(asked.request());
     } else if (frame instanceof GaugeRequest request) {
       uplink.send(requireNonNull(moves).statistics(request));
     } else if (frame instanceof Poll poll && now != null) {

@@ -50,9 +50,13 @@ final class SourceLimits {
     return asks.tryTake(nowUs);
   }
 
-boolean mayAskForStreak(long nowUs) { return streakRequests.tryTake(nowUs); }
+  boolean mayAskForStreak(long nowUs) {
+    return streakRequests.tryTake(nowUs);
+  }
 
-boolean mayTellStreak(long nowUs) { return streaks.tryTake(nowUs); }
+  boolean mayTellStreak(long nowUs) {
+    return streaks.tryTake(nowUs);
+  }
 
   boolean mayMove(Move move, long nowUs) {
     return (move.isAlarm() ? alarms : moves).tryTake(nowUs);

@@ -1,13 +1,12 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.StreakRequest;
-import io.leeway.protocol.datagram.Streak;
-import io.leeway.agent.series.Streaks;
-import io.leeway.protocol.time.Timetable;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.agent.series.Sheet;
+import io.leeway.agent.series.Streaks;
 import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.Streak;
+import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedExpression;
@@ -15,6 +14,7 @@ import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.keyed.ReadingsEncoder;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -71,7 +71,7 @@ final class ExpressionReporter {
     boolean onlyAdds = true;
     for (long id : order.dropped()) {
       Ordered dropped = byId.remove(id);
-conditions.remove(id);
+      conditions.remove(id);
       if (dropped != null) {
         dropped
             .decoded()
@@ -116,7 +116,7 @@ conditions.remove(id);
     if (store.slips().onTime(now)) {
       conditions.values().forEach(condition -> condition.streaks().interrupt());
       if (hadNeverSlipped) {
-      evaluateAll();
+        evaluateAll();
       }
     }
   }
@@ -152,7 +152,9 @@ conditions.remove(id);
     Reader reader = decoded.expression().map(this::readerOf).orElse(Reader.NOT_EVALUATED);
     int row = sheet.add(decoded.encoded().id(), ordered.token(), reader);
     if (decoded.expression().filter(Streaks::areKeptOf).isPresent()) {
-      conditions.compute(decoded.encoded().id(), (id, known) -> new Condition(row, known == null ? new Streaks() : known.streaks()));
+      conditions.compute(
+          decoded.encoded().id(),
+          (id, known) -> new Condition(row, known == null ? new Streaks() : known.streaks()));
     }
   }
 
@@ -181,7 +183,9 @@ conditions.remove(id);
 
   Streak replyTo(StreakRequest request, long incarnation) {
     Condition condition = conditions.get(request.expression());
-    return condition == null ? Streak.unknown(request, incarnation) : condition.streaks().replyTo(request, incarnation);
+    return condition == null
+        ? Streak.unknown(request, incarnation)
+        : condition.streaks().replyTo(request, incarnation);
   }
 
   /** The relay lacks names that earlier reports spelt out. */

@@ -1,6 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -16,6 +15,7 @@ import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
+import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Clock;
@@ -274,7 +274,7 @@ public final class Source implements StateMachine {
       expressions.obey(order);
 
     } else if (datagram instanceof StreakRequest request) {
- port.send(from, expressions.replyTo(request, incarnation));
+      port.send(from, expressions.replyTo(request, incarnation));
     } else if (datagram instanceof MovePause) {
       filters.forEach(Filter::pause);
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
@@ -498,7 +498,10 @@ public final class Source implements StateMachine {
               .hasStepBetween(fromUs - ClockTimes.NEAR_STEP_US, untilUs + ClockTimes.NEAR_STEP_US);
     }
     long seriesFromUs = beforeUs - ClockTimes.UNSEEN_LAG_US;
-EncodedReadings ofSeries = isNewBeat ? expressions.readBeat(seriesFromUs, untilUs, instantUs, timetable) : expressions.read(seriesFromUs, untilUs);
+    EncodedReadings ofSeries =
+        isNewBeat
+            ? expressions.readBeat(seriesFromUs, untilUs, instantUs, timetable)
+            : expressions.read(seriesFromUs, untilUs);
     long coveredUs =
         Math.min(coverUs + steadyUs, ofSeries == null ? NEVER : ClockTimes.UNSEEN_LAG_US);
     cover.onReport(coveredUs);

@@ -1,11 +1,11 @@
 package io.leeway.link;
 
-import io.leeway.link.evidence.StreakAsked;
-import io.leeway.link.evidence.StreakTold;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.StreakAsked;
+import io.leeway.link.evidence.StreakTold;
 import io.leeway.link.transport.TransportFrame;
 import io.leeway.protocol.wire.MessageCodec;
 
@@ -39,7 +39,8 @@ public interface Frame extends MessageCodec.Message {
         .with(122, Twins.class, Twins::read)
         .with(123, Recall.class, Recall::read)
         .with(124, Recalled.class, Recalled::read)
-.with(125, StreakAsked.class, StreakAsked::read).with(126, StreakTold.class, StreakTold::read)
+        .with(125, StreakAsked.class, StreakAsked::read)
+        .with(126, StreakTold.class, StreakTold::read)
         .with(117, Stamp.class, Stamp::read)
         .with(115, NewCertificate.class, NewCertificate::read)
         .with(20, PeerHello.class, PeerHello::read);

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.link.evidence.StreakTold;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -53,6 +52,7 @@ import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.PeerHello;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
@@ -158,8 +158,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     TermRegistry registry = new TermRegistry(budget, replica.scanner());
     this.plans = new ZonePlans(registry, wiring);
     this.estimator = new Estimator(wiring, registry, plans, answerListener);
-    this.pages =
-        new PageKeeper(replica, config.id(), wiring, wiring::latestTimeUs, failures);
+    this.pages = new PageKeeper(replica, config.id(), wiring, wiring::latestTimeUs, failures);
     this.latestAnswers = new LatestAnswers(estimator, clock, wallClock::steps, pages::review);
     this.sharing =
         new Sharing(
@@ -432,8 +431,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
       pages.onRecalled(reply);
     }
 
-@Override
-public void onStreakTold(StreakTold reply) { pages.onStreakTold(reply); }
+    @Override
+    public void onStreakTold(StreakTold reply) {
+      pages.onStreakTold(reply);
+    }
 
     @Override
     public void sendToZone(int zone, Frame frame) {

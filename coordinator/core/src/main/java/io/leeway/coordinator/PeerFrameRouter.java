@@ -1,7 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.link.evidence.StreakAsked;
-import io.leeway.link.evidence.StreakTold;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
@@ -29,6 +27,8 @@ import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.StreakAsked;
+import io.leeway.link.evidence.StreakTold;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.WallClock;
 
@@ -88,8 +88,10 @@ record PeerFrameRouter(
       pages.onRecall(recall);
     } else if (frame instanceof Recalled reply) {
       pages.onRecalled(reply);
-} else if (frame instanceof StreakAsked asked) { pages.onStreakAsked(asked);
-} else if (frame instanceof StreakTold reply) { pages.onStreakTold(reply);
+    } else if (frame instanceof StreakAsked asked) {
+      pages.onStreakAsked(asked);
+    } else if (frame instanceof StreakTold reply) {
+      pages.onStreakTold(reply);
     } else if (frame instanceof SurveyRequest request) {
       surveyor.onRequest(peer, request, now.monotonicUs());
     } else if (frame instanceof SurveyReply reply) {

@@ -49,7 +49,9 @@ public final class AgentExpressions {
     return lacksSomeExpressions() ? MOST_OF_EARLIER_VERSIONS : EncodedReadings.MAX_EXPRESSIONS;
   }
 
-  public boolean keepsStreaks() { return version >= Versions.OLDEST_AGENT_WITH_STREAKS; }
+  public boolean keepsStreaks() {
+    return version >= Versions.OLDEST_AGENT_WITH_STREAKS;
+  }
 
   private boolean lacksSomeExpressions() {
     return version < Versions.OLDEST_AGENT_WITH_ALL_EXPRESSIONS;

@@ -57,7 +57,7 @@ public final class Sheet {
     fields[FIELDS * lines + ID] = id;
     fields[FIELDS * lines + TOKEN] = token;
     readers[lines] = reader;
-return lines++;
+    return lines++;
   }
 
   /** Adds a row for each line, for an instant between two readings of the monotonic clock. */

@@ -1,17 +1,17 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.protocol.datagram.Streak;
-import java.util.Map;
-import java.util.HashMap;
-import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.time.Timetable;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Remembers since when one condition has held of each series, and when it last failed. A "for" asks
@@ -41,7 +41,8 @@ public final class Streaks {
   /** Returns whether an expression lists each series of which some condition holds. */
   public static boolean areKeptOf(ServerExpression expression) {
     return expression instanceof Aggregation root
-        && (root.function() == Aggregation.Function.MAX || root.function() == Aggregation.Function.MIN)
+        && (root.function() == Aggregation.Function.MAX
+            || root.function() == Aggregation.Function.MIN)
         && (root.by().equals(LabelChoice.ALL)
             ? root.parts().stream().anyMatch(Streaks::dropsSeries)
             : areKeptOf(root.operand()));
@@ -86,6 +87,7 @@ public final class Streaks {
 
   private static boolean dropsSeries(ServerExpression part) {
     return part instanceof Binary binary
-        && (binary.operator().kind() == Operator.Kind.FILTER || binary.operator().kind() == Operator.Kind.SET);
+        && (binary.operator().kind() == Operator.Kind.FILTER
+            || binary.operator().kind() == Operator.Kind.SET);
   }
 }

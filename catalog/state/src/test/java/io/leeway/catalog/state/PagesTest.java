@@ -126,6 +126,9 @@ class PagesTest {
       end(site + "y".repeat(5_000));
     }
     assertThat(catalog.pages().ends().all().size()).as("undelivered ends").isBetween(2_900, 3_100);
+    assertThat(catalog.pages().ends().all())
+        .last()
+        .matches(end -> end.page().labels().get("site").startsWith("3999"));
   }
 
   @Test

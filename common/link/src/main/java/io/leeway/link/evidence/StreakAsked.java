@@ -1,9 +1,9 @@
 package io.leeway.link.evidence;
 
+import io.leeway.link.Frame;
+import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import io.leeway.protocol.datagram.StreakRequest;
-import io.leeway.link.Frame;
 
 /** A request for one agent, on its way through the zone's owner to the relay. */
 public record StreakAsked(StreakRequest request) implements Frame {

@@ -1,9 +1,9 @@
 package io.leeway.link.evidence;
 
+import io.leeway.link.Frame;
+import io.leeway.protocol.datagram.Streak;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import io.leeway.protocol.datagram.Streak;
-import io.leeway.link.Frame;
 
 /** The reply to a {@link StreakAsked}, on its way back. */
 public record StreakTold(long session, Streak streak) implements Frame {

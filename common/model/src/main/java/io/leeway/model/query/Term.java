@@ -1,7 +1,5 @@
 package io.leeway.model.query;
 
-import io.leeway.protocol.keyed.Key;
-import java.util.stream.Stream;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Reduction;
@@ -10,6 +8,7 @@ import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.seal.Sha256;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +124,10 @@ public record Term(
     }
     SortedMap<String, String> own = series.toMap();
     own.remove(Schema.INSTANCE);
-    return new Key(own.entrySet().stream().flatMap(label -> Stream.of(label.getKey(), label.getValue())).toList());
+    return new Key(
+        own.entrySet().stream()
+            .flatMap(label -> Stream.of(label.getKey(), label.getValue()))
+            .toList());
   }
 
   /** The term's name between coordinators, which each can work out without asking another. */

@@ -35,7 +35,8 @@ public sealed interface Datagram extends MessageCodec.Message
           .with(13, FailingInputs.class, FailingInputs::read)
           .with(20, ExpressionOrder.class, ExpressionOrder::read)
           .with(21, Fragment.class, Fragment::read)
-.with(30, StreakRequest.class, StreakRequest::read).with(31, Streak.class, Streak::read);
+          .with(30, StreakRequest.class, StreakRequest::read)
+          .with(31, Streak.class, Streak::read);
 
   /** The id of the source that sends this, or to which it is sent. */
   String source();

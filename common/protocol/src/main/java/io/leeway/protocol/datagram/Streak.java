@@ -10,7 +10,8 @@ import io.leeway.protocol.wire.WireWriter;
  * @param failedAtUs the latest beat at which the condition certainly failed, or the least long
  * @param heldFromUs the beat from which it certainly held at every one, or the greatest long
  */
-public record Streak(StreakRequest request, long incarnation, long failedAtUs, long heldFromUs) implements Datagram {
+public record Streak(StreakRequest request, long incarnation, long failedAtUs, long heldFromUs)
+    implements Datagram {
   /** Returns the reply of an agent that has no record of the series. */
   public static Streak unknown(StreakRequest request, long incarnation) {
     return new Streak(request, incarnation, Long.MIN_VALUE, Long.MAX_VALUE);

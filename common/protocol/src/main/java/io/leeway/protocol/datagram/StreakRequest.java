@@ -1,10 +1,10 @@
 package io.leeway.protocol.datagram;
 
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.seal.Sha256;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import io.leeway.protocol.keyed.Key;
 import java.nio.ByteBuffer;
-import io.leeway.protocol.seal.Sha256;
 
 /**
  * "Since when has this condition held of this series?"
@@ -15,7 +15,9 @@ import io.leeway.protocol.seal.Sha256;
  * @param series the {@linkplain #idOf id} of the series' key
  * @param beatUs a beat at which the condition was heard to hold
  */
-public record StreakRequest(String source, String asker, int zone, long expression, long series, long beatUs) implements Datagram {
+public record StreakRequest(
+    String source, String asker, int zone, long expression, long series, long beatUs)
+    implements Datagram {
   /** Returns a hash of a key, which may itself be too long for a datagram. */
   public static long idOf(Key key) {
     WireWriter out = new WireWriter();
@@ -29,6 +31,7 @@ public record StreakRequest(String source, String asker, int zone, long expressi
   }
 
   public static StreakRequest read(WireReader in) {
-    return new StreakRequest(in.text(), in.text(), in.index(), in.fixed64(), in.fixed64(), in.signed());
+    return new StreakRequest(
+        in.text(), in.text(), in.index(), in.fixed64(), in.fixed64(), in.signed());
   }
 }

@@ -87,11 +87,15 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 Arbitraries.bytes().array(byte[].class).map(Bytes::of))
             .as(Fragment::new),
         combine(id, name.list().ofMaxSize(9)).as(FailingInputs::new),
-streakRequests(), combine(streakRequests(), signed, signed, signed).as(Streak::new),
+        streakRequests(),
+        combine(streakRequests(), signed, signed, signed).as(Streak::new),
         id.map(MovePause::new));
   }
 
-private Arbitrary<StreakRequest> streakRequests() { return combine(id, id, Arbitraries.integers().between(0, 999), signed, signed, signed).as(StreakRequest::new); }
+  private Arbitrary<StreakRequest> streakRequests() {
+    return combine(id, id, Arbitraries.integers().between(0, 999), signed, signed, signed)
+        .as(StreakRequest::new);
+  }
 
   private Arbitrary<MoveRule> rules() {
     Arbitrary<MoveRule.Tail> tail = combine(level, level, level).as(MoveRule.Tail::new);

@@ -45,8 +45,8 @@ final class AlertDecider {
     long forUs = requireNonNull(query.alert()).forUs();
     Condition condition = requireNonNullElse(value.condition(), Condition.UNKNOWN);
     if (!hasHeld() && value.holds() && Gap.isSeenByOneAgent(query)) {
- overTolerated.askAgentOfGaps();
- }
+      overTolerated.askAgentOfGaps();
+    }
     heldAtUs = value.holds() ? instantUs : heldAtUs;
     overTolerated.follow(row);
     // A wait that has run out of pauses has not been seen to fail.
@@ -77,7 +77,8 @@ final class AlertDecider {
         overTolerated.waited(),
         overTolerated.restartedUs(),
         value.labels(),
-        overlooks ? silence : null, overTolerated.gap());
+        overlooks ? silence : null,
+        overTolerated.gap());
   }
 
   private AlertHistory.Verdict verdictOn(

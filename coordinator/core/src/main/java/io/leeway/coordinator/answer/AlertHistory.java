@@ -108,7 +108,9 @@ final class AlertHistory {
   private boolean asksAgent;
 
   /** From now on, no beat is left out before the agent that saw it has told of it. */
-  void askAgentOfGaps() { asksAgent = true; }
+  void askAgentOfGaps() {
+    asksAgent = true;
+  }
 
   @Nullable Gap gap() {
     return isGapInWindow ? gap : null;
@@ -178,7 +180,9 @@ final class AlertHistory {
       long firstUs = first * current.beatUs();
       // An agent knows nothing of maintenance, or of when the query was put.
       boolean hasWaited = run.restartedAtBeat() < first && mayPause(first + 1);
-      held = (hasWaited && unseen.hasHeldFrom(firstUs)) || (held && !unseen.mayShowFailureFrom(firstUs));
+      held =
+          (hasWaited && unseen.hasHeldFrom(firstUs))
+              || (held && !unseen.mayShowFailureFrom(firstUs));
     }
     return held ? atInstant : AlertState.UNKNOWN;
   }
@@ -187,7 +191,8 @@ final class AlertHistory {
   private @Nullable Gap findGap(Run run, long first, long beat) {
     long lastUnseen = beat - run.unbroken();
     long lastUnseenUs = lastUnseen * timetable.beatUs();
-    boolean wasWaiting = run.held() > run.unbroken() || (run.restartedAtBeat() < lastUnseen && mayPause(lastUnseen));
+    boolean wasWaiting =
+        run.held() > run.unbroken() || (run.restartedAtBeat() < lastUnseen && mayPause(lastUnseen));
     isGapInWindow = wasWaiting && run.unbroken() > 0 && first <= lastUnseen;
     if (isGapInWindow && (gap == null || gap.lastBeatUs() != lastUnseenUs)) {
       gap = new Gap(lastUnseenUs, gap);
@@ -213,7 +218,7 @@ final class AlertHistory {
       timetable = current;
       firstRecent = first;
       settled = Run.NONE;
-gap = null;
+      gap = null;
       Arrays.fill(recent, null);
       if (isNew && row != null) {
         resume(row, beat, beatsBack);

@@ -22,7 +22,8 @@ public record Finding(
     Page.Waited waited,
     long restartedUs,
     Labels series,
-    @Nullable Silence silence, @Nullable Gap gap) {
+    @Nullable Silence silence,
+    @Nullable Gap gap) {
   /** For a group of which nothing is known, or that has no row and needs none. */
   public static final Finding NONE =
       new Finding(Truth.UNKNOWN, Truth.UNKNOWN, Page.Waited.NOTHING, 0, Labels.NONE, null, null);

@@ -1,17 +1,18 @@
 package io.leeway.coordinator.answer;
 
 import static java.util.Objects.requireNonNull;
+
 import io.leeway.model.formula.Formula;
-import io.leeway.model.query.Query;
 import io.leeway.model.query.Expression;
-import io.leeway.model.query.Schema;
 import io.leeway.model.query.Liveness;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
 import io.leeway.protocol.datagram.Streak;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The beats of a wait that this coordinator did not see, up to the latest such beat. The agent
- * that judges the condition saw them, and the alert does not fire across them until it has told.
+ * The beats of a wait that this coordinator did not see, up to the latest such beat. The agent that
+ * judges the condition saw them, and the alert does not fire across them until it has told.
  */
 public final class Gap {
   private final long lastBeatUs;
@@ -41,7 +42,7 @@ public final class Gap {
     long askedForUs = streak.request().beatUs();
     if (lastBeatUs < askedForUs && streak.failedAtUs() < askedForUs) {
       told = streak;
-failedAtUs = Math.max(failedAtUs, streak.failedAtUs());
+      failedAtUs = Math.max(failedAtUs, streak.failedAtUs());
     }
   }
 

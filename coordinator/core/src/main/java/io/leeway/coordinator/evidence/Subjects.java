@@ -76,7 +76,9 @@ public final class Subjects {
 
   /** Returns what one member evaluates, or null if that is beyond its agent. */
   public @Nullable EncodedExpression expressionOf(Member member) {
-    return member.givesGaugeTo(term) ? question.expression() : askedWithout(member.lacking(openLabels)).expression();
+    return member.givesGaugeTo(term)
+        ? question.expression()
+        : askedWithout(member.lacking(openLabels)).expression();
   }
 
   Subject of(Zone zone, Positions sources) {

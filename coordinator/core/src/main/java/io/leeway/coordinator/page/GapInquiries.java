@@ -1,31 +1,32 @@
 package io.leeway.coordinator.page;
 
 import static java.util.Objects.requireNonNull;
-import io.leeway.protocol.datagram.StreakRequest;
-import io.leeway.link.evidence.StreakAsked;
-import io.leeway.link.evidence.StreakTold;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.List;
-import io.leeway.coordinator.answer.Gap;
-import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Finding;
-import io.leeway.coordinator.evidence.Subjects;
+
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Finding;
+import io.leeway.coordinator.answer.Gap;
+import io.leeway.coordinator.evidence.Subjects;
+import io.leeway.link.evidence.StreakAsked;
+import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.query.Query;
-import io.leeway.model.query.Term;
 import io.leeway.model.query.Schema;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.time.Timetable;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
- * Asks agents what they saw in the gaps of their series' waits. A request that is lost, or must wait
- * for its turn, leaves its group unknown, and is made at the next beat.
+ * Asks agents what they saw in the gaps of their series' waits. A request that is lost, or must
+ * wait for its turn, leaves its group unknown, and is made at the next beat.
  */
 final class GapInquiries {
   private static final int MAX_AWAITED = 2_000;
@@ -57,7 +58,9 @@ final class GapInquiries {
     long beatUs = timetable.beatAtOrBefore(answer.timestampUs());
     if (beatUs != sweptAtUs) {
       sweptAtUs = beatUs;
-      awaited.keySet().removeIf(old -> Math.abs(beatUs - old.beatUs()) > PATIENCE_BEATS * timetable.beatUs());
+      awaited
+          .keySet()
+          .removeIf(old -> Math.abs(beatUs - old.beatUs()) > PATIENCE_BEATS * timetable.beatUs());
     }
     Term term = query.expression().terms().get(0);
     Subjects subjects = new Subjects(term);
@@ -71,7 +74,10 @@ final class GapInquiries {
       CoordinatorEntry owner = catalog.placement().ownerOf(zone.number());
       if (judged != null && owner != null) {
         long series = StreakRequest.idOf(term.keyOnServerOf(found.series()));
-        ask(owner.id(), new StreakRequest(server, self, zone.number(), judged.id(), series, beatUs), requireNonNull(found.gap()));
+        ask(
+            owner.id(),
+            new StreakRequest(server, self, zone.number(), judged.id(), series, beatUs),
+            requireNonNull(found.gap()));
       }
     }
   }

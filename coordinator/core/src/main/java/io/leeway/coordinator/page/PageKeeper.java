@@ -1,7 +1,5 @@
 package io.leeway.coordinator.page;
 
-import io.leeway.link.evidence.StreakAsked;
-import io.leeway.link.evidence.StreakTold;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.CatalogReplica;
@@ -16,6 +14,8 @@ import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.StreakAsked;
+import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.query.Alert;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,12 +72,13 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   /** Takes a clock that gives the latest that the time may be. */
   public PageKeeper(
       CatalogReplica replica,
-      String self, Recalls.Links links,
+      String self,
+      Recalls.Links links,
       LongSupplier latestTimeUs,
       FailureListener failures) {
     this.replica = replica;
     this.recalls = new Recalls(self, links);
-this.gaps = new GapInquiries(self, links);
+    this.gaps = new GapInquiries(self, links);
     this.latestTimeUs = latestTimeUs;
     this.failures = failures;
   }
@@ -105,7 +106,9 @@ this.gaps = new GapInquiries(self, links);
       AlertPages.Review review =
           followed.pages.review(query, answer, replica.catalog(), latestTimeUs.getAsLong());
       queue(query, review.writes());
-if (query.query().waitsOnEachSeries()) { gaps.askAbout(query.query(), answer, replica.catalog()); }
+      if (query.query().waitsOnEachSeries()) {
+        gaps.askAbout(query.query(), answer, replica.catalog());
+      }
       return review.told();
     } catch (RuntimeException e) {
       // A relay's last values are not checked as its digests are, and must cost only this alert.
@@ -160,9 +163,13 @@ if (query.query().waitsOnEachSeries()) { gaps.askAbout(query.query(), answer, re
     stale.addAll(recalls.onReply(reply));
   }
 
-public void onStreakAsked(StreakAsked asked) { gaps.forward(asked); }
+  public void onStreakAsked(StreakAsked asked) {
+    gaps.forward(asked);
+  }
 
-public void onStreakTold(StreakTold reply) { gaps.onReply(reply); }
+  public void onStreakTold(StreakTold reply) {
+    gaps.onReply(reply);
+  }
 
   /** Offers again each answer that is still current and may now be decided otherwise. */
   public void reconsider(LatestAnswers answers) {

@@ -32,7 +32,8 @@ record Sighting(
   /** Returns the sighting of a group that is certainly clear, as one without members is. */
   static Sighting clear(long instantUs) {
     Finding finding =
-        new Finding(Truth.FALSE, Truth.FALSE, Page.Waited.NOTHING, instantUs, Labels.NONE, null, null);
+        new Finding(
+            Truth.FALSE, Truth.FALSE, Page.Waited.NOTHING, instantUs, Labels.NONE, null, null);
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.CLEAR, Basis.ALL, finding),

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.link.evidence.StreakTold;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -33,6 +32,7 @@ import io.leeway.link.Stamp;
 import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.UndescribedRuns;

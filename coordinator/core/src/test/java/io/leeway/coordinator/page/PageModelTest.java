@@ -119,7 +119,8 @@ class PageModelTest {
   void aLaterClosingDoesNotClearAnInstantAtWhichTheConditionHeld() {
     Page closed =
         Page.none(new TreeMap<>()).opened(1, Excused.NOBODY, 2).moved(Page.Phase.CLOSING, 9);
-    Finding holds = new Finding(Truth.TRUE, Truth.TRUE, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
+    Finding holds =
+        new Finding(Truth.TRUE, Truth.TRUE, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
     Sighting earlier =
         new Sighting(
             8,
@@ -133,7 +134,8 @@ class PageModelTest {
 
   private static Sighting waiting(long instantUs, Truth holds, long heldUs, long restartedUs) {
     Finding finding =
-        new Finding(holds, holds, new Page.Waited(heldUs, 0, 1), restartedUs, Labels.NONE, null, null);
+        new Finding(
+            holds, holds, new Page.Waited(heldUs, 0, 1), restartedUs, Labels.NONE, null, null);
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.UNKNOWN, null, finding),
@@ -240,7 +242,8 @@ class PageModelTest {
       return Sighting.firing(beat, idsOf(~heard), 2);
     }
     Truth overAll = heard == EVERYONE ? Truth.FALSE : Truth.UNKNOWN;
-    Finding fails = new Finding(Truth.FALSE, overAll, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
+    Finding fails =
+        new Finding(Truth.FALSE, overAll, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
     AlertDecision clear =
         new AlertDecision(AlertState.CLEAR, heard == EVERYONE ? Basis.ALL : Basis.REPORTED, fails);
     return new Sighting(

@@ -77,6 +77,8 @@ final class Mirror {
   /** When each delivered end was last repeated from here, or else first seen, by its version. */
   private Map<Long, Instant> endsSeenAt = new HashMap<>();
 
+  private Instant startedAt = Instant.MAX;
+
   Mirror(String receiver, AlertingOptions options, Supplier<String> consoleUrl) {
     this.receiver = receiver;
     this.receiverOfRepeats = receiver + " again";
@@ -97,6 +99,7 @@ final class Mirror {
    */
   List<AlertmanagerAlert> due(AlertSnapshot snapshot, boolean isConfirmed) {
     Instant now = snapshot.now();
+    startedAt = startedAt.isAfter(now) ? now : startedAt;
     mayEndUntil.values().removeIf(now::isAfter);
     Map<Map<String, String>, AlertmanagerAlert> wanted = LabelOrder.newMap();
     ownAlerts.after(snapshot).forEach(alert -> wanted.put(alert.labels(), alert));
@@ -197,10 +200,18 @@ final class Mirror {
     return receiverOfRepeats;
   }
 
-  /** Returns the starts of those ended pages that Alertmanager is not known to have taken. */
+  /**
+   * Returns the starts of those ended pages that Alertmanager is not known to have taken. A page
+   * that ended before this coordinator started may have been delivered under another URL, so any
+   * delivery of that counts.
+   */
   List<AlertmanagerAlert> missedStarts(List<PageEnds.End> ends, AlertSnapshot snapshot) {
     return ends.stream()
         .filter(end -> !end.receivers().contains(receiver))
+        .filter(
+            end ->
+                end.receivers().isEmpty()
+                    || snapshot.pastInstantOf(end.page().atUs()).isAfter(startedAt))
         .filter(hasNoOpenPage(snapshot))
         .filter(end -> Stream.ofNullable(posted.get(labelsOf(end))).noneMatch(Posted::isStarted))
         .map(end -> startOf(end, snapshot))
@@ -228,6 +239,8 @@ final class Mirror {
         alerts.addAll(endsUnder(other, over, snapshot));
       }
     }
+    Predicate<Map<String, String>> isOpen = isOfOpenPage(snapshot);
+    alerts.removeIf(end -> isOpen.test(end.labels()));
     return alerts;
   }
 
@@ -275,17 +288,22 @@ final class Mirror {
    * different rows of a query can have the same, as after an edit.
    */
   private Predicate<PageEnds.End> hasNoOpenPage(AlertSnapshot snapshot) {
+    Predicate<Map<String, String>> isOpen = isOfOpenPage(snapshot);
+    return end -> !isOpen.test(labelsOf(end));
+  }
+
+  private Predicate<Map<String, String>> isOfOpenPage(AlertSnapshot snapshot) {
     Set<String> queriesRead = new HashSet<>();
     Set<Map<String, String>> open = Collections.newSetFromMap(LabelOrder.newMap());
-    return end -> {
-      AlertSnapshot.Entry alert = snapshot.alerts().get(end.query());
-      if (alert != null && queriesRead.add(end.query())) {
+    return labels -> {
+      String query = queryOf(labels);
+      AlertSnapshot.Entry alert = snapshot.alerts().get(query);
+      if (alert != null && queriesRead.add(query)) {
         alert
             .pages()
-            .forEach(
-                page -> open.add(messages.labels(end.query(), alert.query().metadata(), page)));
+            .forEach(page -> open.add(messages.labels(query, alert.query().metadata(), page)));
       }
-      return !open.contains(labelsOf(end));
+      return open.contains(labels);
     };
   }
 

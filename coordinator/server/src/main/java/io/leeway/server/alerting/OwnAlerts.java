@@ -66,7 +66,7 @@ final class OwnAlerts {
     Instant now = snapshot.now();
     followTrouble(snapshot);
     followZones(snapshot);
-    planned.follow(snapshot.roster(), now);
+    planned.follow(snapshot);
     List<AlertmanagerAlert> alerts = new ArrayList<>();
     darkZones.values().stream()
         .filter(dark -> isOverdue(dark.since(), now))

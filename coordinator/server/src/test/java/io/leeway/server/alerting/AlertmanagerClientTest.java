@@ -96,6 +96,16 @@ class AlertmanagerClientTest {
   /** What Alertmanager has no room to receive waits in the sender's kernel, as in a partition. */
   @Test
   void aPostThatHasNotArrivedWhenItsAnswersExpireNeverArrives() throws Exception {
+    assertThatAnUnreadPostIsReset(/* staysCurrent= */ false, BEFORE_THE_TIMEOUT_S);
+  }
+
+  @Test
+  void aPostThatHasNotArrivedWhenItIsGivenUpNeverArrives() throws Exception {
+    assertThatAnUnreadPostIsReset(/* staysCurrent= */ true, 60);
+  }
+
+  private static void assertThatAnUnreadPostIsReset(boolean staysCurrent, int withinS)
+      throws Exception {
     List<AlertmanagerAlert> pages =
         List.of(page("a".repeat(30_000)), page("b".repeat(30_000)), page("last"));
     try (ServerSocket deaf = new ServerSocket()) {
@@ -110,18 +120,25 @@ class AlertmanagerClientTest {
         try (Socket connection = deaf.accept()) {
           InputStream request = connection.getInputStream();
           request.readNBytes(1_000);
-          areCurrent.set(false);
+          areCurrent.set(staysCurrent);
 
           Throwable failure =
               catchThrowable(
-                  () ->
-                      assertThat(posted.get(BEFORE_THE_TIMEOUT_S, TimeUnit.SECONDS))
-                          .isEqualTo(Fate.IN_DOUBT));
+                  () -> assertThat(posted.get(withinS, TimeUnit.SECONDS)).isEqualTo(Fate.IN_DOUBT));
 
           assertThatExceptionOfType(SocketException.class).isThrownBy(request::readAllBytes);
           assertThat(failure).isNull();
         }
       }
+    }
+  }
+
+  @Test
+  void aSlowAlertmanagerIsWaitedForTheFirstTimeWhileTheAlertsAreCurrent() throws Exception {
+    mayReply = () -> new CompletableFuture<Void>().completeOnTimeout(null, 4, TimeUnit.SECONDS);
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    try (AlertmanagerClient client = new AlertmanagerClient(url)) {
+      assertThat(client.post(List.of(page("a")), () -> true).fate()).isEqualTo(Fate.TAKEN);
     }
   }
 

@@ -100,10 +100,20 @@ class MirrorTest {
   }
 
   @Test
-  void aCoordinatorThatHasRestartedSendsOnlyThePagesWhoseEndsNobodyHasDelivered() {
+  void aCoordinatorThatHasRestartedSendsOnlyTheEndsThatNobodyHasDelivered() {
     end("am");
     assertThat(post(Fate.TAKEN)).isEmpty();
     end("another");
+    assertThat(post(Fate.TAKEN))
+        .extracting(AlertmanagerAlert::endsAt)
+        .containsExactly(Instant.ofEpochSecond(110));
+  }
+
+  @Test
+  void aCoordinatorThatHasRestartedStartsAPageWhoseEndNoAlertmanagerHasTaken() {
+    end("am");
+    ends.get(0).receivers().clear();
+
     assertThat(post(Fate.TAKEN))
         .extracting(AlertmanagerAlert::endsAt)
         .containsExactly(snapshot().now().plus(Duration.ofDays(1)), Instant.ofEpochSecond(110));
@@ -304,6 +314,21 @@ class MirrorTest {
   }
 
   @Test
+  void anEndUnderFormerLabelsClosesNoOpenPage() {
+    Metadata rule =
+        Metadata.of(
+            Map.of("monitor", "{{ $labels.monitor }}"), Map.of(Metadata.RULE_FILE, "rules.yml"));
+    query = new StandingQuery("Hot", query.query(), 3, 0, "", rule);
+    pages = List.of(page(Map.of("monitor", "leeway")));
+    Page ended = page(Map.of("monitor", "staging")).moved(Page.Phase.GONE, second * 1_000_000L);
+    ends = List.of(new PageEnds.End("Hot", rule, ended, new TreeSet<>(), new TreeMap<>()));
+
+    assertThat(mirror.endsOf(ends, snapshot()))
+        .extracting(end -> end.labels().get("monitor"))
+        .containsExactly("staging");
+  }
+
+  @Test
   void aWatchdogLapsesSoonAfterItsSendersAndAnyOtherPageOnlyAfterADay() {
     assertThat(post(Fate.UNSENT).get(0).endsAt())
         .isEqualTo(snapshot().now().plus(Duration.ofDays(1)));
@@ -351,6 +376,7 @@ class MirrorTest {
   @EnumSource(names = {"REFUSED", "IN_DOUBT"})
   void aPageWhoseStartWasNeverTakenIsStartedBeforeItIsEnded(Fate fate) {
     post(fate);
+    second++;
     end("another");
     post(fate);
 

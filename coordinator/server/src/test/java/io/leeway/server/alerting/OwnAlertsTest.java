@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class OwnAlertsTest {
@@ -147,6 +148,7 @@ class OwnAlertsTest {
   @Test
   void anAlertWhoseOnlyServerIsInMaintenanceIsNoAlertUntilThatEnds() {
     List<Member> servers = List.of(new Member("web", new TreeMap<>()));
+    raisedWhile(Map.of(), 1);
     roster = Roster.EMPTY.withZone(1, 0, "ams", servers, Map.of("web", Long.MAX_VALUE));
     assertThat(raisedWhileUnknown(Reason.NO_SERIES, 900)).isEmpty();
 
@@ -156,6 +158,15 @@ class OwnAlertsTest {
 
     roster = roster.withZone(3, 0, "ams", servers, Map.of("web", Long.MAX_VALUE));
     assertThat(raisedWhileUnknown(Reason.NO_SERIES, 1)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NO_SERIES, 1", "TOO_WIDE, 1", "NO_MEMBERS, 0"})
+  void aMaintenanceOlderThanTheCoordinatorExcusesOnlyALackOfMembers(Reason reason, int alerts) {
+    List<Member> servers = List.of(new Member("web", new TreeMap<>()));
+    roster = Roster.EMPTY.withZone(1, 0, "ams", servers, Map.of("web", Long.MAX_VALUE));
+
+    assertThat(raisedWhileUnknown(reason, 200)).hasSize(alerts);
   }
 
   private Set<Map<String, String>> raisedWhileUnknown(Reason reason, int seconds) {

@@ -180,7 +180,8 @@ final class ScriptedCluster {
     private final PageKeeper keeper =
         new PageKeeper(
             replica,
-            "c1", this,
+            "c1",
+            this,
             () -> nowUs + 1,
             (work, failure) -> {
               throw failure;

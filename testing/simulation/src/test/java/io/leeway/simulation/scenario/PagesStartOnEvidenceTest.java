@@ -1,8 +1,8 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.catalog.state.Page;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.protocol.time.Timetable;
@@ -126,7 +126,7 @@ class PagesStartOnEvidenceTest {
     show(95);
     mend.run();
     fleet.runBeats(12);
- return fleet.activePages("q");
+    return fleet.activePages("q");
   }
 
   private Runnable cutOff(Host host) {

@@ -1,22 +1,23 @@
 package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import io.leeway.agent.series.Scrape;
-import io.leeway.agent.series.Labels;
-import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.AlertState;
-import io.leeway.protocol.time.Timetable;
-import io.leeway.simulation.world.Conditions;
-import io.leeway.simulation.world.Host;
-import io.leeway.simulation.world.SourceHost;
 
 /**
  * While its agent runs, a series' "for" fires only if the condition held at every beat, and soon
@@ -24,8 +25,14 @@ import io.leeway.simulation.world.SourceHost;
  */
 class WaitsAcrossGapsTest {
   private static final List<String> CONDITIONS =
-      List.of("temp > 80", "temp{site='ams'} > 80", "temp{part!='gpu'} > 80", "100 - temp < 20",
-          "max by (instance, part) (temp) > 80", "sum by (instance, site) (temp) > 80", "temp unless temp < 80");
+      List.of(
+          "temp > 80",
+          "temp{site='ams'} > 80",
+          "temp{part!='gpu'} > 80",
+          "100 - temp < 20",
+          "max by (instance, part) (temp) > 80",
+          "sum by (instance, site) (temp) > 80",
+          "temp unless temp < 80");
 
   /** An instant, and the beats of the 27 s before it. */
   private static final int WINDOW_BEATS = 16;
@@ -45,7 +52,11 @@ class WaitsAcrossGapsTest {
     RandomGenerator random = new SplittableRandom(seed);
     fleet.show(fleet.addServer("other", "ams"), "temp", "part", Map.of("cpu", 50.0));
     beat(false);
-    fleet.put("q", CONDITIONS.get(seed % CONDITIONS.size()) + " for 27s" + (seed % 2 == 0 ? "" : " tolerate 1 missing"));
+    fleet.put(
+        "q",
+        CONDITIONS.get(seed % CONDITIONS.size())
+            + " for 27s"
+            + (seed % 2 == 0 ? "" : " tolerate 1 missing"));
     fleet.runBeats(3);
     for (int incident = 0; incident < 5; incident++) {
       IntStream.range(0, 4).forEach(well -> beat(false));
@@ -59,14 +70,20 @@ class WaitsAcrossGapsTest {
       for (int mended = 0; mended < 5 || heldBeats < WINDOW_BEATS; mended++) {
         beat(true);
       }
-      assertThat(answers()).extracting(answer -> answer.result().alert()).containsOnly(AlertState.FIRING);
+      assertThat(answers())
+          .extracting(answer -> answer.result().alert())
+          .containsOnly(AlertState.FIRING);
     }
   }
 
   private Runnable fault(RandomGenerator random) {
     Host relay = fleet.world.relaysOf("ams").get(0);
     return switch (random.nextInt(4)) {
-      case 0 -> fleet.world.network().impair((from, to) -> from == server || to == server, Conditions.CUT);
+      case 0 ->
+          fleet
+              .world
+              .network()
+              .impair((from, to) -> from == server || to == server, Conditions.CUT);
       case 1 -> relay.pause();
       case 2 -> kill(List.of(relay));
       default -> kill(fleet.world.coordinators());
@@ -87,14 +104,17 @@ class WaitsAcrossGapsTest {
     fleet.runBeats(1);
     for (Answer answer : answers()) {
       if (answer.result().alert() == AlertState.FIRING) {
-        assertThat(heldBeatsByInstant.get(answer.timestampUs())).as("beats held before a firing").isGreaterThanOrEqualTo(WINDOW_BEATS);
+        assertThat(heldBeatsByInstant.get(answer.timestampUs()))
+            .as("beats held before a firing")
+            .isGreaterThanOrEqualTo(WINDOW_BEATS);
       }
     }
   }
 
   private List<Answer> answers() {
     return fleet.world.coordinators().stream()
-        .filter(host -> host.isAlive() && host.coordinatorApi().catalog().queries().containsKey("q"))
+        .filter(
+            host -> host.isAlive() && host.coordinatorApi().catalog().queries().containsKey("q"))
         .map(host -> fleet.latestAt(host, "q"))
         .toList();
   }
