@@ -231,8 +231,8 @@ public final class HttpApi implements AutoCloseable {
         .addRoutes(onsets);
     Reply description = description();
     table.add(HttpMethod.GET, "/v1/openapi.yaml", request -> Future.succeededFuture(description));
-    if (sites != null) {
-      table.admitOnly(sites);
+    table.closeConnectionsWhile(gateway::wasAtFault);
+ if (sites != null) { table.admitOnly(sites);
     }
     routes = table;
     Heartbeats heartbeats = new Heartbeats(gateway, streams, clock);

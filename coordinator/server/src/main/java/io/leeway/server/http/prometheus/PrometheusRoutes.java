@@ -42,7 +42,8 @@ record PrometheusRoutes(
         .confirmUnlessAny(query -> true)
         .compose(ready -> gateway.keepAnsweringAll())
         .compose(kept -> gateway.awaitPresentBeat())
-        .compose(closed -> historyWritten.get())
+        .compose(closed -> gateway.requireFirstAnswers())
+.compose(answered -> historyWritten.get())
         .compose(written -> offLoop(request, read));
   }
 

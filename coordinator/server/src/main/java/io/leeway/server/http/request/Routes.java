@@ -1,5 +1,6 @@
 package io.leeway.server.http.request;
 
+import java.util.function.BooleanSupplier;
 import io.leeway.model.query.QuerySyntaxException;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.http.request.ApiException.Code;
@@ -77,6 +78,7 @@ public final class Routes {
   private final RequestRates rates = new RequestRates(Clock.SYSTEM);
   private final Rewrites rewrites = new Rewrites(Clock.SYSTEM);
   private @Nullable LoopbackSites sites;
+  private BooleanSupplier isAtFault = () -> false;
 
   public Routes(
       Vertx vertx,
@@ -142,6 +144,11 @@ public final class Routes {
   /** Call it before any request is handled. */
   public void admitOnly(LoopbackSites local) {
     sites = local;
+  }
+
+  /** Has each reply end its connection while a test holds. */
+  public void closeConnectionsWhile(BooleanSupplier test) {
+    isAtFault = test;
   }
 
   public void handle(HttpServerRequest request) {
@@ -252,7 +259,7 @@ public final class Routes {
       connections.hold(request.connection(), bytes);
       // A load balancer can give a client another coordinator only on a new connection.
       boolean isLast =
-          reply.status() == Code.UNAVAILABLE.httpStatus() && !context.get(IS_STALE_WRITE, false);
+          isAtFault.getAsBoolean() || (reply.status() == Code.UNAVAILABLE.httpStatus() && !context.get(IS_STALE_WRITE, false));
       if (isLast) {
         response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
       }
