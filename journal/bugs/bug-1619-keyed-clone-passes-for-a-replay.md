@@ -7,10 +7,11 @@ the two.
 
 **Cause.** A clone repeats its original's packet numbers, and the relay refused a repeated number in silence.
 
-**Fix.** A relay challenges a repeated number that comes from another address. A clone answers, and the two are then heard as twins. A
-replay cannot answer.
+**Fix.** A relay challenges a repeated number that comes from another address, unless the packet is a copy of one of the last 256. A clone
+answers, and the two are then heard as twins. A replay cannot answer. The first attempt challenged copies too, and failed `SealedFleetTest`,
+which demands silence to a flood of replays.
 
-**Test.** `PacketCodecTest.theCloneOfARunningMachineIsHeardAtOnce`. The test that a replay from any address meets silence had to change,
-since silence was the cause. It now demands that nothing is delivered, and that each replayed packet gets at most one shorter challenge.
+**Test.** `PacketCodecTest.theCloneOfARunningMachineIsHeardAtOnce`.
 
-**Cost.** A replay from another address draws one challenge, as one from an ended session always has.
+**Cost.** 512 bytes for each source at a relay. An older replay from another address draws one challenge, as one from an unknown session
+always has.

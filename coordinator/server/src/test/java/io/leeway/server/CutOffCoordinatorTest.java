@@ -1,14 +1,14 @@
 package io.leeway.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.IOException;
-import java.net.Socket;
-import java.net.URI;
 import static io.leeway.server.Cluster.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.client.LeewayClient;
 import io.leeway.relay.host.RelayHost;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,7 +57,8 @@ class CutOffCoordinatorTest {
       assertThat(http.get("/v1/queries/q/missing").status()).isEqualTo(503);
       assertThat(http.get("/v1/sources").status()).isEqualTo(503);
       assertThat(http.get("/metrics/queries?share=own").status()).isEqualTo(503);
-      assertThat(replyOnAConnectionThatEnds(host, "/v1/queries/q/answer?stale=true")).startsWith("HTTP/1.1 200");
+      assertThat(replyOnAConnectionThatEnds(host, "/v1/queries/q/answer?stale=true"))
+          .startsWith("HTTP/1.1 200");
     }
   }
 
@@ -70,18 +71,25 @@ class CutOffCoordinatorTest {
       host.close();
       Http http = new Http(cluster.coordinator("c1").httpAddress());
 
-      String firstSuccess = await(() -> http.get("/api/v1/query?query=leeway_query_alert_state"), reply -> reply.status() == 200).text();
+      String firstSuccess =
+          await(
+                  () -> http.get("/api/v1/query?query=leeway_query_alert_state"),
+                  reply -> reply.status() == 200)
+              .text();
 
       assertThat(firstSuccess).contains("hot");
     }
   }
 
   /** Fails if the coordinator keeps the connection open. */
-  private static String replyOnAConnectionThatEnds(CoordinatorHost host, String path) throws IOException {
-    URI address = URI.create("http://" + host.httpAddress());
+  private static String replyOnAConnectionThatEnds(CoordinatorHost host, String path)
+      throws IOException {
+    URI address = host.httpAddress();
     try (Socket socket = new Socket(address.getHost(), address.getPort())) {
       socket.setSoTimeout(5_000);
-      socket.getOutputStream().write(("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write(("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }

@@ -103,6 +103,9 @@ final class AuthenticatedChannel implements PacketCodec {
       return null;
     }
     session.take(packet.number());
+    if (side == Side.RELAY) {
+      session.remember(packet);
+    }
     encrypts = encryptsAnswerTo(packet);
     session.sealWith(generationToAnswer(packet));
     int inUse = keys.inUse().generation();
@@ -150,7 +153,7 @@ final class AuthenticatedChannel implements PacketCodec {
     boolean isFromPeer = session.peer().equals(from);
     // The clone of a running machine repeats its numbers, and only a challenge tells it from a
     // replay.
-    boolean mayBeClone = side == Side.RELAY && !isFromPeer;
+    boolean mayBeClone = side == Side.RELAY && !isFromPeer && !session.hasTaken(packet);
     require(mayBeClone || session.isNew(packet.number()), REPEATED);
     return isFromPeer ? session : null;
   }

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A pair of nonces, one drawn by each end, and the packets numbered under them. */
 final class Session {
+  private static final int PACKETS_REMEMBERED = 256;
+
   private final long ownNonce;
   private final long peerNonce;
   private final InetSocketAddress peer;
@@ -22,6 +24,9 @@ final class Session {
   private int lastResends;
 
   private final ReplayWindow received = new ReplayWindow(Long.SIZE);
+
+  /** A hash of each recent packet, by its number. It is empty until one is remembered. */
+  private short[] hashes = {};
 
   Session(long ownNonce, long peerNonce, InetSocketAddress peer, long salt) {
     this.ownNonce = ownNonce;
@@ -88,5 +93,27 @@ final class Session {
 
   void take(long number) {
     received.add(number);
+  }
+
+  void remember(Packet packet) {
+    if (hashes.length == 0) {
+      hashes = new short[PACKETS_REMEMBERED];
+    }
+    hashes[slotOf(packet)] = hashOf(packet);
+  }
+
+  /**
+   * Returns whether a packet is a copy of one that is remembered, and not another of its number.
+   */
+  boolean hasTaken(Packet packet) {
+    return hashes.length > 0 && hashes[slotOf(packet)] == hashOf(packet);
+  }
+
+  private static int slotOf(Packet packet) {
+    return (int) (packet.number() % PACKETS_REMEMBERED);
+  }
+
+  private static short hashOf(Packet packet) {
+    return (short) packet.body().hashCode();
   }
 }

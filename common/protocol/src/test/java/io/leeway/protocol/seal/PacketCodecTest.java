@@ -197,20 +197,24 @@ class PacketCodecTest {
   }
 
   @Test
-  void aReplayDeliversNothingAndIsChallengedOnlyOnceAndOnlyIfItMayBeAClones() {
+  void aReplayIsRefusedInSilenceFromAnyAddress() {
     List<Flight> recorded = converse(relay, agent, 100);
-    List<Flight> fromElsewhere = recorded.stream().map(f -> f.from(ATTACKER)).toList();
 
     assertThat(site.inject(recorded)).isEmpty();
-    List<Flight> challenges = site.inject(fromElsewhere);
-    assertThat(challenges)
-        .hasSizeLessThanOrEqualTo(100)
-        .allMatch(f -> f.from().equals(relay.address) && f.to().equals(ATTACKER));
-    assertThat(bytesOf(challenges)).isLessThan(bytesOf(recorded) / 2);
-    assertThat(site.inject(fromElsewhere)).isEmpty();
+    assertThat(site.inject(recorded.stream().map(f -> f.from(ATTACKER)).toList())).isEmpty();
 
     assertThat(relay.delivered).hasSize(100);
     assertThat(agent.delivered).hasSize(100);
+  }
+
+  @Test
+  void aReplayTooOldToBeToldFromAClonesPacketIsChallengedOnceAndDeliversNothing() {
+    List<Flight> old =
+        converse(relay, agent, 300).stream().limit(20).map(f -> f.from(ATTACKER)).toList();
+
+    assertThat(bytesOf(site.inject(old))).isPositive().isLessThan(bytesOf(old) / 2);
+    assertThat(site.inject(old)).isEmpty();
+    assertThat(relay.delivered).hasSize(300);
   }
 
   @Test

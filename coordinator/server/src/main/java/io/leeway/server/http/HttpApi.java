@@ -232,7 +232,8 @@ public final class HttpApi implements AutoCloseable {
     Reply description = description();
     table.add(HttpMethod.GET, "/v1/openapi.yaml", request -> Future.succeededFuture(description));
     table.closeConnectionsWhile(gateway::wasAtFault);
- if (sites != null) { table.admitOnly(sites);
+    if (sites != null) {
+      table.admitOnly(sites);
     }
     routes = table;
     Heartbeats heartbeats = new Heartbeats(gateway, streams, clock);

@@ -333,8 +333,8 @@ class HistoryTest {
     for (int query = 0; query < 100; query++) {
       history.onAnswers(List.of(answer("query-" + query, 1, Status.BOUNDED)));
     }
-    Selection plain = Selection.parse("{query=~'query-1.*'}", new WorkMeter(100_000));
-    Selection costly = Selection.parse("{query=~'(.*){60}x'}", new WorkMeter(100_000));
+    Selection plain = Selection.parse("{query=~'query-1.*'}", new WorkMeter(10_000));
+    Selection costly = Selection.parse("{query=~'(.*){60}x'}", new WorkMeter(10_000));
 
     assertThat(plain.matches(history)).isNotEmpty();
     assertThatThrownBy(() -> costly.matches(history)).isInstanceOf(WorkMeter.Overrun.class);

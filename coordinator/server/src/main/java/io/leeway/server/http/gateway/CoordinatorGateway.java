@@ -48,8 +48,8 @@ public final class CoordinatorGateway {
 
   private static final long BEAT_POLL_MS = 10;
 
- /** By this long after its start, a coordinator that can answer has done so. */
- private static final long STARTING_US = 60_000_000;
+  /** By this long after its start, a coordinator that can answer has done so. */
+  private static final long STARTING_US = 60_000_000;
 
   private final CoordinatorApi frontCoordinatorApi;
   private final Executor coordinatorThread;
@@ -76,8 +76,8 @@ public final class CoordinatorGateway {
           () -> awaitClosedBeat(Clock.SYSTEM.monotonicUs() + AnswerTimes.LATEST_DEADLINE_US));
   private long allKeptUntilUs = Long.MIN_VALUE;
   private int waiting;
- private final long startedAtUs;
- private volatile boolean wasAtFault;
+  private final long startedAtUs;
+  private volatile boolean wasAtFault;
 
   public CoordinatorGateway(
       CoordinatorApi coordinatorApi,
@@ -93,7 +93,7 @@ public final class CoordinatorGateway {
     this.coordinatorThread = coordinatorThread;
     this.apiLoop = apiLoop;
     this.clock = clock;
- this.startedAtUs = clock.nowUs();
+    this.startedAtUs = clock.nowUs();
   }
 
   /** Asks about the coordinator as it is, whose catalog may be behind. */
@@ -157,7 +157,9 @@ public final class CoordinatorGateway {
     return frontCoordinatorApi.workedAtUs();
   }
 
-  /** Returns whether the coordinator had a {@link CoordinatorApi#fault} when it was last visited. */
+  /**
+   * Returns whether the coordinator had a {@link CoordinatorApi#fault} when it was last visited.
+   */
   public boolean wasAtFault() {
     return wasAtFault;
   }
@@ -167,10 +169,16 @@ public final class CoordinatorGateway {
     if (clock.nowUs() - startedAtUs > STARTING_US) {
       return Future.succeededFuture();
     }
-    return ask(api -> api.queries(Set.of()).stream()
-            .filter(query -> query.sinceUs() < startedAtUs)
-            .allMatch(query -> Snapshot.wasPublished(api.latest(query))))
-        .compose(hasAll -> hasAll ? Future.succeededFuture() : Future.failedFuture(ApiException.unavailable("it has just started, and lacks some answers")));
+    return ask(api ->
+            api.queries(Set.of()).stream()
+                .filter(query -> query.sinceUs() < startedAtUs)
+                .allMatch(query -> Snapshot.wasPublished(api.latest(query))))
+        .compose(
+            hasAll ->
+                hasAll
+                    ? Future.succeededFuture()
+                    : Future.failedFuture(
+                        ApiException.unavailable("it has just started, and lacks some answers")));
   }
 
   public Future<ClusterOverview> overview() {
@@ -198,7 +206,12 @@ public final class CoordinatorGateway {
   public Future<Snapshot> snapshotAtHome(ApiRequest request) {
     // The others may have taken over the share of one that is cut off.
     return ask(api -> Optional.ofNullable(api.fault()))
-        .compose(fault -> fault.isPresent() ? Future.failedFuture(ApiException.unavailable(fault.get())) : askCostly(request, CoordinatorApi::queriesAtHome)).compose(this::snapshotOfOnly);
+        .compose(
+            fault ->
+                fault.isPresent()
+                    ? Future.failedFuture(ApiException.unavailable(fault.get()))
+                    : askCostly(request, CoordinatorApi::queriesAtHome))
+        .compose(this::snapshotOfOnly);
   }
 
   /** Has every alert answered here for the next few minutes, and completes once they are. */
@@ -403,7 +416,7 @@ public final class CoordinatorGateway {
     coordinatorThread.execute(
         () -> {
           clock.set(frontCoordinatorApi.nowUs());
- wasAtFault = frontCoordinatorApi.fault() != null;
+          wasAtFault = frontCoordinatorApi.fault() != null;
           errand.accept(
               frontCoordinatorApi, value -> apiLoop.execute(() -> result.complete(value)));
         });

@@ -43,7 +43,7 @@ record PrometheusRoutes(
         .compose(ready -> gateway.keepAnsweringAll())
         .compose(kept -> gateway.awaitPresentBeat())
         .compose(closed -> gateway.requireFirstAnswers())
-.compose(answered -> historyWritten.get())
+        .compose(answered -> historyWritten.get())
         .compose(written -> offLoop(request, read));
   }
 

@@ -1,6 +1,5 @@
 package io.leeway.server.http.request;
 
-import java.util.function.BooleanSupplier;
 import io.leeway.model.query.QuerySyntaxException;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.http.request.ApiException.Code;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -259,7 +259,9 @@ public final class Routes {
       connections.hold(request.connection(), bytes);
       // A load balancer can give a client another coordinator only on a new connection.
       boolean isLast =
-          isAtFault.getAsBoolean() || (reply.status() == Code.UNAVAILABLE.httpStatus() && !context.get(IS_STALE_WRITE, false));
+          isAtFault.getAsBoolean()
+              || (reply.status() == Code.UNAVAILABLE.httpStatus()
+                  && !context.get(IS_STALE_WRITE, false));
       if (isLast) {
         response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
       }
