@@ -13,8 +13,7 @@ import java.util.List;
  *
  * <p>A copy that runs elsewhere keeps its catalog's id and gains epochs. If it came back, it would
  * seem to have the longest history, and the other members would take that. So a folder that last
- * ran elsewhere is misplaced, and its member does not vote. An ensemble of one takes any folder,
- * since it has no other copy to erase.
+ * ran elsewhere is misplaced, and its member does not vote. An ensemble of one has no other copy to erase, so it takes any lone member's folder. One of a larger ensemble may lack writes.
  */
 final class FolderOwner {
   private FolderOwner() {}
@@ -32,7 +31,7 @@ final class FolderOwner {
       List<String> recorded = Files.readAllLines(file, ISO_8859_1);
       if (recorded.equals(members)) {
         return true;
-      } else if (hasHistory && members.size() > 1 && !isSameEnsemble(recorded, members)) {
+      } else if (hasHistory && !isSameEnsemble(recorded, members)) {
         return false;
       }
     }
@@ -42,7 +41,7 @@ final class FolderOwner {
 
   /** An ensemble stays the same while fewer than half of its members move at a time. */
   private static boolean isSameEnsemble(List<String> recorded, List<String> members) {
-    return recorded.size() == members.size()
-        && members.stream().filter(recorded::contains).count() > members.size() / 2;
+    long kept = members.stream().filter(recorded::contains).count();
+    return recorded.size() == members.size() && (members.size() == 1 || kept > members.size() / 2);
   }
 }

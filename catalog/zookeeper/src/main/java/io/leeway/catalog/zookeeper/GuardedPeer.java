@@ -35,7 +35,7 @@ final class GuardedPeer extends QuorumPeer {
   private static final long REELECTION_PAUSE_MS = 50;
   private static final int OWN_PROPOSALS_TIMEOUT_MS = 1_000;
   private static final String REPLACED =
-      "others no longer list it in their --members. If it has been replaced, leave it stopped.";
+      "the other members' --members no longer lead to it. If it has been replaced, leave it stopped.";
 
   private final MemberDisk disk;
   private final MemberDatabase database;
@@ -151,7 +151,8 @@ final class GuardedPeer extends QuorumPeer {
         getZabState() == ZabState.SYNCHRONIZATION,
         isMisplaced,
         run,
-        ancestry.get());
+        ancestry.get(),
+        guard.sightings());
   }
 
   /** Completes when this member is first up to date. */

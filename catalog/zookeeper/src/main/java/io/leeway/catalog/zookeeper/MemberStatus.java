@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import java.util.Map;
 import java.util.OptionalLong;
 import org.apache.zookeeper.server.util.ZxidUtils;
 
@@ -18,6 +19,7 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  * @param isMisplaced whether its folder last ran elsewhere: see {@link FolderOwner}
  * @param run the process that answers
  * @param ancestry the epochs that its history has come through
+ * @param sightings who has answered it for each other member, by id
  */
 record MemberStatus(
     long historyZxid,
@@ -30,7 +32,8 @@ record MemberStatus(
     boolean copies,
     boolean isMisplaced,
     MemberRun run,
-    Ancestry ancestry) {
+    Ancestry ancestry,
+    Map<Integer, Sighting> sightings) {
   /** The order is part of the wire format. */
   enum Stage {
     /** No leader has brought it up to date since it started, so its disk may be old. */
@@ -70,7 +73,8 @@ record MemberStatus(
         false,
         false,
         MemberRun.UNKNOWN,
-        Ancestry.UNKNOWN);
+        Ancestry.UNKNOWN,
+        Map.of());
   }
 
   /** The status of a member of an earlier release, which says no more than this. */

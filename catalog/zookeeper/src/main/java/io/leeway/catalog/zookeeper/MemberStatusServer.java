@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * | catalog id (8) | stage (1) | leads (1) | losses are known (1) | count (4) | epoch (8) | id (8) | ...
  * | copies (1) | is misplaced (1) | run (8) | count (1) | host (UTF) | port (2) | ...
  * | count (4) | epoch (8) | id (8) | from zxid (8) | ...
+ * | count (1) | member id (1) | host (UTF) | run (8) | ...
  * </pre>
  *
  * <p>Members of earlier releases send and read only a beginning of this.
@@ -125,7 +126,8 @@ final class MemberStatusServer implements AutoCloseable {
           copies == 1,
           in.readBoolean(),
           MemberRun.read(in),
-          Ancestry.read(in));
+          Ancestry.read(in),
+          Sighting.readAll(in));
     } catch (EOFException e) {
       return new MemberStatus(historyZxid, promisedEpoch, toQuorumUs);
     }
@@ -161,6 +163,7 @@ final class MemberStatusServer implements AutoCloseable {
       reply.writeBoolean(status.isMisplaced());
       status.run().write(reply);
       status.ancestry().write(reply);
+      Sighting.writeAll(status.sightings(), reply);
       reply.flush();
     } catch (IOException | InterruptedException e) {
       LOG.debug("Left a status request unanswered", e);

@@ -63,8 +63,10 @@ final class VoteGuard {
   /** The members whose loss the operator has accepted. */
   private final Set<Integer> givenUp = new HashSet<>();
 
-  /** The addresses that are known to lead to this process. */
-  private final Set<String> ownAddresses = ConcurrentHashMap.newKeySet();
+  /** This member's address, by its name and by its number. */
+  private final List<String> ownAddresses;
+
+  private final Map<Integer, Sighting> sightings = new ConcurrentHashMap<>();
 
   private long nextWarningNs = System.nanoTime() + FIRST_WARNING_NS;
 
@@ -73,7 +75,11 @@ final class VoteGuard {
       throws IOException {
     this.config = config;
     this.run = run;
-    ownAddresses.add(Addresses.format(config.members().get(config.id() - 1)));
+    InetSocketAddress own = config.clientAddress(config.id());
+    this.ownAddresses =
+        List.of(
+            Addresses.format(config.members().get(config.id() - 1)),
+            Addresses.format(InetSocketAddress.createUnresolved(numberOf(own), own.getPort())));
     this.self = self;
     this.distances = distances;
     this.tls = MemberTls.amongMembers(config);
@@ -148,7 +154,18 @@ final class VoteGuard {
 
   /** Any thread may call. */
   Optional<MemberStatus> ask(int id) {
-    return MemberStatusServer.ask(id, config.statusAddress(id), tls);
+    return ask(id, tookUs -> {});
+  }
+
+  private Optional<MemberStatus> ask(int id, LongConsumer onConnected) {
+    InetSocketAddress address = config.statusAddress(id);
+    Optional<MemberStatus> status = MemberStatusServer.ask(id, address, tls, onConnected);
+    status.ifPresent(found -> sightings.put(id, new Sighting(numberOf(address), found.run().id())));
+    return status;
+  }
+
+  private static String numberOf(InetSocketAddress address) {
+    return address.isUnresolved() ? address.getHostString() : address.getAddress().getHostAddress();
   }
 
   /**
@@ -162,13 +179,25 @@ final class VoteGuard {
       return listed.isEmpty();
     }
     InetSocketAddress there = listed.get(config.id() - 1);
-    String spelling = Addresses.format(there);
-    if (!ownAddresses.contains(spelling)) {
-      MemberStatusServer.ask(config.id(), MemberConfig.statusAddressOf(there), tls)
-          .filter(found -> found.run().id() == run.id())
-          .ifPresent(itself -> ownAddresses.add(spelling));
+    Sighting seen = other.sightings().get(config.id());
+    if (seen == null) {
+      return leadsHere(there);
     }
-    return ownAddresses.contains(spelling);
+    return seen.runId() == run.id()
+        || leadsHere(InetSocketAddress.createUnresolved(seen.host(), there.getPort()));
+  }
+
+  /** Any thread may call. */
+  Map<Integer, Sighting> sightings() {
+    return Map.copyOf(sightings);
+  }
+
+  /** What is found is not kept, since an address may pass to another host. */
+  private boolean leadsHere(InetSocketAddress address) {
+    return ownAddresses.contains(Addresses.format(address))
+        || MemberStatusServer.ask(config.id(), MemberConfig.statusAddressOf(address), tls)
+            .filter(found -> found.run().id() == run.id())
+            .isPresent();
   }
 
   /** Returns whether a member says that it is taking an epoch's history. Any thread may call. */
@@ -189,8 +218,7 @@ final class VoteGuard {
         statuses.put(id, self.status());
       } else {
         LongConsumer onConnected = tookUs -> distances.onSample(id, tookUs);
-        MemberStatusServer.ask(id, config.statusAddress(id), tls, onConnected)
-            .ifPresent(status -> statuses.put(id, status));
+        ask(id, onConnected).ifPresent(status -> statuses.put(id, status));
       }
     }
     return new StatusSurvey(size, statuses);
@@ -204,8 +232,9 @@ final class VoteGuard {
               + FolderOwner.fileOf(config)
               + " names. Stop this member, and correct that option, or move the folder's contents"
               + " away so that it copies from the others. Only if you have changed the list on"
-              + " purpose, and the folder has never run apart from this catalog, delete that file"
-              + " instead. Then start it again.");
+              + " purpose, it keeps most of the former members' folders, and this one has never run"
+              + " apart from this catalog, delete that file instead. Then start it again. To change"
+              + " to or from a single member, restore a backup into empty folders.");
       return Optional.empty();
     }
     if (taken.isStranger(config.id()) && !taken.isSuperseded(config.id())) {
@@ -233,7 +262,7 @@ final class VoteGuard {
           "members "
               + unlisting
               + " run with other --members, which are more or fewer, or have"
-              + " another address in its place. If this member has been replaced, stop it for good."
+              + " another host in its place. If this member has been replaced, stop it for good."
               + " Otherwise give every member the same list.");
     }
     String absent = "no answer from members " + survey.absent();

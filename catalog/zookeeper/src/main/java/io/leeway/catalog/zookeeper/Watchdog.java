@@ -43,7 +43,9 @@ final class Watchdog {
       while (stuckReviews < STUCK_REVIEWS) {
         long before = durableZxid.getAsLong();
         Thread.sleep(reviewMs);
-        stuckReviews = durableZxid.getAsLong() == before && isStuck() ? stuckReviews + 1 : 0;
+        // A busy member takes its survey too, which shows who answers for each of the others.
+        boolean isStuck = isStuck();
+        stuckReviews = isStuck && durableZxid.getAsLong() == before ? stuckReviews + 1 : 0;
       }
     } catch (InterruptedException e) {
       return;

@@ -331,6 +331,7 @@ class BadDisksTest {
       members.runEpoch("first");
       Path copy = members.copyFolder(3);
       MemberConfig alone = new MemberConfig(1, Ports.forMembers(1), copy, false);
+      Files.delete(FolderOwner.fileOf(alone));
       for (int epoch = 0; epoch < 4; epoch++) {
         try (CatalogMember clone = CatalogMember.start(alone);
             Client client = new Client(alone.connectString())) {

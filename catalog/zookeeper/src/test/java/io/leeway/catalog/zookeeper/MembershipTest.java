@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -52,6 +53,46 @@ class MembershipTest {
           .isThrownBy(() -> assertTimeoutPreemptively(Client.PATIENCE, replaced::awaitStop))
           .withMessageContaining("replaced");
       newHost.assertAllHave("first");
+    }
+  }
+
+  @Test
+  void aMemberWhoseNameHasPassedToAnotherHostDoesNotVote() throws Exception {
+    List<InetSocketAddress> addresses = new ArrayList<>(Ports.forMembers(3));
+    addresses.set(2, InetSocketAddress.createUnresolved("localhost", addresses.get(2).getPort()));
+    Path hosts = Files.writeString(dir.resolve("hosts"), "127.0.0.2 localhost\n");
+    try (LocalMembers members = new LocalMembers(dir, addresses)) {
+      members.runEpoch("first");
+      MemberProcess oldHost =
+          new MemberProcess(
+              MemberMain.Kind.GUARDED, new MemberConfig(3, addresses, members.copyFolder(3), false));
+      members.wipe(3);
+      members.start(1, 2, 3);
+      members.assertAllHave("first");
+
+      oldHost.start(Map.of("JDK_JAVA_OPTIONS", "-Djdk.net.hosts.file=" + hosts));
+      try {
+        assertTimeoutPreemptively(
+            Client.PATIENCE,
+            () -> {
+              while (!oldHost.output().matches("(?s).*(is up to date|has been replaced).*")) {
+                Thread.sleep(100);
+              }
+            });
+        assertThat(oldHost.output()).contains("is not voting").doesNotContain("is up to date");
+      } finally {
+        oldHost.kill();
+      }
+    }
+  }
+
+  @Test
+  void aLoneMemberDoesNotServeFromOneFolderOfThree() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.runEpoch("first");
+
+      assertStaysOut(
+          new MemberConfig(1, members.config(1).members().subList(0, 1), members.folder(1), true));
     }
   }
 

@@ -66,6 +66,7 @@ class WatchdogTest {
         role == 'C',
         false,
         MemberRun.UNKNOWN,
-        Ancestry.UNKNOWN);
+        Ancestry.UNKNOWN,
+        Map.of());
   }
 }
