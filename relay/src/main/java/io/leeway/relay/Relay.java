@@ -690,7 +690,7 @@ public final class Relay implements StateMachine, Link.Listener {
       } else if (frame instanceof RunRecords records) {
         runs.onRecords(records, now, clock.monotonicUs());
         records.restored().stream()
-            .map(sourceTable::find)
+            .map(id -> sourceTable.admit(id, clock.monotonicUs()))
             .filter(Objects::nonNull)
             .forEach(SourceState::noteRestored);
         records.records().forEach(record -> tellIfFirst(record, now));

@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param whole whether the records are all that the zone has
  * @param records the run that each id's record names, which is unknown if there is no record
- * @param restored the ids that a restore has just shown to be older than this catalog
+ * @param restored the ids that a restore has shown to be older than this catalog
  */
 public record RunRecords(
     boolean whole,

@@ -133,8 +133,16 @@ final class Evaluator {
     isIdNew = true;
   }
 
+  /** Withdraws every result that took the server for a new one. */
   void onOldId() {
-    isIdNew = false;
+    if (isIdNew) {
+      isIdNew = false;
+      change(
+          () -> {
+            lost = new LostTime(lost.fromUs(), lost.untilUs(), false);
+            startAfresh();
+          });
+    }
   }
 
   boolean isIdNew() {
@@ -166,13 +174,17 @@ final class Evaluator {
   void relabel(Labels next) {
     change(
         () -> {
-          dropBlocks();
           server = next;
-          graph.relabel(next);
-          roots.forEach(root -> root.log().addUnknown(Unknown.NOT_EVALUATED));
-          roots.clear();
-          adopted = null;
+          startAfresh();
         });
+  }
+
+  private void startAfresh() {
+    dropBlocks();
+    graph.relabel(server);
+    roots.forEach(root -> root.log().addUnknown(Unknown.NOT_EVALUATED));
+    roots.clear();
+    adopted = null;
   }
 
   void remove(Feed feed) {

@@ -187,7 +187,7 @@ public final class SeriesStore {
     evaluator.onNewId();
   }
 
-  /** Takes {@link #onNewId} back, from each feed's next scrape on. */
+  /** Takes {@link #onNewId} back. Each expression is unknown until a feed is next read. */
   public void onOldId() {
     evaluator.onOldId();
   }

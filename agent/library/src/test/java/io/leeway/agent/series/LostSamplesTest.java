@@ -50,6 +50,33 @@ class LostSamplesTest {
   private final Run run = new Run();
 
   @Test
+  void aServerThatTurnsOutNotToBeNewMayHaveLostAnyMetric() {
+    ServerExpression peak = ofJob("page", MAX_OVER_TIME, 100);
+    run.store.onNewId();
+    run.want(peak);
+    run.pass(10, "y 1");
+
+    run.store.onOldId();
+
+    assertThat(run.read(peak)).isEqualTo("NOT_EVALUATED");
+    run.pass(10, "y 1");
+    assertThat(run.read(peak)).isEqualTo("WINDOW_FILLING");
+  }
+
+  @Test
+  void aServerThatTurnsOutNotToBeNewKeepsItsFullWindows() {
+    ServerExpression peak = ofJob("page", MAX_OVER_TIME, 1_200);
+    run.store.onNewId();
+    run.want(peak);
+    run.pass(1_300, "x 1");
+
+    run.store.onOldId();
+
+    run.pass(1, "x 1");
+    assertThat(run.read(peak)).isEqualTo("1.0");
+  }
+
+  @Test
   void aPeakDoesNotBridgeARestartThoughTheFirstScrapeWithholdsItsMetric() {
     ServerExpression peak = ofJob("page", MAX_OVER_TIME, 100);
     run.pass(200, "x 0");

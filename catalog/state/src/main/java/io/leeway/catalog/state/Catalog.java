@@ -478,6 +478,7 @@ public final class Catalog {
     writeOrder.write(out);
     readInstants.write(out);
     pages.write(out);
+    fleet.runs().writeRestored(draft);
     return draft;
   }
 
@@ -502,6 +503,9 @@ public final class Catalog {
     catalog.writeOrder.read(in);
     catalog.readInstants.read(in);
     catalog.pages.read(in);
+    if (in.hasRemaining()) {
+      catalog.fleet.runs().readRestored(in);
+    }
     return catalog;
   }
 }

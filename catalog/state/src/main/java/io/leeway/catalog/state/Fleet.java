@@ -316,9 +316,14 @@ public final class Fleet {
 
   Outcome restoreZone(String zone, List<Member> saved, Effect effect) {
     String problem = problemWithRestoring(zone, saved.stream().map(Member::id).toList());
-    return problem != null
-        ? Outcome.failed(Kind.CONFLICT, problem)
-        : place(zone, saved.stream().map(this::restored).toList(), true, effect);
+    if (problem != null) {
+      return Outcome.failed(Kind.CONFLICT, problem);
+    }
+    Outcome outcome = place(zone, saved.stream().map(this::restored).toList(), true, effect);
+    if (outcome.kind() == Kind.DONE) {
+      saved.forEach(member -> runs.onRestored(member.id()));
+    }
+    return outcome;
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.leeway.catalog.state;
 
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.RunId;
@@ -32,6 +35,9 @@ public final class RecordedRuns {
   private final RosterHistory rosters;
   private final Map<String, Member> inventory;
   private final RunNumbers numbers = new RunNumbers();
+
+  /** The sources whose runs were recorded before a restore showed their ids to be older. */
+  private final Set<String> restored = new LinkedHashSet<>();
 
   /** Oldest first. */
   private final Map<RunId, Long> endedAtUs = new LinkedHashMap<>();
@@ -134,6 +140,26 @@ public final class RecordedRuns {
       end(last, atUs);
     }
     numbers.put(run);
+    restored.remove(run.source());
+  }
+
+  /** Returns whether a source's recorded run may have been told, wrongly, that its id is new. */
+  public boolean isRestored(String source) {
+    return restored.contains(source);
+  }
+
+  void onRestored(String source) {
+    if (of(source).number() != RunId.UNKNOWN) {
+      restored.add(source);
+    }
+  }
+
+  void writeRestored(SnapshotDraft draft) {
+    draft.listLater(List.copyOf(restored), (source, out) -> out.text(source));
+  }
+
+  void readRestored(WireReader in) {
+    restored.addAll(in.list(WireReader::text));
   }
 
   /** Voids the claims of a run, or of any run of a source, that was last heard before a time. */

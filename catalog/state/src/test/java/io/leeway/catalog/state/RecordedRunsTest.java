@@ -43,6 +43,16 @@ class RecordedRunsTest {
   }
 
   @Test
+  void aRunIsKnownToBeOfARestoredIdUntilItEnds() {
+    apply(new FleetChange.RestoreZone("z", List.of(first.member())));
+    assertThat(catalog.fleet().runs().isRestored("s")).isTrue();
+
+    record(start(first.member(), 2, 1));
+
+    assertThat(catalog.fleet().runs().isRestored("s")).isFalse();
+  }
+
+  @Test
   void aLateGoodbyeLeavesTheSuccessor() {
     RunClaim goodbye = goodbyeOf(first);
     record(start(first.member(), 2, 1));

@@ -225,7 +225,8 @@ public final class RosterUpdater {
             .map(member -> runs().of(member.id()))
             .filter(run -> run.number() != RunId.UNKNOWN)
             .toList();
-    return new RunRecords(true, records, List.of(), List.of());
+    List<String> restored = records.stream().map(RunId::source).filter(runs()::isRestored).toList();
+    return new RunRecords(true, records, List.of(), List.of(), restored);
   }
 
   /**
