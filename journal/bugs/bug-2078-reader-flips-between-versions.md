@@ -1,9 +1,13 @@
-# Bug 2078: a reader flips between two versions of a recording rule
-
-**Open.** If an edit of a recording rule is refused, its readers in other files get the new version when its file is applied, and the old one when theirs is. Each flip is an edit, which can end a dead server's page. Apply the files together, or undo the edit.
+# Bug 2078: a reader flipped between two versions of a recording rule
 
 Found by an independent test of the fixes to rule files.
 
-**Cause.** `RulePlan` writes readers from its own refused rule, while the catalog keeps the old source.
+**How it showed.** After a recording rule's edit was refused, its readers got the new version when its file was applied, and the old one when theirs was. Each flip could end a dead server's page.
 
-**Test.** The marked `ApplyRulesTest.aReaderKeepsToOneVersionOfARecordingRuleWhoseEditWasRefused`.
+**Cause.** `RulePlan` wrote readers from its own refused rule, while the catalog kept the old source.
+
+**Fix.** The earlier query stays, and takes the new source. So readers mean what the files say, as they do when a new rule cannot run. To keep them on the old version would have made the result depend on the order of edits.
+
+**Test.** `ApplyRulesTest.aReaderKeepsToOneVersionOfARecordingRuleWhoseEditWasRefused`.
+
+**Cost.** One more write.

@@ -1,9 +1,13 @@
-# Bug 2079: a refused rule stays under its file's former name
-
-**Open.** If an edited rule is refused as its file is renamed, the next `leeway apply` may be refused whole. Keep giving `--renamed-from` until that rule runs.
+# Bug 2079: a refused rule stayed under its file's former name
 
 Found by an independent test of the fixes to rule files.
 
-**Cause.** A refused rule's earlier version is not written, so it keeps the former name.
+**How it showed.** An edited rule was refused as its file was renamed, and the next `leeway apply` was refused whole.
 
-**Test.** The marked `ApplyRulesTest.aRefusedRuleGoesWithItsRenamedFile`.
+**Cause.** A refused rule's earlier version was not written, so it kept the former name.
+
+**Fix.** Every query that stays goes with its renamed file.
+
+**Test.** `ApplyRulesTest.aRefusedRuleGoesWithItsRenamedFile`.
+
+**Cost.** One more write.

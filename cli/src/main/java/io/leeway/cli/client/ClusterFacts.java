@@ -1,5 +1,6 @@
 package io.leeway.cli.client;
 
+import io.leeway.client.Metric;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ final class ClusterFacts {
   private final Consumer<String> remark;
   private final Map<Put, String> refusals = new HashMap<>();
   private @Nullable Set<String> exported;
+  private @Nullable List<String> declared;
 
   ClusterFacts(LeewayClient client, Consumer<String> remark) {
     this.client = client;
@@ -37,6 +39,13 @@ final class ClusterFacts {
       }
     }
     return exported.contains(metric);
+  }
+
+  boolean isDeclared(String metric) {
+    if (declared == null) {
+      declared = client.listMetrics().stream().map(Metric::name).toList();
+    }
+    return declared.contains(metric);
   }
 
   void noteRefusal(String id, Manifest.Entry entry, String reason) {

@@ -1,5 +1,6 @@
 package io.leeway.cli.client;
 
+import static java.util.stream.Collectors.toMap;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -48,6 +49,7 @@ final class RulePlan {
   private final Map<Rule, Manifest.Entry> entries = new HashMap<>();
   private final Map<Rule, String> reasons = new HashMap<>();
   private final Map<String, Rule> byId = new LinkedHashMap<>();
+  private final List<Query> earlier;
   private final List<Query> dropped;
   private final List<Rule.Remark> warnings = new ArrayList<>();
 
@@ -71,10 +73,11 @@ final class RulePlan {
         new RuleTranslator(
             Stream.concat(own.stream(), others.rules().keySet().stream()),
             others.unknownRecords(),
-            name -> exported.contains(name) || facts.isExported(name));
+            name -> exported.contains(name) || facts.isExported(name),
+            facts::isDeclared);
     own.forEach(this::translate);
     warnings.addAll(translator.warnings());
-    List<Query> earlier =
+    this.earlier =
         registered.stream().filter(query -> fileNames.contains(fileOf(query))).toList();
     byId.putAll(RuleIds.assign(wanted, entries, earlier, renamed, registered));
     Set<String> refusedNames = reasons.keySet().stream().map(Rule::name).collect(toSet());
@@ -83,7 +86,7 @@ final class RulePlan {
             .filter(
                 query -> !byId.containsKey(query.id()) && !refusedNames.contains(ruleNameOf(query)))
             .toList();
-    addPlaceholders(earlier);
+    keepSourcesOfRefusedRecords();
     Set<String> recorded =
         own.stream().filter(rule -> !rule.isAlert()).map(Rule::name).collect(toSet());
     refuseIfReadersCannotFollow(others, recorded, registered);
@@ -112,22 +115,27 @@ final class RulePlan {
 
   /**
    * Returns the queries to put. A replaced recording rule that stays is marked, and not read. A
-   * dropped rule that stays goes with its renamed file, to be pruned later.
+   * dropped or refused rule that stays goes with its renamed file.
    */
   Map<String, Manifest.Entry> queries() {
     SortedMap<String, Manifest.Entry> queries = new TreeMap<>();
     byId.forEach((id, rule) -> queries.compute(id, (same, none) -> entries.get(rule)));
-    for (Query query : prunes ? List.<Query>of() : dropped) {
+    for (Query query : earlier) {
+      boolean isDropped = dropped.contains(query);
+      if (queries.containsKey(query.id())
+          || (isDropped ? prunes : !renamings.containsKey(fileOf(query)))) {
+        continue;
+      }
       Map<String, String> annotations = new TreeMap<>(query.annotations());
       annotations.put(Metadata.RULE_FILE, presentFileOf(query));
       Metadata metadata = Metadata.of(query.labels(), annotations);
       io.leeway.model.query.Query text = io.leeway.model.query.Query.parse(query.query());
-      if (isRecord(query) && ruleNames.contains(ruleNameOf(query))) {
+      if (isDropped && isRecord(query) && ruleNames.contains(ruleNameOf(query))) {
         queries.put(
             query.id(),
             new Manifest.Entry(text, RuleTranslator.withSource(metadata, RuleSource.DROPPED)));
       } else if (renamings.containsKey(fileOf(query))) {
-        queries.putIfAbsent(query.id(), new Manifest.Entry(text, metadata));
+        queries.put(query.id(), new Manifest.Entry(text, metadata));
       }
     }
     // Another command cannot follow a reader whose recording rule has not been put yet.
@@ -204,21 +212,22 @@ final class RulePlan {
     return names;
   }
 
-  /** Without a placeholder, another file would take a refused rule's name for an exporter's. */
-  private void addPlaceholders(List<Query> earlier) {
+  /**
+   * A recording rule that cannot run is still read, so other files need its source. That goes with
+   * the query of its earlier version, or else with a placeholder.
+   */
+  private void keepSourcesOfRefusedRecords() {
     leaveOutWhatWasRefused();
-    Set<String> running =
-        earlier.stream()
-            .filter(query -> !query.query().equals(RuleTranslator.PLACEHOLDER))
-            .map(Query::id)
-            .collect(toSet());
+    Map<String, Query> running = earlier.stream().collect(toMap(Query::id, query -> query));
     byId.forEach(
         (id, rule) -> {
+          Query old = running.get(id);
           if (reasons.containsKey(rule)
               && !rule.isAlert()
-              && !running.contains(id)
+              && (old == null || isRecord(old))
               && METRIC_NAME.matcher(rule.name()).matches()) {
-            entries.put(rule, translator.placeholderOf(rule));
+            String text = old == null ? RuleTranslator.PLACEHOLDER : old.query();
+            entries.put(rule, translator.standInFor(rule, text));
           }
         });
   }

@@ -57,13 +57,13 @@ final class RuleTranslator {
   private final List<Rule.Remark> warnings = new ArrayList<>();
 
   /**
-   * Takes all the rules that are known, the files of the other recorded names, and a test of
-   * whether servers give series of a name.
+   * Takes all the rules that are known, the files of the other recorded names, and tests of
+   * whether servers give series of a name and whether it is declared.
    */
   RuleTranslator(
-      Stream<Rule> rules, Map<String, String> recordedElsewhere, Predicate<String> isExported) {
+      Stream<Rule> rules, Map<String, String> recordedElsewhere, Predicate<String> isExported, Predicate<String> isDeclared) {
     this.isExported = isExported;
-    this.recorded = new RecordedRules(isExported);
+    this.recorded = new RecordedRules(isExported, isDeclared);
     this.recordedElsewhere = recordedElsewhere;
     // The order makes a reader's text the same, whichever files are applied together.
     this.recordsByName =
@@ -118,9 +118,9 @@ final class RuleTranslator {
   }
 
   /** Returns what keeps the source of a recording rule that cannot run, for other files to read. */
-  Manifest.Entry placeholderOf(Rule record) {
+  Manifest.Entry standInFor(Rule record, String query) {
     return new Manifest.Entry(
-        Query.parse(PLACEHOLDER), withSource(metadataOf(record), sourceOf(record).toJson()));
+        Query.parse(query), withSource(metadataOf(record), sourceOf(record).toJson()));
   }
 
   private Query alertOf(Rule rule) {

@@ -47,6 +47,10 @@ class ApplyRulesTest {
   ApplyRulesTest() throws IOException {
     coordinator.review(this::keepQueries);
     exportersGive();
+    coordinator.reply(
+        "GET /v1/metrics",
+        200,
+        "{\"metrics\":[{\"name\":\"load\",\"unit\":\"\",\"min\":0,\"max\":9,\"resolution\":1}]}");
     for (String id : List.of("Hot", "Hot-2", "Hot-3", "Down", "Down-2", "busy", "Busy")) {
       coordinator.reply("PUT /v1/queries/" + id, 200, "{}");
       coordinator.reply("DELETE /v1/queries/" + id, 200, "{}");
@@ -357,11 +361,20 @@ class ApplyRulesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2076: beside an undeclared name, id no longer means the server")
   void aReaderOfAnExportedNameStillSelectsAServerByItsId() throws IOException {
     exportersGive("busy");
     apply(file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: 'busy{id=\"a\"} > 3'}"));
-    assertThat(textOf("Busy")).doesNotContain("load{id=\"a\"} or busy");
+    assertThat(textOf("Busy")).startsWith("(load{instance=\"a\"} or busy{id=\"a\"}) > 3");
+  }
+
+  @Test
+  void aRecordKeepsItsServerBesideItsReadersUndeclaredMetric() throws IOException {
+    String alert = "{alert: Busy, expr: 'sum(busy) > sum(t{id=\"b\"})'}";
+    apply(file("a.yml", "{record: busy, expr: 'load{id=\"a\"}'}", alert));
+    assertThat(textOf("Busy")).startsWith("sum(load{instance=\"a\"}) > sum(t{id=\"b\"})");
+
+    assertThat(apply(file("a.yml", "{record: busy, expr: max by (id) (load)}", alert)).err())
+        .contains("Busy: in the recording rule busy", "write instance in place of id");
   }
 
   @ParameterizedTest
@@ -385,19 +398,18 @@ class ApplyRulesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2078: a reader follows the refused version, and then the one that stayed")
   void aReaderKeepsToOneVersionOfARecordingRuleWhoseEditWasRefused() throws IOException {
     String alerts = file("b.yml", "{alert: Busy, expr: busy > 3}");
     apply(file("a.yml", "{record: busy, expr: max by (queue) (load)}"), alerts);
-    coordinator.reply(
-        "PUT /v1/queries/busy", 400, "{\"error\":{\"code\":\"invalid\",\"message\":\"no\"}}");
+    refuseARankingAsBusy();
     apply(file("a.yml", "{record: busy, expr: 'topk by (queue) (1, load)'}"));
 
     assertThat(apply(alerts).out()).isEqualTo("Nothing to change.\n");
+    assertThat(textOf("busy")).startsWith("max");
+    assertThat(textOf("Busy")).contains("topk");
   }
 
   @Test
-  @ExpectedToFail("Bug 2079: a refused rule stays under its file's former name")
   void aRefusedRuleGoesWithItsRenamedFile() throws IOException {
     String first = file("a.yml", HOT, DOWN);
     apply(first);
@@ -406,6 +418,7 @@ class ApplyRulesTest {
     apply(second, "--renamed-from", first);
 
     assertThat(apply(second).err()).doesNotContain("--renamed-from");
+    assertThat(textOf("Hot")).startsWith("t > 90");
   }
 
   @Test
@@ -424,12 +437,7 @@ class ApplyRulesTest {
 
   @Test
   void aLaterFileReadsARecordingRuleThatCannotRunByItself() throws IOException {
-    coordinator.review(
-        (request, prepared) ->
-            request.endsWith("/busy")
-                    && coordinator.received.getOrDefault(request, "").contains("\"query\":\"topk")
-                ? new Reply(400, "{\"error\":{\"code\":\"invalid\",\"message\":\"no\"}}")
-                : keepQueries(request, prepared));
+    refuseARankingAsBusy();
     assertThat(apply(file("a.yml", "{record: busy, expr: 'topk by (queue) (1, load)'}")).exit())
         .isEqualTo(1);
 
@@ -686,6 +694,15 @@ class ApplyRulesTest {
   private Run apply(String... arguments) throws IOException {
     return coordinator.leeway(
         Stream.concat(Stream.of("apply"), Stream.of(arguments)).toArray(String[]::new));
+  }
+
+  private void refuseARankingAsBusy() {
+    coordinator.review(
+        (request, prepared) ->
+            request.endsWith("/busy")
+                    && coordinator.received.getOrDefault(request, "").contains("\"query\":\"topk")
+                ? new Reply(400, "{\"error\":{\"code\":\"invalid\",\"message\":\"no\"}}")
+                : keepQueries(request, prepared));
   }
 
   private void exportersGive(String... metrics) {

@@ -95,6 +95,10 @@ public final class Matcher {
     return label;
   }
 
+  Matcher ofLabel(String other) {
+    return new Matcher(other, operator, value, ifAbsent);
+  }
+
   Matcher with(IfAbsent other) {
     Matcher changed = new Matcher(label, operator, value, other);
     changed.compiled = compiled;

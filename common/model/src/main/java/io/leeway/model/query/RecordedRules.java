@@ -34,14 +34,20 @@ public final class RecordedRules {
 
   private final Map<String, List<Rule>> byName = new HashMap<>();
   private final Predicate<String> isExported;
+  private final Predicate<String> isDeclared;
   private final Set<String> beingWritten = new HashSet<>();
+
+  /** Whether the query being written has an undeclared metric, so that id is no server's there. */
+  private boolean losesIds;
 
   /**
    * Starts with no rules.
    *
    * @param isExported tests whether servers give series of a name, which its readers then see too
+   * @param isDeclared tests whether a metric is declared. It is asked only where id is named
    */
-  public RecordedRules(Predicate<String> isExported) {
+  public RecordedRules(Predicate<String> isExported, Predicate<String> isDeclared) {
+    this.isDeclared = isDeclared;
     this.isExported = isExported;
   }
 
@@ -55,7 +61,13 @@ public final class RecordedRules {
    * QuerySyntaxException}.
    */
   public Syntax writtenOut(String expression, SortedMap<String, String> labels) {
-    return withLabels(writtenOut(expression), labels);
+    losesIds = false;
+    Syntax written = writtenOut(expression);
+    losesIds =
+        Shapes.namedLabels(written).contains(Schema.ID)
+            && namesReadBy(expression).stream().anyMatch(byName::containsKey)
+            && written.parts().anyMatch(it -> it instanceof Series one && !isDeclared.test(one.metric()));
+    return withLabels(losesIds ? writtenOut(expression) : written, labels);
   }
 
   /** Returns the names that an expression reads, by itself or through recording rules. */
@@ -81,7 +93,7 @@ public final class RecordedRules {
 
   private Syntax writtenOut(String expression) {
     IdentityHashMap<Syntax, Syntax> readers = new IdentityHashMap<>();
-    return Syntax.parse(expression)
+    Syntax whole = Syntax.parse(expression)
         .rewritten(
             part -> {
               if (!(part instanceof Series reader) || !byName.containsKey(reader.metric())) {
@@ -91,6 +103,37 @@ public final class RecordedRules {
               readers.put(written, reader);
               return written;
             });
+    return keepingIds(whole, expression);
+  }
+
+  /** Keeps id for the server's in what an expression of declared metrics was written out as. */
+  private Syntax keepingIds(Syntax written, String expression) {
+    if (!losesIds
+        || written.parts().anyMatch(part -> Shapes.replaces(part, Schema.ID))
+        || !namesReadBy(expression).stream().allMatch(isDeclared.or(byName::containsKey))) {
+      return written;
+    }
+    return written.rewritten(
+        part -> {
+          if (part instanceof Series series) {
+            return isDeclared.test(series.metric()) ? withInstanceForId(series) : series;
+          } else if (Shapes.labelsNamedBy(part).anyMatch(Schema.ID::equals)) {
+            throw part.refusal("beside an undeclared metric, write instance in place of id");
+          }
+          return part;
+        });
+  }
+
+  private static Series withInstanceForId(Series it) {
+    List<Matcher> tests =
+        it.selector().matchers().stream()
+            .map(
+                test ->
+                    test.label().equals(Schema.ID)
+                        ? test.ofLabel(Schema.INSTANCE)
+                        : test)
+            .toList();
+    return new Series(it.column(), it.metric(), new Selector(tests), it.window(), it.offset());
   }
 
   /** Fits a part to those of its operands that stand in for readers. */
@@ -202,7 +245,7 @@ public final class RecordedRules {
     for (Matcher test : tests) {
       written = written == null ? null : tested(written, test);
     }
-    return written == null ? null : shifted(withLabels(written, rule.labels()), reader);
+    return written == null ? null : shifted(withLabels(keepingIds(written, rule.expression()), rule.labels()), reader);
   }
 
   /** Gives an expression the reader's window and offset. */

@@ -126,7 +126,7 @@ final class Shapes {
     return syntax.parts().flatMap(Shapes::labelsNamedBy).distinct().toList();
   }
 
-  private static Stream<String> labelsNamedBy(Syntax part) {
+  static Stream<String> labelsNamedBy(Syntax part) {
     if (part instanceof Series series) {
       return series.selector().matchers().stream().map(Matcher::label);
     } else if (part instanceof Infix infix) {

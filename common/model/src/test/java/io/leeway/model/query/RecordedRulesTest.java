@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordedRulesTest {
-  private final RecordedRules rules = new RecordedRules(name -> false);
+  private final RecordedRules rules = new RecordedRules(name -> false, name -> false);
 
   @ParameterizedTest
   @CsvSource(
