@@ -314,10 +314,11 @@ final class Backup {
     List<String> sources = new ArrayList<>();
     zones.forEach(zone -> sources.addAll(zone.ids()));
     retired.forEach(source -> sources.add(source.id));
+    inventory.forEach(source -> sources.add(source.id));
     return marks.isEmpty() || sources.isEmpty()
         ? List.of()
         : Batches.of(
-            sources,
+            sources.stream().distinct().toList(),
             Batches.SOURCES_PER_COMMAND,
             some -> new FleetChange.RestoreOutliers(List.of(new OutlierMarks.Saved(some, marks))));
   }

@@ -306,6 +306,7 @@ class RandomBackupsTest {
     List<JsonNode> sources = new ArrayList<>();
     json.path("zones").forEach(zone -> zone.path("sources").forEach(sources::add));
     json.path("retired").forEach(sources::add);
+    json.path("inventory").forEach(sources::add);
     for (JsonNode source : sources) {
       for (JsonNode metric : json.path("metrics")) {
         UNHEARD.forEach(
