@@ -1,9 +1,10 @@
 package io.leeway.cli.client;
 
-import io.leeway.client.Metric;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
+import io.leeway.client.Metric;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;

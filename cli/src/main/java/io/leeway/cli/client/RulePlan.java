@@ -1,8 +1,8 @@
 package io.leeway.cli.client;
 
-import static java.util.stream.Collectors.toMap;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.cli.CommandFailure;
@@ -77,8 +77,7 @@ final class RulePlan {
             facts::isDeclared);
     own.forEach(this::translate);
     warnings.addAll(translator.warnings());
-    this.earlier =
-        registered.stream().filter(query -> fileNames.contains(fileOf(query))).toList();
+    this.earlier = registered.stream().filter(query -> fileNames.contains(fileOf(query))).toList();
     byId.putAll(RuleIds.assign(wanted, entries, earlier, renamed, registered));
     Set<String> refusedNames = reasons.keySet().stream().map(Rule::name).collect(toSet());
     this.dropped =

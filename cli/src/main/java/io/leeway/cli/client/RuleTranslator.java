@@ -57,11 +57,14 @@ final class RuleTranslator {
   private final List<Rule.Remark> warnings = new ArrayList<>();
 
   /**
-   * Takes all the rules that are known, the files of the other recorded names, and tests of
-   * whether servers give series of a name and whether it is declared.
+   * Takes all the rules that are known, the files of the other recorded names, and tests of whether
+   * servers give series of a name and whether it is declared.
    */
   RuleTranslator(
-      Stream<Rule> rules, Map<String, String> recordedElsewhere, Predicate<String> isExported, Predicate<String> isDeclared) {
+      Stream<Rule> rules,
+      Map<String, String> recordedElsewhere,
+      Predicate<String> isExported,
+      Predicate<String> isDeclared) {
     this.isExported = isExported;
     this.recorded = new RecordedRules(isExported, isDeclared);
     this.recordedElsewhere = recordedElsewhere;

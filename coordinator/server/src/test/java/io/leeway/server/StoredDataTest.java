@@ -32,7 +32,14 @@ class StoredDataTest {
 
   static List<String> releases() {
     return List.of(
-        "fa388a0", "bbc28c73", "5f83fb2f", "version-7", "version-8", "version-9", "149041e4", "524638c4");
+        "fa388a0",
+        "bbc28c73",
+        "5f83fb2f",
+        "version-7",
+        "version-8",
+        "version-9",
+        "149041e4",
+        "524638c4");
   }
 
   @ParameterizedTest

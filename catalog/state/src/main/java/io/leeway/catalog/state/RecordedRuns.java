@@ -1,8 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.RunId;
@@ -14,7 +11,10 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;

@@ -13,7 +13,8 @@ import java.util.List;
  *
  * <p>A copy that runs elsewhere keeps its catalog's id and gains epochs. If it came back, it would
  * seem to have the longest history, and the other members would take that. So a folder that last
- * ran elsewhere is misplaced, and its member does not vote. An ensemble of one has no other copy to erase, so it takes any lone member's folder. One of a larger ensemble may lack writes.
+ * ran elsewhere is misplaced, and its member does not vote. An ensemble of one has no other copy to
+ * erase, so it takes any lone member's folder. One of a larger ensemble may lack writes.
  */
 final class FolderOwner {
   private FolderOwner() {}

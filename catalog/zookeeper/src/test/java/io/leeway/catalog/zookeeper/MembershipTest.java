@@ -1,6 +1,5 @@
 package io.leeway.catalog.zookeeper;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
@@ -65,7 +65,8 @@ class MembershipTest {
       members.runEpoch("first");
       MemberProcess oldHost =
           new MemberProcess(
-              MemberMain.Kind.GUARDED, new MemberConfig(3, addresses, members.copyFolder(3), false));
+              MemberMain.Kind.GUARDED,
+              new MemberConfig(3, addresses, members.copyFolder(3), false));
       members.wipe(3);
       members.start(1, 2, 3);
       members.assertAllHave("first");

@@ -66,7 +66,9 @@ public final class RecordedRules {
     losesIds =
         Shapes.namedLabels(written).contains(Schema.ID)
             && namesReadBy(expression).stream().anyMatch(byName::containsKey)
-            && written.parts().anyMatch(it -> it instanceof Series one && !isDeclared.test(one.metric()));
+            && written
+                .parts()
+                .anyMatch(it -> it instanceof Series one && !isDeclared.test(one.metric()));
     return withLabels(losesIds ? writtenOut(expression) : written, labels);
   }
 
@@ -93,16 +95,17 @@ public final class RecordedRules {
 
   private Syntax writtenOut(String expression) {
     IdentityHashMap<Syntax, Syntax> readers = new IdentityHashMap<>();
-    Syntax whole = Syntax.parse(expression)
-        .rewritten(
-            part -> {
-              if (!(part instanceof Series reader) || !byName.containsKey(reader.metric())) {
-                return fitted(part, readers);
-              }
-              Syntax written = standIn(reader);
-              readers.put(written, reader);
-              return written;
-            });
+    Syntax whole =
+        Syntax.parse(expression)
+            .rewritten(
+                part -> {
+                  if (!(part instanceof Series reader) || !byName.containsKey(reader.metric())) {
+                    return fitted(part, readers);
+                  }
+                  Syntax written = standIn(reader);
+                  readers.put(written, reader);
+                  return written;
+                });
     return keepingIds(whole, expression);
   }
 
@@ -127,11 +130,7 @@ public final class RecordedRules {
   private static Series withInstanceForId(Series it) {
     List<Matcher> tests =
         it.selector().matchers().stream()
-            .map(
-                test ->
-                    test.label().equals(Schema.ID)
-                        ? test.ofLabel(Schema.INSTANCE)
-                        : test)
+            .map(test -> test.label().equals(Schema.ID) ? test.ofLabel(Schema.INSTANCE) : test)
             .toList();
     return new Series(it.column(), it.metric(), new Selector(tests), it.window(), it.offset());
   }
@@ -245,7 +244,9 @@ public final class RecordedRules {
     for (Matcher test : tests) {
       written = written == null ? null : tested(written, test);
     }
-    return written == null ? null : shifted(withLabels(keepingIds(written, rule.expression()), rule.labels()), reader);
+    return written == null
+        ? null
+        : shifted(withLabels(keepingIds(written, rule.expression()), rule.labels()), reader);
   }
 
   /** Gives an expression the reader's window and offset. */
