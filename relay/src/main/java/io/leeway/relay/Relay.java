@@ -2,6 +2,7 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Consumer;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -93,6 +94,10 @@ public final class Relay implements StateMachine, Link.Listener {
   private @Nullable Assignment assignment;
 
   private @Nullable Session session;
+
+  /** Hands the last values of the latest session on to the next. */
+  private Consumer<DigestChecker> bequest = first -> {};
+
   private @Nullable ExpressionOrderer expressions;
   private @Nullable TrackedZone moves;
   private boolean assignedOnThisLink;
@@ -562,9 +567,13 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   private DigestChecker checkerFor(Assignment next, @Nullable Session continued) {
-    return continued == null
-        ? new DigestChecker(next, budget)
-        : continued.checker().reassigned(next);
+    if (continued != null) {
+      return continued.checker().reassigned(next);
+    }
+    DigestChecker checker = new DigestChecker(next, budget);
+    bequest.accept(checker);
+    bequest = checker.bequest();
+    return checker;
   }
 
   private void onSessionFrame(Session current, Frame frame) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.evidence.PastValues;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -424,6 +425,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
         long nowUs = clock.monotonicUs();
         estimator.onMoves(zone, moves, peers.isLate(nowUs), nowUs);
       }
+    }
+
+    @Override
+    public PastValues pastValues() {
+      return pages.pastValues();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.leeway.relay.evidence;
 
+import java.util.function.Consumer;
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -82,6 +83,12 @@ public final class DigestChecker {
     layout.reassign(next.sources().size(), next.occupied().cardinality());
     lastValues.reassign(next);
     return new DigestChecker(next, layout, budget, this);
+  }
+
+  /** Returns what lets the checker of a later session know which series silent sources had. */
+  public Consumer<DigestChecker> bequest() {
+    LastValues own = lastValues;
+    return heir -> heir.lastValues.inheritFrom(own);
   }
 
   /** Returns what the coordinator has, once it has received every digest made so far. */

@@ -1,5 +1,8 @@
 package io.leeway.relay.evidence;
 
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
+import java.util.Iterator;
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Recall;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The value that each source last gave to each question in one session, which decides whether a
  * page may end while the source is missing. A source is its id here, so its values outlast its
- * restart. A new session knows none, since another relay may have heard later ones.
+ * restart. A new session vouches for none, since another relay may have heard later ones.
  *
  * <p>Few values are ever recalled, so series are not copied. Their report is held instead, and they
  * are decoded only when it must make way for another.
@@ -36,6 +39,10 @@ import org.jspecify.annotations.Nullable;
 final class LastValues {
   private static final int SOURCES_PER_PAGE = 32;
   private static final long NEVER = Long.MIN_VALUE;
+  private static final int BEATS_WITH_EARLIER = 3;
+
+  /** Series of earlier sessions may take one in so many of the zone's cells. */
+  private static final int SHARE_FOR_INHERITED = 16;
 
   /* These are the fields of an entry. A gauge has its two ends where series have the last two. */
   private static final int INSTANT = 0;
@@ -151,6 +158,10 @@ final class LastValues {
       }
     }
 
+    private boolean hasValue(int position) {
+      return get(position, INSTANT) > NOTHING_YET;
+    }
+
     private long get(int position, int field) {
       int index = position / SOURCES_PER_PAGE;
       long[] page = index < pages.length ? pages[index] : null;
@@ -259,6 +270,12 @@ final class LastValues {
   /** By position. A vacant slot has a source too, which gives no value. */
   private OfSource[] sources = {};
 
+  /** The values of the session before, until this one has had time to replace most of them. */
+  private @Nullable LastValues earlier;
+
+  private final Map<Recall.Item, Recalled.LastValue> inherited = new LinkedHashMap<>();
+  private int beats;
+  private long lastBeatUs = NEVER;
   private int mostPerSource;
   private long heldBytes;
   private long bytesBetweenBeats;
@@ -321,6 +338,66 @@ final class LastValues {
    * later value does not stand in for it, or an alert would clear before its server had recovered.
    */
   Optional<Recalled.LastValue> recall(Recall.Item item, long instantUs) {
+    return ofAnySession(item).or(() -> ofThisSession(item, instantUs));
+  }
+
+  /** Takes over an ended session's values, which only {@link Recall.Item#inAnySession} finds. */
+  void inheritFrom(LastValues ended) {
+    // A session that ended at once still has the one before it, which knows more.
+    earlier = ended.earlier != null ? ended.earlier : ended;
+  }
+
+  private Optional<Recalled.LastValue> ofAnySession(Recall.Item item) {
+    Integer position = positions.get(item.server());
+    OfQuestion question = byQuestion.get(~item.question());
+    if (position != null && question != null && question.hasValue(position)) {
+      return question.recall(item, position);
+    }
+    return earlier != null ? earlier.ofAnySession(item) : Optional.ofNullable(inherited.get(item));
+  }
+
+  /** Keeps of an earlier session only the series of the sources that have not answered since. */
+  private void keepUnanswered(LastValues ended) {
+    Stream<Recall.Item> given =
+        ended.byQuestion.keySet().longStream().sorted().boxed().flatMap(key -> unansweredOf(key, ended));
+    int room = budget.cells() / SHARE_FOR_INHERITED;
+    Iterator<Recall.Item> items =
+        Stream.concat(ended.inherited.keySet().stream().filter(this::isUnanswered), given).iterator();
+    while (room > 0 && items.hasNext()) {
+      Recall.Item item = items.next();
+      Recalled.LastValue last = ended.ofAnySession(item).orElse(null);
+      room--;
+      if (last != null && !last.values().isEmpty()) {
+        inherited.put(item, last);
+        room -= last.values().size();
+      }
+    }
+  }
+
+  private Stream<Recall.Item> unansweredOf(long key, LastValues ended) {
+    OfQuestion question = byQuestion.get(key);
+    return IntStream.range(0, sources.length)
+        .filter(
+            position ->
+                question == null
+                    ? sources[position].firstValueUs == Long.MAX_VALUE
+                    : !question.hasValue(position))
+        .filter(position -> ended.hasValue(sources[position].id, key))
+        .mapToObj(position -> new Recall.Item(sources[position].id, key).inAnySession());
+  }
+
+  private boolean isUnanswered(Recall.Item ofAnySession) {
+    return positions.containsKey(ofAnySession.server())
+        && !hasValue(ofAnySession.server(), ~ofAnySession.question());
+  }
+
+  private boolean hasValue(String server, long key) {
+    Integer position = positions.get(server);
+    OfQuestion question = byQuestion.get(key);
+    return position != null && question != null && question.hasValue(position);
+  }
+
+  private Optional<Recalled.LastValue> ofThisSession(Recall.Item item, long instantUs) {
     Integer position = positions.get(item.server());
     OfQuestion question = byQuestion.get(item.question());
     if (position != null && question != null && question.get(position, INSTANT) != NEVER) {
@@ -340,6 +417,13 @@ final class LastValues {
    * read it.
    */
   void onTallied(InstantReports reports, boolean isBeat) {
+    if (earlier != null && isBeat && reports.instantUs() > lastBeatUs && !byQuestion.isEmpty()) {
+      lastBeatUs = reports.instantUs();
+      if (++beats == BEATS_WITH_EARLIER) {
+        keepUnanswered(earlier);
+        earlier = null;
+      }
+    }
     for (int position = 0; position < Math.min(sources.length, reports.slots()); position++) {
       SourceReport held = sources[position].betweenBeats;
       if (reports.isPresent(position)

@@ -15,6 +15,14 @@ import java.util.List;
 public record Recall(String asker, int zone, long instantUs, List<Item> items) implements Frame {
   /** One server's part of one question, which is named by its key. */
   public record Item(String server, long question) {
+    /**
+     * Returns the item that asks for the same values, even if they were given in an earlier session
+     * and another relay may have heard later ones. Its key is the complement of the question's.
+     */
+    public Item inAnySession() {
+      return new Item(server, ~question);
+    }
+
     void write(WireWriter out) {
       out.text(server).fixed64(question);
     }

@@ -61,6 +61,8 @@ public final class Certifier {
     void whenCurrent(Consumer<Boolean> done);
 
     ZoneLists zoneLists();
+
+    PastValues pastValues();
   }
 
   /** One value that a query asks for: a group of its members, or all of them. */
@@ -211,6 +213,7 @@ public final class Certifier {
     private final AbsentZones absentZones;
     private final Roster answeredBy;
     private final TermResults results;
+    private @Nullable Servers restingServers;
     private final Map<Group, Evaluation> evaluations = new IdentityHashMap<>();
     private final Map<Group, List<Group>> lenders = new IdentityHashMap<>();
     private final Map<Loan, Integer> membersOfLoans = new HashMap<>();
@@ -545,6 +548,7 @@ public final class Certifier {
           group,
           terms,
           group.groupQuery().ownHolders(),
+          () -> ownSilence(asked, group, terms),
           members,
           termsAgree(query, group),
           meter);
@@ -582,6 +586,7 @@ public final class Certifier {
           group,
           terms,
           group.groupQuery().ownHolders(),
+          () -> ownSilence(query, group, terms),
           members,
           agree,
           meter);
@@ -610,21 +615,13 @@ public final class Certifier {
               .map(this::resultOf)
               .allMatch(own -> query.tolerance().allows(own.missing(), own.members()));
       Query asked = (isTolerated ? query : query.withoutTolerance()).ofGroup(group.labels());
-      Evaluation evaluation =
-          evaluate(
-              standing.id(),
-              asked,
-              group,
-              terms,
-              group.groupQuery().holdersWithLoans(),
-              members,
-              agree,
-              meter);
-      if (asked.alert() == null) {
-        return evaluation;
-      }
-      List<List<Silence.Origin>> origins = overlaps.originsOf(group, lendersTo(group));
-      return evaluation.with(new Silence(asked, terms, () -> origins, picksOf(group, asked)));
+      Supplier<Silence> silence =
+          () -> {
+            List<List<Silence.Origin>> origins = overlaps.originsOf(group, lendersTo(group));
+            return new Silence(asked, terms, () -> origins, picksOf(group, asked));
+          };
+      return evaluate(
+          standing.id(), asked, group, terms, group.groupQuery().holdersWithLoans(), silence, members, agree, meter);
     }
 
     private Evaluation evaluate(
@@ -633,6 +630,7 @@ public final class Certifier {
         Group group,
         List<TermResult> terms,
         Holders holders,
+        Supplier<Silence> silence,
         int members,
         boolean agree,
         WorkMeter meter) {
@@ -663,7 +661,7 @@ public final class Certifier {
                 && Dilution.lacksTooMany(
                     asked.tolerance(), term, resultOf(term), answeredBy, scanner);
       }
-      Holders.Lack lack = holders.observe(asked, terms, () -> isPaged(queryId, group));
+      Holders.Lack lack = holders.observe(asked, terms, new Holders.Sources(queryId, silence, view.pastValues(), restingServers()));
       Query tolerant = isDiluted || lack.isOfAll() ? asked.withoutTolerance() : asked;
       RestingHolders resting = group.groupQuery().resting();
       List<TermResult> doubted =
@@ -685,20 +683,22 @@ public final class Certifier {
           evaluation = evaluation.withoutDataOf(index);
         }
       }
-      return asked.alert() == null
-          ? evaluation
-          : evaluation.with(
-              Silence.ofOwnMembers(
-                  asked,
-                  terms,
-                  group.terms().stream().map(ResolvedTerm::questions).toList(),
-                  picksOf(group, asked)));
+      return asked.alert() == null ? evaluation : evaluation.with(silence.get());
     }
 
-    private boolean isPaged(String queryId, Group group) {
-      return view.catalog().pages().of(queryId).values().stream()
-          .anyMatch(
-              row -> row.isSent() && row.group().entrySet().containsAll(group.labels().entrySet()));
+    private static Silence ownSilence(Query asked, Group group, List<TermResult> terms) {
+      return Silence.ofOwnMembers(
+          asked,
+          terms,
+          group.terms().stream().map(ResolvedTerm::questions).toList(),
+          picksOf(group, asked));
+    }
+
+    private Servers restingServers() {
+      if (restingServers == null) {
+        restingServers = Servers.restingIn(answeredBy);
+      }
+      return restingServers;
     }
 
     private static Map<Term, Pick> picksOf(Group group, Query asked) {

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.query.Tolerance;
+import io.leeway.coordinator.answer.Silence;
+import java.util.function.Supplier;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
@@ -19,14 +22,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
  * Applies a query's tolerance to the servers that hold its series, in one group of members. Every
  * selected server is a member of a term of series, so a few of the members can be all of the
- * holders.
+ * holders. A missing member holds what its relay has {@linkplain RecordedSeries recorded}. The
+ * {@linkplain LostSeries counts} say whom to ask about, and stand in where there is no record.
  */
 final class Holders {
 
@@ -41,124 +44,155 @@ final class Holders {
   }
 
   /**
-   * What is known of one term's holders at an instant.
+   * Where to learn more of the missing members than a result says.
+   *
+   * @param resting the servers in maintenance
+   */
+  record Sources(String query, Supplier<Silence> silence, PastValues relays, Servers resting) {}
+
+  /**
+   * What the counts have shown of one term's holders by an instant.
    *
    * @param unheard the members that have been missing from every result since {@code firstUs}
+   * @param rested those that may have taken series into maintenance, and have not reported since
    * @param wasHeld whether any of those results had series
    */
   private record Seen(
       long firstUs,
       long instantUs,
       MissingMembers missing,
+      Servers missingServers,
       Held held,
       LostSeries lost,
       Servers unheard,
+      Servers resting,
+      Servers rested,
       boolean wasHeld) {
-    static Seen first(TermResult result, Held held) {
-      MissingMembers missing = result.missingMembers();
+    static Seen first(TermResult result, Held held, Servers resting) {
+      Servers missing = Servers.of(result.missingMembers(), any -> true);
       return new Seen(
           result.instantUs(),
           result.instantUs(),
+          result.missingMembers(),
           missing,
           held,
           LostSeries.NONE,
-          Servers.of(missing, any -> true),
+          missing,
+          resting,
+          resting,
           held.cells() > 0);
     }
 
-    /** Whether one of the servers that went missing with the only holder is no longer missing. */
-    boolean mayRegainOnlyHolderBy(Seen next) {
-      return held.cells() == 0
-          && lost.cells() == 1
-          && !lost.suspects().without(next.lost.suspects()).isEmpty();
-    }
-
-    Seen withNothingLost() {
-      return new Seen(firstUs, instantUs, missing, held, LostSeries.NONE, unheard, wasHeld);
-    }
-
-    Seen then(TermResult result, Held now) {
+    Seen then(TermResult result, Held now, Servers restingNow) {
       MissingMembers latest = result.missingMembers();
-      boolean hasBeenHeld = wasHeld || now.cells() > 0;
-      if (latest.areListedAs(missing)) {
-        return new Seen(firstUs, result.instantUs(), latest, now, lost, unheard, hasBeenHeld);
-      }
-      Servers servers = Servers.of(latest, any -> true);
+      boolean areSame = latest.areListedAs(missing);
+      Servers servers = areSame ? missingServers : Servers.of(latest, any -> true);
       return new Seen(
           firstUs,
           result.instantUs(),
           latest,
+          servers,
           now,
-          lost.after(Servers.of(missing, any -> true), held, servers, now),
-          unheard.within(servers),
-          hasBeenHeld);
+          areSame ? lost : lost.after(missingServers, held, servers, now),
+          areSame ? unheard : unheard.within(servers),
+          restingNow,
+          areSame && restingNow.equals(resting) ? rested : restedBy(now, servers, restingNow),
+          wasHeld || now.cells() > 0);
+    }
+
+    /** Returns the missing members whose series no fall of a count can have shown. */
+    Servers uncounted() {
+      return unheard.with(rested.within(missingServers)).without(lost.suspects());
+    }
+
+    private Servers restedBy(Held now, Servers missingNow, Servers restingNow) {
+      Servers left = restingNow.without(resting);
+      return rested
+          .within(restingNow.with(missingNow))
+          .with(now.cells() < held.cells() ? left : left.within(unheard.with(lost.suspects())));
     }
   }
 
-  private final Map<Integer, Seen> byTerm = new HashMap<>(0);
+  /** What is lost of a term, by its counts and by the relays' records together. */
+  private record Loss(Seen seen, LostSeries lost) {}
 
-  /**
-   * Takes the results of the query's terms. It remembers only the latest that await nobody.
-   *
-   * @param isPaged whether the group of members has a page
-   */
-  Lack observe(Query query, List<TermResult> results, BooleanSupplier isPaged) {
+  private final Map<Integer, Seen> byTerm = new HashMap<>(0);
+  private final Map<Integer, RecordedSeries> recordsByTerm = new HashMap<>(0);
+
+  /** Takes the results of the query's terms. It remembers only the latest that await nobody. */
+  Lack observe(Query query, List<TermResult> results, Sources sources) {
     if (query.tolerance().isNone()
         || query.expression().isOfGauges()
         || (query.alert() != null && query.alert().countsSilence())) {
       // A server that has none of a gauge is no member, and "or silent" looks up each silent one.
       return Lack.NONE;
     }
-    Map<Integer, Seen> present = new HashMap<>();
+    Map<Integer, Loss> present = new HashMap<>();
     boolean lacksAny = false;
     for (int index = 0; index < results.size(); index++) {
       TermResult result = results.get(index);
       if (countsHolders(query, index) && !result.isBlank()) {
-        present.put(index, follow(query.expression(), index, result, isPaged));
+        Seen seen = follow(query.expression(), index, result, sources.resting());
+        present.put(index, new Loss(seen, lostBy(query, index, result, seen, sources)));
         lacksAny |= result.missing() > 0;
       }
     }
     return lacksAny ? lackOf(query, present) : Lack.NONE;
   }
 
-  private Seen follow(
-      Expression expression, int index, TermResult result, BooleanSupplier isPaged) {
+  private Seen follow(Expression expression, int index, TermResult result, Servers resting) {
     Held held = heldIn(expression, index, result);
     Seen last = byTerm.get(index);
-    Seen next = last == null ? Seen.first(result, held) : last.then(result, held);
-    if (last != null
-        && last.mayRegainOnlyHolderBy(next)
-        && !expression.testsAbsenceOf(index)
-        && !expression.formula().mayHaveResult(other -> other != index)
-        && isPaged.getAsBoolean()) {
-      // The page is that holder's. It ends only on the last values of those still missing, which
-      // tell what the counts cannot.
-      next = next.withNothingLost();
-    }
+    Seen next = last == null ? Seen.first(result, held, resting) : last.then(result, held, resting);
     if (result.isSettled() && (last == null || last.instantUs() <= result.instantUs())) {
       byTerm.put(index, next);
+      RecordedSeries records = recordsByTerm.get(index);
+      if (records != null) {
+        records.keepOnly(next.missingServers());
+      }
     }
     return next;
   }
 
-  private static Lack lackOf(Query query, Map<Integer, Seen> terms) {
-    boolean hasSeries = terms.values().stream().anyMatch(seen -> seen.held().cells() > 0);
+  /** Relays are asked only about the servers on which it depends whether the tolerance holds. */
+  private LostSeries lostBy(Query query, int index, TermResult result, Seen seen, Sources sources) {
+    Tolerance tolerance = query.tolerance();
+    if (result.missing() == 0
+        || !tolerance.allows(result.missing(), result.members())
+        || query.expression().terms().get(index).isOfGauge()) {
+      return seen.lost();
+    }
+    Held held = seen.held();
+    Servers uncounted = held.isCounted() ? seen.uncounted() : Servers.NONE;
+    if (seen.lost().plus(LostSeries.atWorst(uncounted, held)).isWhollyWithin(tolerance, held)) {
+      return seen.lost();
+    }
+    RecordedSeries records = recordsByTerm.computeIfAbsent(index, RecordedSeries::new);
+    records.fetch(uncounted.with(seen.lost().suspects()), seen.instantUs(), sources);
+    return records
+        .correct(seen.lost(), seen.missingServers(), held)
+        .plus(LostSeries.atWorst(records.awaitedAt(seen.instantUs()).within(uncounted), held));
+  }
+
+  private static Lack lackOf(Query query, Map<Integer, Loss> terms) {
+    boolean hasSeries = terms.values().stream().anyMatch(term -> term.seen().held().cells() > 0);
     boolean isOfAll = false;
     boolean isWarmingUp = true;
     Set<Labels> groups = new HashSet<>();
-    for (Map.Entry<Integer, Seen> term : terms.entrySet()) {
-      Seen seen = term.getValue();
+    for (Map.Entry<Integer, Loss> term : terms.entrySet()) {
+      Seen seen = term.getValue().seen();
+      LostSeries lost = term.getValue().lost();
       Servers needed =
-          seen.lost().isWithin(query.tolerance(), seen.held())
+          lost.isWithin(query.tolerance(), seen.held())
               ? mayHoldAll(seen, query.expression(), term.getKey(), hasSeries)
-              : seen.lost().suspects();
+              : lost.suspects();
       if (!needed.isEmpty()) {
         isOfAll = true;
         isWarmingUp &=
             needed.without(Servers.of(seen.missing(), Reason.WARMING_UP::equals)).isEmpty();
       }
-      for (Key key : seen.lost().byKey().keySet()) {
-        if (!seen.lost().isWithin(query.tolerance(), seen.held(), key)) {
+      for (Key key : lost.byKey().keySet()) {
+        if (!lost.isWithin(query.tolerance(), seen.held(), key)) {
           groups.add(query.expression().terms().get(term.getKey()).labelsOf(key.values()));
         }
       }
@@ -205,18 +239,18 @@ final class Holders {
       // The cells are bins, whose values count the series.
       double series =
           IntStream.range(0, values.size()).mapToDouble(bin -> values.range(bin).middle()).sum();
-      return new Held(1, Math.max(1, (int) Math.rint(series)), KeyedSummary.EMPTY);
+      return new Held(1, Math.max(1, (int) Math.rint(series)), KeyedSummary.EMPTY, true);
     } else if (term.isOfHistogram() && servers > 0) {
-      return new Held(servers, servers, KeyedSummary.EMPTY);
+      return new Held(servers, servers, KeyedSummary.EMPTY, true);
     } else if (values.hasRest()
         || (servers > 0 && expression.isRanking() && !(term.reduction() instanceof TopK))) {
       // A list that is cut or rounded shows only that there are holders.
-      return new Held(1, 1, KeyedSummary.EMPTY);
+      return new Held(1, 1, KeyedSummary.EMPTY, false);
     }
     boolean hasGroups =
         !term.keys().isEmpty()
             && term.namesKeysApart()
             && term.keys().equals(expression.formula().labels());
-    return new Held(servers, cells, hasGroups ? values : KeyedSummary.EMPTY);
+    return new Held(servers, cells, hasGroups ? values : KeyedSummary.EMPTY, cells == 0 || !(term.reduction() instanceof TopK));
   }
 }

@@ -25,11 +25,46 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
    * @param servers at least so many of them have series
    * @param cells how many pairs of a server and a key there are
    * @param groups the holders of each group of series, or nothing if the keys are no groups
+   * @param isCounted whether these are all, and not only those that a list shows
    */
-  record Held(int servers, int cells, KeyedSummary groups) {
+  record Held(int servers, int cells, KeyedSummary groups, boolean isCounted) {
+    boolean hasGroups() {
+      return groups.size() > 0;
+    }
+
     int holdersOf(Key key) {
       return groups.possibly(groups.find(key));
     }
+  }
+
+  /** Returns what would be lost if each of some servers had every group of series. */
+  static LostSeries atWorst(Servers servers, Held held) {
+    int count = servers.count();
+    Map<Key, Integer> byKey = new HashMap<>();
+    for (int cell = 0; count > 0 && cell < held.groups().size(); cell++) {
+      byKey.put(held.groups().key(cell), count);
+    }
+    return new LostSeries(servers, count, byKey);
+  }
+
+  /** Adds a loss of other servers. */
+  LostSeries plus(LostSeries other) {
+    if (other.suspects.isEmpty()) {
+      return this;
+    }
+    Map<Key, Integer> both = new HashMap<>(byKey);
+    other.byKey.forEach((key, lost) -> both.merge(key, lost, Integer::sum));
+    return new LostSeries(suspects.with(other.suspects), cells + other.cells, both);
+  }
+
+  LostSeries clearing(Servers innocent) {
+    return new LostSeries(suspects.without(innocent), cells, byKey);
+  }
+
+  /** Returns whether the tolerance holds for the term, and for each of its groups. */
+  boolean isWhollyWithin(Tolerance tolerance, Held held) {
+    return isWithin(tolerance, held)
+        && byKey.keySet().stream().allMatch(key -> isWithin(tolerance, held, key));
   }
 
   /** Returns what is lost after a change of the missing members. */

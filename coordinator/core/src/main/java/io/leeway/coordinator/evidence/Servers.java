@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.roster.Zone;
+import io.leeway.model.roster.Roster;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import java.util.BitSet;
@@ -20,6 +22,36 @@ record Servers(Map<Integer, BitSet> byZone) {
       }
     }
     return new Servers(byZone);
+  }
+
+  /** Returns the servers that are in maintenance. */
+  static Servers restingIn(Roster roster) {
+    Map<Integer, BitSet> byZone = new HashMap<>();
+    for (Zone zone : roster.zones()) {
+      for (String id : zone.maintenance().keySet()) {
+        byZone.computeIfAbsent(zone.number(), first -> new BitSet()).set(zone.positionOf(id));
+      }
+    }
+    return new Servers(byZone);
+  }
+
+  boolean contains(int zone, int position) {
+    BitSet positions = byZone.get(zone);
+    return positions != null && positions.get(position);
+  }
+
+  Servers with(Servers others) {
+    if (isEmpty() || others.isEmpty()) {
+      return isEmpty() ? others : this;
+    }
+    Map<Integer, BitSet> both = new HashMap<>(byZone);
+    others.byZone.forEach(
+        (zone, positions) -> {
+          BitSet all = (BitSet) positions.clone();
+          all.or(byZone.getOrDefault(zone, positions));
+          both.put(zone, all);
+        });
+    return new Servers(both);
   }
 
   boolean isEmpty() {

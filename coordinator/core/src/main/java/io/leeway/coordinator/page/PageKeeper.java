@@ -2,6 +2,7 @@ package io.leeway.coordinator.page;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.coordinator.evidence.PastValues;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
@@ -153,6 +154,10 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public void onReplaced() {
     byQuery.clear();
     due.clear();
+  }
+
+  public PastValues pastValues() {
+    return recalls;
   }
 
   public void onRecall(Recall recall) {

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.page;
 
+import io.leeway.coordinator.evidence.PastValues;
+import java.util.function.Consumer;
+import java.util.Optional;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Placement;
 import io.leeway.link.Frame;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * A value is asked for after the instant that it is used for, so no firing before then used a later
  * one. A request that is lost only leaves a page open until the next answer.
  */
-public final class Recalls {
+public final class Recalls implements PastValues {
   /** The ways to the relays and to the other coordinators. */
   public interface Links {
     /** Does nothing unless this coordinator has a session for the zone. */
@@ -38,13 +41,22 @@ public final class Recalls {
     final List<Recall.Item> unsent = new ArrayList<>();
     final Map<Recall.Item, Recalled.LastValue> values = new HashMap<>();
     final Set<String> queries = new TreeSet<>();
+    final List<Runnable> onReplies = new ArrayList<>();
     int awaited;
+
+    void replyIfComplete() {
+      if (awaited == 0 && unsent.isEmpty()) {
+        onReplies.forEach(Runnable::run);
+        onReplies.clear();
+      }
+    }
   }
 
   private final String self;
   private final Links links;
   private final Map<Long, Map<Integer, OfZone>> byInstant = new LinkedHashMap<>();
   private final Map<Integer, RecallTurns> turnsByZone = new HashMap<>();
+  private final Map<Integer, RecallTurns> pastTurnsByZone = new HashMap<>();
   private boolean hasUnsent;
 
   public Recalls(String self, Links links) {
@@ -54,14 +66,7 @@ public final class Recalls {
 
   /** Returns the value if it has come, and otherwise has it asked for. */
   Recalled.@Nullable LastValue find(String query, long instantUs, int zone, Recall.Item item) {
-    OfZone known =
-        byInstant
-            .computeIfAbsent(instantUs, first -> new TreeMap<>())
-            .computeIfAbsent(zone, first -> new OfZone());
-    if (known.asked.add(item)) {
-      known.unsent.add(item);
-      hasUnsent = true;
-    }
+    OfZone known = request(instantUs, zone, item);
     if (known.awaited > 0 || !known.unsent.isEmpty()) {
       known.queries.add(query);
     }
@@ -78,6 +83,35 @@ public final class Recalls {
                 .computeIfAbsent(zone, first -> new RecallTurns())
                 .mayAsk(query, instantUs);
     return mayAsk ? find(query, instantUs, zone, item) : null;
+  }
+
+  @Override
+  public boolean ask(
+      String query,
+      long instantUs,
+      int zone,
+      Recall.Item item,
+      Consumer<Optional<Recalled.LastValue>> onReply) {
+    // These take turns of their own, so that they hold up the end of no page.
+    if (!pastTurnsByZone.computeIfAbsent(zone, first -> new RecallTurns()).mayAsk(query, instantUs)) {
+      return false;
+    }
+    OfZone known = request(instantUs, zone, item);
+    known.onReplies.add(() -> onReply.accept(Optional.ofNullable(known.values.get(item))));
+    known.replyIfComplete();
+    return true;
+  }
+
+  private OfZone request(long instantUs, int zone, Recall.Item item) {
+    OfZone known =
+        byInstant
+            .computeIfAbsent(instantUs, first -> new TreeMap<>())
+            .computeIfAbsent(zone, first -> new OfZone());
+    if (known.asked.add(item)) {
+      known.unsent.add(item);
+      hasUnsent = true;
+    }
+    return known;
   }
 
   void send(Placement placement) {
@@ -112,6 +146,7 @@ public final class Recalls {
         .filter(value -> known.asked.contains(value.item()))
         .forEach(value -> known.values.put(value.item(), value));
     known.awaited--;
+    known.replyIfComplete();
     Set<String> served = new TreeSet<>(known.queries);
     zones.values().stream()
         .filter(other -> other.awaited > 0)

@@ -162,7 +162,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2030: a new coordinator does not know which series the silent servers had")
   void aToleranceIsOfTheHoldersAfterARestart() {
     run(
         "holders after a restart",
@@ -219,7 +218,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2035: counts do not say whether several lost series were of one server")
   void pagesOfSeveralGroupsEndWhenTheirCulpritReturnsFirst() {
     run(
         "shared silence",
@@ -243,7 +241,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2036: a server that returns from maintenance is not known as a holder")
   void aToleranceIsOfTheHoldersAfterMaintenance() {
     run(
         "holders after maintenance",
@@ -266,7 +263,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2037: a query that is regrouped forgets which holders it has lost")
   void aToleranceIsOfTheHoldersAfterARegrouping() {
     run(
         "holders after a regrouping",

@@ -1,0 +1,156 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Silence;
+import io.leeway.coordinator.evidence.Holders.Sources;
+import io.leeway.coordinator.evidence.LostSeries.Held;
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.time.AnswerTimes;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out from their relays which series of one term some missing members last had. */
+final class RecordedSeries {
+  /** One term keeps no more records than this. */
+  private static final int MOST_SERVERS = 1_000;
+
+  /** One absence of one server. */
+  private static final class Absence {
+    final int zone;
+    final int position;
+    final long wantedAtUs;
+    long askAtUs = Long.MIN_VALUE;
+    boolean isAnswered;
+    @Nullable List<KeyedValue> given;
+    @Nullable KeyedSummary series;
+
+    Absence(int zone, int position, long wantedAtUs) {
+      this.zone = zone;
+      this.position = position;
+      this.wantedAtUs = wantedAtUs;
+    }
+
+    void onReply(Optional<Recalled.LastValue> last) {
+      isAnswered = true;
+      // A server that has given this relay nothing may have given another some series.
+      given = last.filter(value -> value.count() > 0).map(Recalled.LastValue::values).orElse(null);
+    }
+
+    void addTo(Map<Integer, BitSet> byZone) {
+      byZone.computeIfAbsent(zone, first -> new BitSet()).set(position);
+    }
+  }
+
+  private final int term;
+  private final Map<String, Absence> byServer = new HashMap<>(0);
+
+  RecordedSeries(int term) {
+    this.term = term;
+  }
+
+  /** Forgets the servers that are no longer missing. */
+  void keepOnly(Servers missing) {
+    byServer.values().removeIf(one -> !missing.contains(one.zone, one.position));
+  }
+
+  /** Asks for the records of some missing members, and reads those that have come. */
+  void fetch(Servers wanted, long instantUs, Sources sources) {
+    Silence silence = sources.silence().get();
+    for (Silence.Origin origin : silence.originsOf(term)) {
+      for (MissingMembers.Part part : origin.missing().parts()) {
+        if (part.reason() == Reason.ZONE_SILENT || part.zone().isOfUnenrolled()) {
+          continue;
+        }
+        int zone = part.zone().number();
+        for (int place = 0; place < part.sources().size(); place++) {
+          int position = part.sources().get(place);
+          Absence absence =
+              wanted.contains(zone, position)
+                  ? absenceOf(part.id(place), zone, position, instantUs)
+                  : null;
+          if (absence == null) {
+            continue;
+          }
+          String id = part.id(place);
+          if (absence.given != null) {
+            absence.series = silence.seriesOf(term, origin, id, absence.given);
+            absence.given = null;
+          } else if (!absence.isAnswered && instantUs >= absence.askAtUs) {
+            Recall.Item item =
+                new Recall.Item(id, origin.question().apply(part.zone()).key()).inAnySession();
+            if (sources.relays().ask(sources.query(), instantUs, zone, item, absence::onReply)) {
+              absence.askAtUs = instantUs + AnswerTimes.RECALL_US;
+            }
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns the servers whose records should come soon. */
+  Servers awaitedAt(long instantUs) {
+    Map<Integer, BitSet> awaited = new HashMap<>();
+    for (Absence absence : byServer.values()) {
+      if (!absence.isAnswered && instantUs < absence.wantedAtUs + AnswerTimes.RECALL_US) {
+        absence.addTo(awaited);
+      }
+    }
+    return new Servers(awaited);
+  }
+
+  /** Returns what the records say is lost, with the counted loss if they do not explain it. */
+  LostSeries correct(LostSeries counted, Servers missing, Held held) {
+    Map<Integer, BitSet> recorded = new HashMap<>();
+    Map<Integer, BitSet> withNone = new HashMap<>();
+    for (Absence absence : byServer.values()) {
+      if (absence.series != null) {
+        absence.addTo(recorded);
+        if (absence.series.size() == 0) {
+          absence.addTo(withNone);
+        }
+      }
+    }
+    LostSeries unexplained =
+        counted.suspects().without(new Servers(held.isCounted() ? recorded : withNone)).isEmpty()
+            ? LostSeries.NONE
+            : counted.clearing(new Servers(withNone));
+    if (!held.isCounted() || recorded.isEmpty()) {
+      return unexplained;
+    }
+    Map<Integer, BitSet> holders = new HashMap<>();
+    Map<Key, Integer> byKey = new HashMap<>();
+    int cells = 0;
+    for (Absence absence : byServer.values()) {
+      KeyedSummary series = absence.series;
+      if (series != null
+          && series.size() > 0
+          && missing.contains(absence.zone, absence.position)
+          && !unexplained.suspects().contains(absence.zone, absence.position)) {
+        absence.addTo(holders);
+        cells += held.cells() == held.servers() && !held.hasGroups() ? 1 : series.size();
+        for (int cell = 0; held.hasGroups() && cell < series.size(); cell++) {
+          byKey.merge(series.key(cell), 1, Integer::sum);
+        }
+      }
+    }
+    return unexplained.plus(new LostSeries(new Servers(holders), cells, byKey));
+  }
+
+  private @Nullable Absence absenceOf(String id, int zone, int position, long instantUs) {
+    Absence known = byServer.get(id);
+    if (known == null && byServer.size() < MOST_SERVERS) {
+      known = new Absence(zone, position, instantUs);
+      byServer.put(id, known);
+    }
+    return known;
+  }
+}
