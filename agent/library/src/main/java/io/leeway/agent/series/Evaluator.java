@@ -280,6 +280,7 @@ final class Evaluator {
     change(
         () -> {
           Arrays.stream(blocks).forEach(block -> block.onFailure(feed));
+          graph.beforeFailure(feed);
           if (feed.onFailure()) {
             wakeAll();
             graph.onMoreMetricsOf(feed);

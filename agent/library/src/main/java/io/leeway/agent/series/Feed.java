@@ -53,6 +53,8 @@ public final class Feed implements AutoCloseable {
   /** Every metric that the input has had, because a page that lacks one may only be incomplete. */
   private volatile Set<String> metrics = Set.of();
 
+  private Set<String> formerMetrics = Set.of();
+
   Feed(Evaluator evaluator, FeedConfig config, boolean isOfGauges) {
     this.evaluator = evaluator;
     this.config = config;
@@ -337,6 +339,18 @@ public final class Feed implements AutoCloseable {
   boolean mayHave(String metric) {
     return config.mayHave().test(metric)
         && (!listsAllItsMetrics || hasHadTooManyMetrics || hasHad(metric));
+  }
+
+  /** Notes what the same input had in an earlier run. */
+  void recallMetricsOf(Feed earlier) {
+    if (outlastsRestarts() && lastingName.equals(earlier.lastingName) && !earlier.metrics.isEmpty()) {
+      formerMetrics = earlier.metrics;
+    }
+  }
+
+  /** Whether it was never read, and neither its configuration nor its past names the metric. */
+  boolean isUnreadFor(String metric) {
+    return scrapes == 0 && !hasHad(metric) && !formerMetrics.contains(metric) && config.mayHave().test("");
   }
 
   Set<String> metrics() {

@@ -161,6 +161,12 @@ final class Graph {
     return feeds.stream().map(Feed::recording).filter(Objects::nonNull).toList();
   }
 
+  void beforeFailure(Feed feed) {
+    if (feed.scrapes() == 0) {
+      closed.keySet().forEach(feed::recallMetricsOf);
+    }
+  }
+
   /** Prepares for a feed's scrape, which may be the first of an input that an earlier run had. */
   void beforeScrape(Feed feed) {
     if (!closed.isEmpty()) {

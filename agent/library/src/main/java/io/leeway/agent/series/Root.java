@@ -180,8 +180,14 @@ final class Root {
       logValues(top, graph);
     } else {
       ends = NO_ENDS;
-      log.addUnknown(top.problem);
+      log.addUnknown(
+          top.problem == Unknown.INPUT_FAILED && lacksOnlyUnreadInputs() ? Unknown.INPUT_UNREAD : top.problem);
     }
+  }
+
+  private boolean lacksOnlyUnreadInputs() {
+    return Arrays.stream(nodes)
+        .noneMatch(node -> node instanceof SelectorNode leaf && leaf.hasSignOfMetric());
   }
 
   /** Logs only the series that are present, so that the log holds no more than a report can. */

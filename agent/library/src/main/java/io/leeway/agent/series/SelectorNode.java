@@ -315,6 +315,16 @@ final class SelectorNode extends Node {
     return startUs < lostUntilUs;
   }
 
+  /** Whether anything suggests that the server has the metric, besides an input never read. */
+  boolean hasSignOfMetric() {
+    return Arrays.stream(byFeed)
+        .anyMatch(
+            part ->
+                !part.feed().isUnreadFor(selection.metric())
+                    && (part.window().isRelevant()
+                        || (part.feed().hasFailed() && part.feed().config().gainsMetricsUnread())));
+  }
+
   private boolean isMetricHeard() {
     for (FeedPart part : byFeed) {
       if (hasMetric(part.feed())) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.protocol.expression.Unknown;
 import io.leeway.link.evidence.CompactPositions;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Positions;
@@ -14,9 +15,19 @@ import java.util.List;
  * @param sources by their positions in the roster of the instant
  * @param awaited whether their relay is still waiting for them
  * @param wereHeard whether they count as silent only because their reports could not be used
+ * @param areUnread whether they lack a value only because of inputs that have never been read
  */
 public record Absence(
-    int zone, Positions sources, Reason reason, boolean awaited, boolean wereHeard) {
+    int zone, Positions sources, Reason reason, boolean awaited, boolean wereHeard, boolean areUnread) {
+  public Absence(int zone, Positions sources, Reason reason, boolean awaited, boolean wereHeard) {
+    this(zone, sources, reason, awaited, wereHeard, /* areUnread= */ false);
+  }
+
+  /** Of members whose agents gave a reason. */
+  public Absence(int zone, Positions sources, Unknown given) {
+    this(zone, sources, Reason.of(given), /* awaited= */ false, /* wereHeard= */ false, given == Unknown.INPUT_UNREAD);
+  }
+
   public Absence(int zone, Positions sources, Reason reason, boolean awaited) {
     this(zone, sources, reason, awaited, /* wereHeard= */ false);
   }
@@ -55,12 +66,12 @@ public record Absence(
   public void write(WireWriter out) {
     out.unsigned(zone);
     out.shared(sources, CompactPositions::write);
-    out.choice(reason).flag(awaited).flag(wereHeard);
+    out.choice(reason).flag(awaited).flag(wereHeard).flag(areUnread);
   }
 
   public static Absence read(WireReader in) {
     int zone = in.index();
     Positions sources = in.shared(Positions.class, CompactPositions::read);
-    return new Absence(zone, sources, in.choice(Reason.values()), in.flag(), in.flag());
+    return new Absence(zone, sources, in.choice(Reason.values()), in.flag(), in.flag(), in.flag());
   }
 }

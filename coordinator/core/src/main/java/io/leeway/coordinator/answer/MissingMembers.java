@@ -38,6 +38,7 @@ public final class MissingMembers {
    *
    * @param awaited whether their relay has yet to say that it has given up on them
    * @param wereHeard whether they count as silent only because their reports could not be used
+   * @param areUnread whether they lack a value only because of inputs that have never been read
    */
   public record Part(
       Zone zone,
@@ -45,9 +46,10 @@ public final class MissingMembers {
       Reason reason,
       Assumption assumed,
       boolean awaited,
-      boolean wereHeard) {
+      boolean wereHeard,
+ boolean areUnread) {
     public Part(Zone zone, Positions sources, Reason reason, Assumption assumed) {
-      this(zone, sources, reason, assumed, /* awaited= */ false, /* wereHeard= */ false);
+      this(zone, sources, reason, assumed, /* awaited= */ false, /* wereHeard= */ false, /* areUnread= */ false);
     }
 
     public String id(int member) {
@@ -71,7 +73,7 @@ public final class MissingMembers {
           reason,
           ofRest,
           awaited,
-          wereHeard);
+          wereHeard, areUnread);
     }
 
     public Stream<String> ids() {

@@ -210,11 +210,12 @@ final class Holders {
     if (isSought && seen.instantUs() < seen.firstUs() + AnswerTimes.FIRST_REPORTS_US) {
       return seen.unheard();
     }
-    // A failed exporter may have any series, so it is suspected only until a real holder is seen.
-    Predicate<Reason> isSuspect =
-        reason -> reason.isOfLivingMember() && !(seen.wasHeld() && reason == Reason.VALUE_UNKNOWN);
+    // An exporter that failed may lack the selected labels, so it is suspected only until a real
+    // holder is seen. One that was never read is on no record as a holder.
+    Predicate<MissingMembers.Part> isSuspect =
+        part -> part.reason().isOfLivingMember() && !part.areUnread() && !(seen.wasHeld() && part.reason() == Reason.VALUE_UNKNOWN);
     return isSought || !hasSeries
-        ? seen.unheard().within(Servers.of(seen.missing(), isSuspect))
+        ? seen.unheard().within(Servers.ofParts(seen.missing(), isSuspect))
         : Servers.NONE;
   }
 

@@ -23,8 +23,8 @@ final class RecordedSeries {
   /** One term keeps no more records than this. */
   private static final int MOST_SERVERS = 1_000;
 
-  /** One absence of one server. */
-  private static final class Absence {
+  /** One server, for as long as it is missing. */
+  private static final class Absentee {
     final int zone;
     final int position;
     final long wantedAtUs;
@@ -33,7 +33,7 @@ final class RecordedSeries {
     @Nullable List<KeyedValue> given;
     @Nullable KeyedSummary series;
 
-    Absence(int zone, int position, long wantedAtUs) {
+    Absentee(int zone, int position, long wantedAtUs) {
       this.zone = zone;
       this.position = position;
       this.wantedAtUs = wantedAtUs;
@@ -51,7 +51,7 @@ final class RecordedSeries {
   }
 
   private final int term;
-  private final Map<String, Absence> byServer = new HashMap<>(0);
+  private final Map<String, Absentee> byServer = new HashMap<>(0);
 
   RecordedSeries(int term) {
     this.term = term;
@@ -73,22 +73,22 @@ final class RecordedSeries {
         int zone = part.zone().number();
         for (int place = 0; place < part.sources().size(); place++) {
           int position = part.sources().get(place);
-          Absence absence =
+          Absentee absentee =
               wanted.contains(zone, position)
-                  ? absenceOf(part.id(place), zone, position, instantUs)
+                  ? absenteeOf(part.id(place), zone, position, instantUs)
                   : null;
-          if (absence == null) {
+          if (absentee == null) {
             continue;
           }
           String id = part.id(place);
-          if (absence.given != null) {
-            absence.series = silence.seriesOf(term, origin, id, absence.given);
-            absence.given = null;
-          } else if (!absence.isAnswered && instantUs >= absence.askAtUs) {
+          if (absentee.given != null) {
+            absentee.series = silence.seriesOf(term, origin, id, absentee.given);
+            absentee.given = null;
+          } else if (!absentee.isAnswered && instantUs >= absentee.askAtUs) {
             Recall.Item item =
                 new Recall.Item(id, origin.question().apply(part.zone()).key()).inAnySession();
-            if (sources.relays().ask(sources.query(), instantUs, zone, item, absence::onReply)) {
-              absence.askAtUs = instantUs + AnswerTimes.RECALL_US;
+            if (sources.relays().ask(sources.query(), instantUs, zone, item, absentee::onReply)) {
+              absentee.askAtUs = instantUs + AnswerTimes.RECALL_US;
             }
           }
         }
@@ -99,9 +99,9 @@ final class RecordedSeries {
   /** Returns the servers whose records should come soon. */
   Servers awaitedAt(long instantUs) {
     Map<Integer, BitSet> awaited = new HashMap<>();
-    for (Absence absence : byServer.values()) {
-      if (!absence.isAnswered && instantUs < absence.wantedAtUs + AnswerTimes.RECALL_US) {
-        absence.addTo(awaited);
+    for (Absentee absentee : byServer.values()) {
+      if (!absentee.isAnswered && instantUs < absentee.wantedAtUs + AnswerTimes.RECALL_US) {
+        absentee.addTo(awaited);
       }
     }
     return new Servers(awaited);
@@ -111,11 +111,11 @@ final class RecordedSeries {
   LostSeries correct(LostSeries counted, Servers missing, Held held) {
     Map<Integer, BitSet> recorded = new HashMap<>();
     Map<Integer, BitSet> withNone = new HashMap<>();
-    for (Absence absence : byServer.values()) {
-      if (absence.series != null) {
-        absence.addTo(recorded);
-        if (absence.series.size() == 0) {
-          absence.addTo(withNone);
+    for (Absentee absentee : byServer.values()) {
+      if (absentee.series != null) {
+        absentee.addTo(recorded);
+        if (absentee.series.size() == 0) {
+          absentee.addTo(withNone);
         }
       }
     }
@@ -129,13 +129,13 @@ final class RecordedSeries {
     Map<Integer, BitSet> holders = new HashMap<>();
     Map<Key, Integer> byKey = new HashMap<>();
     int cells = 0;
-    for (Absence absence : byServer.values()) {
-      KeyedSummary series = absence.series;
+    for (Absentee absentee : byServer.values()) {
+      KeyedSummary series = absentee.series;
       if (series != null
           && series.size() > 0
-          && missing.contains(absence.zone, absence.position)
-          && !unexplained.suspects().contains(absence.zone, absence.position)) {
-        absence.addTo(holders);
+          && missing.contains(absentee.zone, absentee.position)
+          && !unexplained.suspects().contains(absentee.zone, absentee.position)) {
+        absentee.addTo(holders);
         cells += held.cells() == held.servers() && !held.hasGroups() ? 1 : series.size();
         for (int cell = 0; held.hasGroups() && cell < series.size(); cell++) {
           byKey.merge(series.key(cell), 1, Integer::sum);
@@ -145,10 +145,10 @@ final class RecordedSeries {
     return unexplained.plus(new LostSeries(new Servers(holders), cells, byKey));
   }
 
-  private @Nullable Absence absenceOf(String id, int zone, int position, long instantUs) {
-    Absence known = byServer.get(id);
+  private @Nullable Absentee absenteeOf(String id, int zone, int position, long instantUs) {
+    Absentee known = byServer.get(id);
     if (known == null && byServer.size() < MOST_SERVERS) {
-      known = new Absence(zone, position, instantUs);
+      known = new Absentee(zone, position, instantUs);
       byServer.put(id, known);
     }
     return known;

@@ -15,9 +15,13 @@ record Servers(Map<Integer, BitSet> byZone) {
 
   /** Returns the missing members whose reasons pass a test. */
   static Servers of(MissingMembers missing, Predicate<Reason> test) {
+    return ofParts(missing, part -> test.test(part.reason()));
+  }
+
+  static Servers ofParts(MissingMembers missing, Predicate<MissingMembers.Part> test) {
     Map<Integer, BitSet> byZone = new HashMap<>();
     for (MissingMembers.Part part : missing.parts()) {
-      if (test.test(part.reason()) && part.sources().size() > 0) {
+      if (test.test(part) && part.sources().size() > 0) {
         part.sources().addTo(byZone.computeIfAbsent(part.zone().number(), first -> new BitSet()));
       }
     }

@@ -186,7 +186,7 @@ final class TermResults {
               absence.reason(),
               term.assuming(ranges),
               absence.awaited(),
-              absence.wereHeard()));
+              absence.wereHeard(), absence.areUnread()));
       unlisted -= absence.sources().size();
       givenUp += absence.awaited() ? 0 : absence.sources().size();
     }

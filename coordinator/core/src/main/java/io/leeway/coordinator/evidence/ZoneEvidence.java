@@ -348,7 +348,7 @@ public final class ZoneEvidence {
     }
     List<Absence> absences = new ArrayList<>(absent);
     for (UnknownSources some : tallies.unknown(number)) {
-      absences.add(new Absence(zone().number(), some.sources(), Reason.of(some.reason()), false));
+      absences.add(new Absence(zone().number(), some.sources(), some.reason()));
     }
     return absences;
   }

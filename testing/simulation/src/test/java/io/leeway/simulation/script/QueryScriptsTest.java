@@ -197,7 +197,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2034: a failed exporter may have any series that no server has shown")
   void anUnrelatedExporterLeavesSeriesThatNeverExistedDecided() {
     run(
         "never held",
