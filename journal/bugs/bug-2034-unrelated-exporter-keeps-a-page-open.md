@@ -1,15 +1,15 @@
 # Bug 2034: an unrelated exporter that was down kept pages open
 
-**Partly open.** While some exporter has been down since its agent started, `absent`, `or vector(0)` and rules such as `sum(errors{code="500"}) > 0` are unknown if no server has had their series since the query was put or its coordinator started. Name the `job` in the selector, or mend that exporter.
-
 Found by an independent test of the fixes of bugs 1744 and 1749.
 
 **How it showed.** One server of 22 had an exporter that had never answered. The page of `sum(errors{code="500"}) > 0` did not end when another server's errors did, and `absent(heartbeat)` did not fire.
 
-**Cause.** An exporter that has never answered may have any series. `Holders` suspected it for good, even after it had seen a real holder drop the series.
+**Cause.** An agent gave one reason both for an exporter that had had the metric and for one that had never answered. So `Holders` took either for the last holder.
 
-**Fix.** Once a term has had series, the tolerance covers such an exporter. Until then it cannot be told from the only exporter of those series, which is bug 1744.
+**First fix.** Such an exporter was suspected only until the term had had series. A rule whose series had never existed was still unknown, and so was every such rule after a restart of its coordinator.
 
-**Test.** `tolerance-of-an-unrelated-exporter.test`. `QueryScriptsTest.anUnrelatedExporterLeavesSeriesThatNeverExistedDecided` is expected to fail.
+**Fix.** The agent says `INPUT_UNREAD` if no scrape, no config and no checkpoint of the server names the expression's metrics. The server is still missing with `value_unknown`, but is not taken for a holder unless its relay [has it on record](bug-2030-holders-that-were-never-seen.md) as one. Agents of version 10 keep the old rule.
 
-**Cost.** If that exporter is a second holder, `absent` fires when the first drops the series, as in Prometheus.
+**Tests.** `tolerance-of-an-unrelated-exporter.test`, `tolerance-of-recorded-holders.test` and `QueryScriptsTest.anUnrelatedExporterLeavesSeriesThatNeverExistedDecided`.
+
+**Cost.** A new reason and a flag, in version 11. If the only exporter of a metric has never answered and its config names no `metrics`, a tolerant aggregate is decided without it, as in Prometheus. `up == 0` fires, and an alert on each series is still unknown.

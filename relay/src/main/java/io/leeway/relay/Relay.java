@@ -2,7 +2,6 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Consumer;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -62,6 +61,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

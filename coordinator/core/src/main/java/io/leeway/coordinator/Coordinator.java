@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.evidence.PastValues;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -27,6 +26,7 @@ import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evaluation.Retries;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.OutlierRegistry;
+import io.leeway.coordinator.evidence.PastValues;
 import io.leeway.coordinator.evidence.RecordedOutliers;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.StatisticsRequests;

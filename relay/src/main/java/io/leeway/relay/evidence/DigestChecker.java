@@ -1,6 +1,5 @@
 package io.leeway.relay.evidence;
 
-import java.util.function.Consumer;
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,5 @@
 package io.leeway.relay.evidence;
 
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-import java.util.Iterator;
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Recall;
@@ -21,11 +18,14 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -359,10 +359,17 @@ final class LastValues {
   /** Keeps of an earlier session only the series of the sources that have not answered since. */
   private void keepUnanswered(LastValues ended) {
     Stream<Recall.Item> given =
-        ended.byQuestion.keySet().longStream().sorted().boxed().flatMap(key -> unansweredOf(key, ended));
+        ended
+            .byQuestion
+            .keySet()
+            .longStream()
+            .sorted()
+            .boxed()
+            .flatMap(key -> unansweredOf(key, ended));
     int room = budget.cells() / SHARE_FOR_INHERITED;
     Iterator<Recall.Item> items =
-        Stream.concat(ended.inherited.keySet().stream().filter(this::isUnanswered), given).iterator();
+        Stream.concat(ended.inherited.keySet().stream().filter(this::isUnanswered), given)
+            .iterator();
     while (room > 0 && items.hasNext()) {
       Recall.Item item = items.next();
       Recalled.LastValue last = ended.ofAnySession(item).orElse(null);

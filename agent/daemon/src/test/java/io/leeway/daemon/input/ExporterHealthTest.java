@@ -136,7 +136,7 @@ class ExporterHealthTest {
     reader.series.want("backup_age", "job_age", "node_cpu_seconds");
     read("node_textfile_scrape_error 1", "job_age{job='a'} 1", "node_cpu_seconds{cpu='0'} 7");
     assertThat(valuesOf("backup_age", "job_age", "node_cpu_seconds"))
-        .containsExactly("INPUT_FAILED", "INPUT_FAILED", "[cpu, 0]=7.0");
+        .containsExactly("INPUT_UNREAD", "INPUT_FAILED", "[cpu, 0]=7.0");
   }
 
   @Test
@@ -177,7 +177,7 @@ class ExporterHealthTest {
             "scrape_duration_seconds{job='db'} 10",
             "part{job='web'} 5");
     assertThat(valuesOf("part", "lag", "scrape_duration_seconds"))
-        .containsExactly("INPUT_FAILED", "INPUT_FAILED", "[job, db]=10.0");
+        .containsExactly("INPUT_FAILED", "INPUT_UNREAD", "[job, db]=10.0");
     assertThat(sample.get("parts")).isNaN();
     assertThat(reader.series.read("up")).contains("[job, db]=0.0");
     assertThat(reader.series.read(partOfWeb)).isEqualTo("[job, web]=5.0");
@@ -205,7 +205,7 @@ class ExporterHealthTest {
   void aPageWhoseOneTargetHasNeverBeenUpMayLackAnyMetric() {
     reader.series.want("lag");
     read("up 0");
-    assertThat(valuesOf("lag")).containsExactly("INPUT_FAILED");
+    assertThat(valuesOf("lag")).containsExactly("INPUT_UNREAD");
   }
 
   @Test
@@ -234,7 +234,7 @@ class ExporterHealthTest {
     reader.series.want("other");
     endpoint.fail();
     reader.next();
-    assertThat(valuesOf("other")).containsExactly("INPUT_FAILED");
+    assertThat(valuesOf("other")).containsExactly("INPUT_UNREAD");
   }
 
   @ParameterizedTest
@@ -301,17 +301,17 @@ class ExporterHealthTest {
   @CsvSource(
       quoteCharacter = '`',
       value = {
-        "jmx_scrape_error 1, *, kafka_lag",
-        "app_up 0, kafka_*, kafka_lag",
-        "php_fpm_up{pool='www'} 0, *, php_fpm_idle"
+        "jmx_scrape_error 1, *, kafka_lag, INPUT_UNREAD",
+        "app_up 0, kafka_*, kafka_lag, INPUT_FAILED",
+        "php_fpm_up{pool='www'} 0, *, php_fpm_idle, INPUT_FAILED"
       })
   void anExporterThatHasNeverWorkedMayOwnMetricsOfOtherNames(
-      String page, String listed, String metric) {
+      String page, String listed, String metric, String reason) {
     reader = readerExpecting(listed);
     reader.series.want(metric);
     read(page);
 
-    assertThat(valuesOf(metric)).containsExactly("INPUT_FAILED");
+    assertThat(valuesOf(metric)).containsExactly(reason);
   }
 
   @ParameterizedTest
@@ -415,7 +415,7 @@ class ExporterHealthTest {
   void anUnfamiliarExporterThatHasOnlyEverSaidThatItIsDownMayHaveAnyMetric() {
     reader.series.want("orders");
     read("shop_up 0", "shop_scrapes_total 1", "go_goroutines 7");
-    assertThat(valuesOf("orders")).containsExactly("INPUT_FAILED");
+    assertThat(valuesOf("orders")).containsExactly("INPUT_UNREAD");
 
     read("shop_up 0", "node_load1 2");
     assertThat(valuesOf("orders")).containsExactly("");

@@ -343,14 +343,19 @@ public final class Feed implements AutoCloseable {
 
   /** Notes what the same input had in an earlier run. */
   void recallMetricsOf(Feed earlier) {
-    if (outlastsRestarts() && lastingName.equals(earlier.lastingName) && !earlier.metrics.isEmpty()) {
+    if (outlastsRestarts()
+        && lastingName.equals(earlier.lastingName)
+        && !earlier.metrics.isEmpty()) {
       formerMetrics = earlier.metrics;
     }
   }
 
   /** Whether it was never read, and neither its configuration nor its past names the metric. */
   boolean isUnreadFor(String metric) {
-    return scrapes == 0 && !hasHad(metric) && !formerMetrics.contains(metric) && config.mayHave().test("");
+    return scrapes == 0
+        && !hasHad(metric)
+        && !formerMetrics.contains(metric)
+        && config.mayHave().test("");
   }
 
   Set<String> metrics() {

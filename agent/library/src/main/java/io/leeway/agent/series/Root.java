@@ -181,7 +181,9 @@ final class Root {
     } else {
       ends = NO_ENDS;
       log.addUnknown(
-          top.problem == Unknown.INPUT_FAILED && lacksOnlyUnreadInputs() ? Unknown.INPUT_UNREAD : top.problem);
+          top.problem == Unknown.INPUT_FAILED && lacksOnlyUnreadInputs()
+              ? Unknown.INPUT_UNREAD
+              : top.problem);
     }
   }
 

@@ -33,7 +33,7 @@ class SeriesStoreTest extends StoreFixture {
     scrape();
     assertThat(read(sum(X))).isEqualTo("NOT_EVALUATED");
     other.fail();
-    assertThat(read(sum(X))).isEqualTo("INPUT_FAILED");
+    assertThat(read(sum(X))).isEqualTo("INPUT_UNREAD");
     nowUs += 10;
     other.publish(Scrape.EMPTY, nowUs);
     assertThat(read(sum(X))).isEmpty();

@@ -18,7 +18,9 @@ public enum Unknown {
   NO_SERIES("the server has no series in place of a gauge"),
   /** Only a relay gives this reason. */
   AGENT_OUTDATED("the agent is of an earlier protocol version; upgrade it"),
-  /** None of the server's inputs has shown the metrics, but one that was never read may have any. */
+  /**
+   * None of the server's inputs has shown the metrics, but one that was never read may have any.
+   */
   INPUT_UNREAD("an input has never been read");
 
   private final String explanation;

@@ -1,9 +1,9 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.protocol.expression.Unknown;
 import io.leeway.link.evidence.CompactPositions;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Positions;
+import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -18,14 +18,25 @@ import java.util.List;
  * @param areUnread whether they lack a value only because of inputs that have never been read
  */
 public record Absence(
-    int zone, Positions sources, Reason reason, boolean awaited, boolean wereHeard, boolean areUnread) {
+    int zone,
+    Positions sources,
+    Reason reason,
+    boolean awaited,
+    boolean wereHeard,
+    boolean areUnread) {
   public Absence(int zone, Positions sources, Reason reason, boolean awaited, boolean wereHeard) {
     this(zone, sources, reason, awaited, wereHeard, /* areUnread= */ false);
   }
 
   /** Of members whose agents gave a reason. */
   public Absence(int zone, Positions sources, Unknown given) {
-    this(zone, sources, Reason.of(given), /* awaited= */ false, /* wereHeard= */ false, given == Unknown.INPUT_UNREAD);
+    this(
+        zone,
+        sources,
+        Reason.of(given),
+        /* awaited= */ false,
+        /* wereHeard= */ false,
+        given == Unknown.INPUT_UNREAD);
   }
 
   public Absence(int zone, Positions sources, Reason reason, boolean awaited) {

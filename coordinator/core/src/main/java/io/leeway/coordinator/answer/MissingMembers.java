@@ -47,9 +47,16 @@ public final class MissingMembers {
       Assumption assumed,
       boolean awaited,
       boolean wereHeard,
- boolean areUnread) {
+      boolean areUnread) {
     public Part(Zone zone, Positions sources, Reason reason, Assumption assumed) {
-      this(zone, sources, reason, assumed, /* awaited= */ false, /* wereHeard= */ false, /* areUnread= */ false);
+      this(
+          zone,
+          sources,
+          reason,
+          assumed,
+          /* awaited= */ false,
+          /* wereHeard= */ false,
+          /* areUnread= */ false);
     }
 
     public String id(int member) {
@@ -73,7 +80,8 @@ public final class MissingMembers {
           reason,
           ofRest,
           awaited,
-          wereHeard, areUnread);
+          wereHeard,
+          areUnread);
     }
 
     public Stream<String> ids() {

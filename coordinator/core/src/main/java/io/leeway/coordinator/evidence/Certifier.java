@@ -621,7 +621,15 @@ public final class Certifier {
             return new Silence(asked, terms, () -> origins, picksOf(group, asked));
           };
       return evaluate(
-          standing.id(), asked, group, terms, group.groupQuery().holdersWithLoans(), silence, members, agree, meter);
+          standing.id(),
+          asked,
+          group,
+          terms,
+          group.groupQuery().holdersWithLoans(),
+          silence,
+          members,
+          agree,
+          meter);
     }
 
     private Evaluation evaluate(
@@ -661,7 +669,11 @@ public final class Certifier {
                 && Dilution.lacksTooMany(
                     asked.tolerance(), term, resultOf(term), answeredBy, scanner);
       }
-      Holders.Lack lack = holders.observe(asked, terms, new Holders.Sources(queryId, silence, view.pastValues(), restingServers()));
+      Holders.Lack lack =
+          holders.observe(
+              asked,
+              terms,
+              new Holders.Sources(queryId, silence, view.pastValues(), restingServers()));
       Query tolerant = isDiluted || lack.isOfAll() ? asked.withoutTolerance() : asked;
       RestingHolders resting = group.groupQuery().resting();
       List<TermResult> doubted =

@@ -1,10 +1,8 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.query.Tolerance;
-import io.leeway.coordinator.answer.Silence;
-import java.util.function.Supplier;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.LostSeries.Held;
 import io.leeway.model.formula.Labels;
@@ -13,6 +11,7 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.keyed.Key;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -213,7 +213,10 @@ final class Holders {
     // An exporter that failed may lack the selected labels, so it is suspected only until a real
     // holder is seen. One that was never read is on no record as a holder.
     Predicate<MissingMembers.Part> isSuspect =
-        part -> part.reason().isOfLivingMember() && !part.areUnread() && !(seen.wasHeld() && part.reason() == Reason.VALUE_UNKNOWN);
+        part ->
+            part.reason().isOfLivingMember()
+                && !part.areUnread()
+                && !(seen.wasHeld() && part.reason() == Reason.VALUE_UNKNOWN);
     return isSought || !hasSeries
         ? seen.unheard().within(Servers.ofParts(seen.missing(), isSuspect))
         : Servers.NONE;
@@ -252,6 +255,10 @@ final class Holders {
         !term.keys().isEmpty()
             && term.namesKeysApart()
             && term.keys().equals(expression.formula().labels());
-    return new Held(servers, cells, hasGroups ? values : KeyedSummary.EMPTY, cells == 0 || !(term.reduction() instanceof TopK));
+    return new Held(
+        servers,
+        cells,
+        hasGroups ? values : KeyedSummary.EMPTY,
+        cells == 0 || !(term.reduction() instanceof TopK));
   }
 }

@@ -1,9 +1,9 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.roster.Zone;
-import io.leeway.model.roster.Roster;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;

@@ -186,7 +186,8 @@ final class TermResults {
               absence.reason(),
               term.assuming(ranges),
               absence.awaited(),
-              absence.wereHeard(), absence.areUnread()));
+              absence.wereHeard(),
+              absence.areUnread()));
       unlisted -= absence.sources().size();
       givenUp += absence.awaited() ? 0 : absence.sources().size();
     }

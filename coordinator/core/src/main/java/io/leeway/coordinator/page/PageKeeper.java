@@ -2,7 +2,6 @@ package io.leeway.coordinator.page;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.coordinator.evidence.PastValues;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
@@ -11,6 +10,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.evidence.PastValues;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.link.evidence.Recall;

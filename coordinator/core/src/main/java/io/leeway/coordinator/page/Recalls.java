@@ -1,10 +1,8 @@
 package io.leeway.coordinator.page;
 
-import io.leeway.coordinator.evidence.PastValues;
-import java.util.function.Consumer;
-import java.util.Optional;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Placement;
+import io.leeway.coordinator.evidence.PastValues;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
@@ -14,9 +12,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +93,9 @@ public final class Recalls implements PastValues {
       Recall.Item item,
       Consumer<Optional<Recalled.LastValue>> onReply) {
     // These take turns of their own, so that they hold up the end of no page.
-    if (!pastTurnsByZone.computeIfAbsent(zone, first -> new RecallTurns()).mayAsk(query, instantUs)) {
+    if (!pastTurnsByZone
+        .computeIfAbsent(zone, first -> new RecallTurns())
+        .mayAsk(query, instantUs)) {
       return false;
     }
     OfZone known = request(instantUs, zone, item);

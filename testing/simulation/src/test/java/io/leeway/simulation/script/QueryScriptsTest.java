@@ -162,6 +162,27 @@ class QueryScriptsTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 2030: nothing records the series of a server that died before the query")
+  void aToleranceIsOfHoldersThatDiedBeforeTheQuery() {
+    run(
+        "holders before the query",
+        """
+        page a requests=100
+        page b requests=100
+        page c other=1
+        source a site=ams
+        source b site=ams
+        source c site=ams
+        beat 4
+        cut a
+        beat 4
+        query total sum(requests) within 1 tolerate 40% missing
+        beat 10
+        expect total: unusable
+        """);
+  }
+
+  @Test
   void aToleranceIsOfTheHoldersAfterARestart() {
     run(
         "holders after a restart",
