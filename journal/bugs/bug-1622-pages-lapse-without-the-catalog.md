@@ -1,13 +1,15 @@
 # Bug 1622: pages lapse after a day without the catalog
 
-**Open.** Open pages end by themselves after a day without the catalog's majority, though the trouble goes on. `LeewayCoordinatorCannotDecide` fires meanwhile, so act on that.
+**Partly open.** If every coordinator restarts while the catalog has no majority, open pages end by themselves a day later. `LeewayCoordinatorCannotDecide` fires meanwhile, so act on that.
 
 Found by a review of what the manual admits.
 
 **How it showed.** By reading.
 
-**Cause.** A coordinator that cannot confirm the catalog posts no page, since others may have ended it.
+**Cause.** A coordinator that could not confirm the catalog posted no page, since others may have ended it.
 
-**Fix.** None yet. To renew pages unconfirmed would let one coordinator that is cut off revive them.
+**Fix.** Such a coordinator reads Alertmanager's alerts every ten minutes. It renews a page that is still there, and that nobody has renewed for 12 hours. So one that is merely cut off revives nothing. One that has never loaded the catalog knows no pages, and cannot tell its cluster's alerts from those of a cluster with more labels.
 
-**Test.** `MirrorTest.aPageIsRenewedBeforeItLapsesWhileTheCatalogIsDown`, which is expected to fail.
+**Test.** `MirrorTest.aPageIsRenewedBeforeItLapsesWhileTheCatalogIsDown` and `PageDeliveryTest.aPageThatIsAboutToLapseIsRenewedWithoutTheCatalog`. `PageDeliveryTest.aCoordinatorThatStartsWithoutTheCatalogRenewsAPage` is expected to fail.
+
+**Cost.** That read, which a proxy in front of Alertmanager must allow.

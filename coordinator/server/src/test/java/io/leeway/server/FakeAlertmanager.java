@@ -12,13 +12,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 
-/** Keeps alerts as Alertmanager does, takes only posts, and fails or stalls when a test says so. */
+/** Keeps alerts as Alertmanager does, and fails or stalls when a test says so. */
 final class FakeAlertmanager implements AutoCloseable {
   private final HttpServer server;
   private final Map<JsonNode, JsonNode> byLabels = new ConcurrentHashMap<>();
   private final List<JsonNode> posted = new CopyOnWriteArrayList<>();
   volatile boolean isDown;
+
+  /** Gives the reply to a request for the alerts. */
+  volatile Supplier<List<JsonNode>> reading = List::of;
 
   /**
    * Unless it is zero, every other request gets this, as from one of two servers behind a balancer.
@@ -97,7 +101,8 @@ final class FakeAlertmanager implements AutoCloseable {
                 : 200,
             -1);
       } else {
-        exchange.sendResponseHeaders(405, -1);
+        exchange.sendResponseHeaders(200, 0);
+        Http.JSON.writeValue(exchange.getResponseBody(), reading.get());
       }
     }
   }

@@ -4,6 +4,7 @@ import static io.leeway.server.Cluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leeway.agent.Agent;
 import io.leeway.client.Alert;
 import io.leeway.client.LeewayClient;
@@ -15,9 +16,12 @@ import java.net.HttpURLConnection;
 import java.net.URL;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -331,6 +335,43 @@ class PageDeliveryTest {
     cluster.catalog.close();
 
     assertThat(statusOf(host, "/v1/alerts")).isEqualTo(503);
+  }
+
+  @Test
+  void aPageThatIsAboutToLapseIsRenewedWithoutTheCatalog() throws Exception {
+    fire(cluster);
+    BooleanSupplier isRenewed = letThePageAge();
+
+    cluster.catalog.close();
+
+    await(isRenewed::getAsBoolean, renewed -> renewed);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1622: a coordinator that has never loaded the catalog renews no page")
+  void aCoordinatorThatStartsWithoutTheCatalogRenewsAPage() throws Exception {
+    Incident incident = fire(cluster);
+    BooleanSupplier isRenewed = letThePageAge();
+
+    incident.host().close();
+    cluster.coordinator("c1", "127.0.0.1:1");
+    await(() -> alertmanager.starts("LeewayCoordinatorCannotDecide"), starts -> starts > 1);
+
+    assertThat(isRenewed.getAsBoolean()).isTrue();
+  }
+
+  /** Shows the page as about to lapse, and tells whether it has been posted since that was read. */
+  private BooleanSupplier letThePageAge() throws Exception {
+    ObjectNode page =
+        await(() -> alertmanager.active(HOT), active -> !active.isEmpty()).get(0).deepCopy();
+    page.put("endsAt", Instant.now().plus(Duration.ofHours(1)).toString());
+    AtomicLong startsBefore = new AtomicLong(Long.MAX_VALUE);
+    alertmanager.reading =
+        () -> {
+          startsBefore.set(alertmanager.starts(HOT));
+          return List.of(page);
+        };
+    return () -> alertmanager.starts(HOT) > startsBefore.get();
   }
 
   private static JsonNode listed(CoordinatorHost host, String alert) throws IOException {

@@ -3,8 +3,10 @@ package io.leeway.server.alerting;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.leeway.server.series.LabelOrder;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -30,12 +32,14 @@ import java.net.URL;
 import java.net.URLDecoder;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +63,7 @@ final class AlertmanagerClient implements AutoCloseable {
   private static final Duration LOOK_INTERVAL = Duration.ofMillis(50);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final String ALERTS_PATH = "/api/v2/alerts";
   private static final int MAX_REDIRECTS = 10;
   private static final Set<Integer> REDIRECTS = Set.of(301, 302, 307, 308);
 
@@ -107,6 +112,9 @@ final class AlertmanagerClient implements AutoCloseable {
           alert.link());
     }
   }
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  record HeldJson(Map<String, String> labels, String endsAt) {}
 
   private record Response(int status, @Nullable String location, String body) {}
 
@@ -164,19 +172,17 @@ final class AlertmanagerClient implements AutoCloseable {
     try {
       Buffer body =
           Buffer.buffer(JSON.writeValueAsBytes(alerts.stream().map(AlertJson::of).toList()));
-      URL first = URI.create(base + "/api/v2/alerts").toURL();
+      URL first = URI.create(base + ALERTS_PATH).toURL();
       URL url = first;
       for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
         onFailure = Fate.UNSENT;
-        HttpClientRequest request = connect(url);
+        HttpClientRequest request = connect(HttpMethod.POST, url);
         try {
           if (!areCurrent.getAsBoolean()) {
             return new Delivery(Fate.UNSENT, "it took too long to connect");
           }
-          if (!userInfo.isEmpty() && mayHavePassword(url, first)) {
-            request.putHeader(
-                "Authorization",
-                "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8)));
+          if (mayHavePassword(url, first)) {
+            authorize(request);
           }
           onFailure = Fate.IN_DOUBT;
           long sentNs = System.nanoTime();
@@ -197,6 +203,25 @@ final class AlertmanagerClient implements AutoCloseable {
       return new Delivery(Fate.REFUSED, "it redirects too often");
     } catch (IOException e) {
       return new Delivery(onFailure, requireNonNullElse(e.getMessage(), e.toString()));
+    }
+  }
+
+  /** Returns when each alert that Alertmanager holds will lapse, by its labels. */
+  Map<Map<String, String>, Instant> readLapses() throws IOException, InterruptedException {
+    HttpClientRequest request = connect(HttpMethod.GET, URI.create(base + ALERTS_PATH).toURL());
+    try {
+      authorize(request);
+      Response response = await(exchange(request, Buffer.buffer()));
+      if (response.status != 200) {
+        throw new IOException(deliveryBy(response).problem());
+      }
+      Map<Map<String, String>, Instant> lapses = LabelOrder.newMap();
+      for (HeldJson held : JSON.readValue(response.body, HeldJson[].class)) {
+        lapses.put(new TreeMap<>(held.labels()), Instant.parse(held.endsAt()));
+      }
+      return lapses;
+    } finally {
+      abort(request);
     }
   }
 
@@ -221,6 +246,13 @@ final class AlertmanagerClient implements AutoCloseable {
             .setConnectTimeout((int) TIMEOUT.toMillis()));
   }
 
+  private void authorize(HttpClientRequest request) {
+    if (!userInfo.isEmpty()) {
+      request.putHeader(
+          "Authorization", "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8)));
+    }
+  }
+
   private static boolean mayHavePassword(URL url, URL configured) {
     return url.getHost().equalsIgnoreCase(configured.getHost())
         && (url.getProtocol().equals(configured.getProtocol())
@@ -242,9 +274,10 @@ final class AlertmanagerClient implements AutoCloseable {
   }
 
   /** The host is found as by any Java program: through the JDK's proxy, or by its resolver. */
-  private HttpClientRequest connect(URL url) throws IOException, InterruptedException {
+  private HttpClientRequest connect(HttpMethod method, URL url)
+      throws IOException, InterruptedException {
     HttpClient http = url.getHost().matches("\\[.*|[0-9.]+") ? toAddresses : toNames;
-    RequestOptions options = new RequestOptions().setMethod(HttpMethod.POST).setAbsoluteURI(url);
+    RequestOptions options = new RequestOptions().setMethod(method).setAbsoluteURI(url);
     URI uri = URI.create(url.toString());
     Proxy proxy = ProxySelector.getDefault().select(uri).get(0);
     if (proxy.type() == Proxy.Type.HTTP && proxy.address() instanceof InetSocketAddress address) {

@@ -41,6 +41,9 @@ final class Mirror {
   /** An end is repeated until it is this old, for an Alertmanager whose clock is behind. */
   private static final Duration MAX_CLOCK_LAG = Duration.ofMinutes(15);
 
+  /** A page that has not been renewed for this long has no sender with a current catalog. */
+  private static final Duration NEGLECT = Duration.ofHours(12);
+
   private static final Duration LEAST_REPEAT_INTERVAL = RESEND_INTERVAL.multipliedBy(2);
 
   /** No more alerts are posted that often, or a wide relapse would flood Alertmanager. */
@@ -139,6 +142,22 @@ final class Mirror {
                     .map(Posted::at)
                     .orElse(Instant.MIN)));
     return Batches.inTurns(due, AlertmanagerAlert::query);
+  }
+
+  /**
+   * Returns the pages to renew while the rows cannot be confirmed. Others may have ended any page,
+   * so these are only the ones that Alertmanager still holds, and that nobody else is renewing.
+   */
+  List<AlertmanagerAlert> neglected(
+      AlertSnapshot snapshot, Map<Map<String, String>, Instant> lapses) {
+    return snapshot.alerts().values().stream()
+        .flatMap(alert -> pagesOf(alert, snapshot, Collections.newSetFromMap(LabelOrder.newMap())))
+        .filter(
+            page ->
+                lapses
+                    .getOrDefault(page.labels(), Instant.MAX)
+                    .isBefore(page.endsAt().minus(NEGLECT)))
+        .toList();
   }
 
   /**

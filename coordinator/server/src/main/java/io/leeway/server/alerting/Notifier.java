@@ -7,6 +7,7 @@ import io.leeway.catalog.state.PageEnds;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.server.alerting.AlertmanagerClient.Delivery;
 import io.leeway.server.alerting.AlertmanagerClient.Fate;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Posts what one Alertmanager's {@link Mirror} finds due. It never reads from Alertmanager. */
+/** Posts what one Alertmanager's {@link Mirror} finds due. */
 final class Notifier implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Notifier.class);
 
@@ -39,6 +40,8 @@ final class Notifier implements AutoCloseable {
 
   /** A page that is still rejected has been tried again within this time. */
   private static final Duration REJECTION_MEMORY = Duration.ofSeconds(30);
+
+  private static final Duration RESCUE_INTERVAL = Duration.ofMinutes(10);
 
   private final AlertmanagerClient alertmanager;
   private final Mirror mirror;
@@ -57,6 +60,7 @@ final class Notifier implements AutoCloseable {
   private volatile @Nullable String rejection;
 
   private Instant triedAt = Instant.MIN;
+  private Instant rescuedAt = Instant.MIN;
   private volatile @Nullable String problem;
 
   Notifier(URI url, AlertingOptions options, Supplier<String> consoleUrl) {
@@ -137,16 +141,46 @@ final class Notifier implements AutoCloseable {
     boolean isConfirmed = coordinator.confirmCatalog();
     BooleanSupplier isCurrent = isConfirmed ? sinceConfirmation : lifetimeFromNow();
     AlertSnapshot snapshot = coordinator.snapshotOfAllPages();
-    List<AlertmanagerAlert> due = mirror.due(snapshot, isConfirmed);
+    if (!postWhileCurrent(mirror.due(snapshot, isConfirmed), isCurrent, snapshot.now())) {
+      // Rows that have merely expired must not hold up the ends.
+      return isConfirmed && problem == null;
+    }
+    if (!isConfirmed
+        && snapshot.alerts().values().stream().anyMatch(alert -> !alert.pages().isEmpty())) {
+      rescueNeglected(snapshot);
+    }
+    return isConfirmed;
+  }
+
+  /** Keeps pages from lapsing in a long outage of the catalog. */
+  private void rescueNeglected(AlertSnapshot snapshot) throws InterruptedException {
+    if (Duration.between(rescuedAt, snapshot.now()).abs().compareTo(RESCUE_INTERVAL) < 0) {
+      return;
+    }
+    rescuedAt = snapshot.now();
+    try {
+      postWhileCurrent(
+          mirror.neglected(snapshot, alertmanager.readLapses()), lifetimeFromNow(), snapshot.now());
+    } catch (IOException e) {
+      LOG.warn(
+          "Cannot read the alerts of {}, so none is renewed without the catalog: {}",
+          alertmanager,
+          e.getMessage());
+    }
+  }
+
+  /** Returns whether every post had a reply. */
+  private boolean postWhileCurrent(
+      List<AlertmanagerAlert> due, BooleanSupplier isCurrent, Instant now)
+      throws InterruptedException {
     for (int sent = 0; sent < due.size() && isCurrent.getAsBoolean(); ) {
       List<AlertmanagerAlert> batch = Batches.firstOf(due.subList(sent, due.size()));
-      if (!postApart(batch, isCurrent, snapshot.now())) {
-        // Rows that have merely expired must not hold up the ends.
-        return isConfirmed && problem == null;
+      if (!postApart(batch, isCurrent, now)) {
+        return false;
       }
       sent += batch.size();
     }
-    return isConfirmed;
+    return true;
   }
 
   /** Halves a batch until each rejected page is alone. Returns whether every post had a reply. */

@@ -29,7 +29,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MirrorTest {
   private final Mirror mirror =
@@ -351,12 +350,18 @@ class MirrorTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1622: no page is renewed without the catalog, so each lapses in a day")
   void aPageIsRenewedBeforeItLapsesWhileTheCatalogIsDown() {
-    post(Fate.TAKEN);
+    AlertmanagerAlert page = post(Fate.TAKEN).get(0);
     second += 23 * 3_600;
+    Instant inADay = snapshot().now().plus(Duration.ofDays(1));
 
-    assertThat(mirror.due(snapshot(), /* isConfirmed= */ false)).isNotEmpty();
+    assertThat(mirror.neglected(snapshot(), Map.of(page.labels(), page.endsAt())))
+        .extracting(AlertmanagerAlert::endsAt)
+        .containsExactly(inADay);
+    assertThat(mirror.neglected(snapshot(), Map.of(page.labels(), inADay)))
+        .as("renewed by others")
+        .isEmpty();
+    assertThat(mirror.neglected(snapshot(), Map.of())).as("ended by others").isEmpty();
   }
 
   @Test
