@@ -268,6 +268,7 @@ public final class Catalog {
     }
     revision++;
     idsByAge = null;
+    pages.ends().limitAsIn(request.version());
     Outcome outcome = applyOrRefuse(request, stampUs);
     placement.placeNew(rosters.latest().zones(), stampUs);
     if (isOfClient && outcome.kind() == Kind.DONE) {

@@ -34,6 +34,9 @@ public final class PageEnds {
   /** The others have room for every page that can be open, and for their queries' metadata. */
   private static final long MAX_UNDELIVERED_BYTES = Pages.MAX_BYTES + MAX_BYTES;
 
+  /** Up to this version the oldest ends were dropped, delivered or not, by their unshared size. */
+  private static final int LAST_VERSION_WITH_ONE_LIMIT = 9;
+
   /**
    * A page that has ended.
    *
@@ -84,6 +87,11 @@ public final class PageEnds {
 
   private long bytes;
 
+  /** What they would take if each had its own metadata. */
+  private long unsharedBytes;
+
+  private boolean hasOneLimit;
+
   PageEnds() {}
 
   /** Returns the ends, the oldest first. They never change, so any thread may read them. */
@@ -96,14 +104,19 @@ public final class PageEnds {
     return ends.isEmpty() ? null : ends.get(ends.size() - 1).page();
   }
 
+  /** A page's write names the end that it follows, so a replay must drop what its writer did. */
+  void limitAsIn(int version) {
+    hasOneLimit = version <= LAST_VERSION_WITH_ONE_LIMIT;
+  }
+
   void add(StandingQuery query, Page ended, long stampUs) {
     put(new End(query.id(), query.metadata(), ended, new TreeSet<>(), new TreeMap<>()));
-    while (bytes > MAX_BYTES && !delivered.isEmpty()) {
+    while (!hasOneLimit && bytes > MAX_BYTES && !delivered.isEmpty()) {
       remove(requireNonNull(byVersion.get(delivered.first())));
     }
     while (byVersion.size() > 1) {
       End oldest = requireNonNull(byVersion.firstEntry()).getValue();
-      if (bytes <= MAX_UNDELIVERED_BYTES
+      if ((hasOneLimit ? unsharedBytes <= MAX_BYTES : bytes <= MAX_UNDELIVERED_BYTES)
           && oldest.page.atUs() > stampUs - CatalogTimes.PAGE_VALIDITY_US) {
         break;
       }
@@ -184,6 +197,7 @@ public final class PageEnds {
     versionsByGroup
         .computeIfAbsent(new Group(end.query, end.page.labels()), first -> new TreeSet<>())
         .add(end.page.version());
+    unsharedBytes += end.page.bytes() + end.metadata.characters();
     bytes +=
         end.page.bytes()
             + (sharers.merge(end.metadata, 1, Integer::sum) == 1 ? end.metadata.characters() : 0);
@@ -199,6 +213,7 @@ public final class PageEnds {
         (same, versions) ->
             versions.remove(end.page.version()) && versions.isEmpty() ? null : versions);
     sharers.computeIfPresent(end.metadata, (same, count) -> count == 1 ? null : count - 1);
+    unsharedBytes -= end.page.bytes() + end.metadata.characters();
     bytes -= end.page.bytes() + (sharers.containsKey(end.metadata) ? 0 : end.metadata.characters());
     delivered.remove(end.page.version());
   }

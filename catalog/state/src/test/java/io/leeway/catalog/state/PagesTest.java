@@ -9,6 +9,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.wire.Versions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,7 @@ class PagesTest {
 
   private final Catalog catalog = new Catalog(new RosterScanner(Progress.IGNORED));
   private long nowUs = 1_000;
+  private int version = Versions.STORED;
 
   PagesTest() {
     apply(new Command.DeclareMetric(new Metric("load", "", 0, 100, 1)));
@@ -42,6 +44,21 @@ class PagesTest {
     end("ams");
     write("hot", first);
     assertThat(row("ams").phase()).isEqualTo(Page.Phase.GONE);
+  }
+
+  @Test
+  void aPageThatVersionNineWroteAfterDroppingItsEndIsReplayed() {
+    version = 9;
+    put("hot", TEXT, Map.of("note", "x".repeat(3_500)));
+    Page overNothing = row("s0").opened(1, DEAD, 3);
+    for (int site = 0; site < 1_800; site++) {
+      open("s" + site);
+      end("s" + site);
+    }
+
+    write("hot", overNothing);
+
+    assertThat(row("s0").phase()).isEqualTo(Page.Phase.OPEN);
   }
 
   @Test
@@ -232,6 +249,6 @@ class PagesTest {
   }
 
   private void apply(Command command) {
-    catalog.apply(new LogEntry.Request("", command), ++nowUs);
+    catalog.apply(new LogEntry.Request(WriteKey.unchecked(""), command, version), ++nowUs);
   }
 }

@@ -42,6 +42,14 @@ record Ancestry(List<Epoch> epochs) {
     return epochs.stream().filter(one -> one.number() == number).findAny();
   }
 
+  /** Goes back through the epochs that have no transaction, as far as they are known. */
+  long lastTransactionUpTo(long zxid) {
+    return epochOf(zxid)
+        .filter(epoch -> ZxidUtils.getCounterFromZxid(zxid) == 0 && epoch.fromZxid() < zxid)
+        .map(epoch -> lastTransactionUpTo(epoch.fromZxid()))
+        .orElse(zxid);
+  }
+
   /** Returns whether the history that ends at {@code lastZxid} has a transaction of an epoch. */
   Holding holding(long lastZxid, long zxid, Epoch itsEpoch) {
     if (lastZxid < zxid) {

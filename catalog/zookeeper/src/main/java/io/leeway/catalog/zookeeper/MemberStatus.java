@@ -111,18 +111,19 @@ record MemberStatus(
 
   /**
    * Returns whether this history has the other's last transaction. One that has come through a
-   * further loss need not have it, and nor need any have an epoch without a transaction.
+   * further loss need not have it.
    */
   Ancestry.Holding holdingOfLastIn(MemberStatus other) {
-    if (ZxidUtils.getCounterFromZxid(other.historyZxid) == 0
+    long zxid = other.ancestry.lastTransactionUpTo(other.historyZxid);
+    if (ZxidUtils.getCounterFromZxid(zxid) == 0
         || epoch() - other.epoch() >= StatusSurvey.EPOCHS_SKIPPED_AFTER_LOSS / 2
         || firstEpochNotIn(other).isPresent()) {
       return Ancestry.Holding.UNKNOWN;
     }
     return other
         .ancestry
-        .epochOf(other.historyZxid)
-        .map(itsEpoch -> ancestry.holding(historyZxid, other.historyZxid, itsEpoch))
+        .epochOf(zxid)
+        .map(itsEpoch -> ancestry.holding(historyZxid, zxid, itsEpoch))
         .orElse(Ancestry.Holding.UNKNOWN);
   }
 

@@ -51,7 +51,7 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
    * Whether a history has gone past a transaction that a majority holds, without it. Every leader
    * of this catalog would have had that transaction, so the history was made elsewhere.
    */
-  private boolean hasRunApart(MemberStatus member) {
+  boolean hasRunApart(MemberStatus member) {
     return statuses.values().stream()
         .filter(other -> other.historyZxid() <= member.historyZxid())
         .filter(other -> member.holdingOfLastIn(other) == Holding.LACKS)

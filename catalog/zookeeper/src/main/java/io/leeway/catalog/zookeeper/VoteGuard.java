@@ -68,6 +68,9 @@ final class VoteGuard {
 
   private final Map<Integer, Sighting> sightings = new ConcurrentHashMap<>();
 
+  /** It stays set, since a survey that is taken during an election may show less. */
+  private boolean hasRunApart;
+
   private long nextWarningNs = System.nanoTime() + FIRST_WARNING_NS;
 
   VoteGuard(
@@ -237,7 +240,9 @@ final class VoteGuard {
               + " to or from a single member, restore a backup into empty folders.");
       return Optional.empty();
     }
-    if (taken.isStranger(config.id()) && !taken.isSuperseded(config.id())) {
+    hasRunApart |=
+        taken.hasRunApart(taken.statuses().getOrDefault(config.id(), MemberStatus.EMPTY));
+    if ((hasRunApart || taken.isStranger(config.id())) && !taken.isSuperseded(config.id())) {
       warn(
           config.dataDir()
               + " holds another catalog than most members do, or one that they have given up as lost."

@@ -1,7 +1,9 @@
 package io.leeway.catalog.zookeeper;
 
+import static org.apache.zookeeper.server.util.ZxidUtils.makeZxid;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.zookeeper.Ancestry.Epoch;
 import io.leeway.catalog.zookeeper.StatusSurvey.Verdict;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,6 +12,37 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class StatusSurveyTest {
+  @Test
+  void aCopyThatHasRunApartIsAStrangerThoughTheOthersEpochHasNoTransaction() {
+    Ancestry shared = Ancestry.UNKNOWN.then(new Epoch(1, 1, 0));
+    MemberStatus good =
+        endingAt(
+            makeZxid(3, 0),
+            shared.then(new Epoch(2, 2, makeZxid(1, 5))).then(new Epoch(3, 3, makeZxid(2, 9))));
+    MemberStatus copy = endingAt(makeZxid(6, 1), shared.then(new Epoch(6, 4, makeZxid(1, 5))));
+
+    StatusSurvey survey = new StatusSurvey(3, Map.of(1, good, 2, good, 3, copy));
+
+    assertThat(survey.isStranger(3)).isTrue();
+    assertThat(survey.isStranger(1)).isFalse();
+  }
+
+  private static MemberStatus endingAt(long zxid, Ancestry ancestry) {
+    return new MemberStatus(
+        zxid,
+        6,
+        0,
+        1,
+        MemberStatus.Stage.STARTING,
+        false,
+        Losses.NONE,
+        false,
+        false,
+        MemberRun.UNKNOWN,
+        ancestry,
+        Map.of());
+  }
+
   @ParameterizedTest
   @CsvSource({
     "7, COMPLETE",
