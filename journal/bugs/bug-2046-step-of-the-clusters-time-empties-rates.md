@@ -1,11 +1,15 @@
-# Bug 2046: a small step of the cluster's time makes every rate unknown for a window
-
-**Open.** After a step of the cluster's time, even of 0.5 s, rates and other windows of up to a thousand times the step can be unavailable on all servers for about one and a half windows. Let the coordinators' time service step their clocks only before they start, and slew them by well under 0.1% afterwards.
+# Bug 2046: a small step of the cluster's time made every rate unknown for a window
 
 Found by an independent test of the fixes of the agent. The fix of 1804 brought it in.
 
 **How it showed.** After a step of 0.5 s of a lone coordinator's clock, a rate over 80 s was unavailable for 121 s. Before that fix it was for 30 s.
 
-**Cause.** `ClockSlips` cannot tell a step of the cluster's time from a pause of its own host. In both, the time that it is told moves against both of the host's clocks. A fix needs the cluster to tell agents of its own steps.
+**Cause.** `ClockSlips` could not tell a step of the cluster's time from a pause of its own host. In both, the time that it is told moves against both of the host's clocks.
 
-**Test.** `ReportedSeriesTest.aRateIsKnownSoonAfterAStepOfTheClustersTime`, which is expected to fail.
+**Fix.** For five minutes a coordinator's heartbeats name its clock's step, and relays pass that on in their orders. A jump of the time is no slip if it is as large as a step that the agent has not used yet. It becomes one after all if the agent's own wall clock leaps too, since that is what a sleep of every machine looks like.
+
+**Not chosen.** The relay's monotonic clock would have been a witness with no change of a frame. But an agent on the relay's own machine is paused with it.
+
+**Test.** `ClusterTimeTest.aStepOfTheClustersTimeEmptiesNoWindow`. In `ReportedSeriesTest`: `aRateIsKnownSoonAfterAStepOfTheClustersTime`, `aStepOfTheClustersTimeExcusesNoPauseBesideIt` and `aHostWhoseClockLeapsWithTheClustersMayHaveSleptWithIt`.
+
+**Cost.** About 12 bytes for each step, in heartbeats and orders. It needs agents of version 11. A fast slew of the coordinators' clocks moves both of their clocks, so it is still taken for the agents' own.

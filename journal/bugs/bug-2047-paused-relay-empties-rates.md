@@ -1,11 +1,15 @@
-# Bug 2047: a pause of a relay's machine makes its agents' rates unknown
+# Bug 2047: a pause of a relay's machine made its agents' rates unknown
 
-**Open.** If a relay's machine is paused with its clocks, even for 0.1 s, its healthy agents' rates can be `warming_up` for some seconds, and again one window later. Run relays on machines that are not paused for snapshots or migrations.
-
-Found by an independent test of the fixes of the agent.
+Found by an independent test of the fixes of the agent. The fix of 1804 brought it in.
 
 **How it showed.** After pauses of 0.1 to 0.3 s, a rate over 40 s lacked healthy servers, and did again for 14 s one window later.
 
-**Cause.** Probably the relay tells a wrong time until it next hears from a coordinator. `ClockSlips`, from the fix of 1804, takes such an error and its correction for two slips of the agent's own clock, and distrusts a window that has an end near them.
+**Cause.** The relay tells too early a time until it next hears from a coordinator. `ClockSlips` took that error and its correction for two slips of the agent's own clock, and distrusted a window with an end near them.
 
-**Test.** `ReportedSeriesTest.aRateStaysKnownAfterARelayHasBrieflyToldAWrongTime`, which is expected to fail.
+**Fix.** A relay's pause can only make an agent's clock seem to gain. Such a gain is forgotten if the time is back where it was within 30 s. A loss is never forgotten.
+
+**Not chosen.** To believe a gain only when a second round trip confirms it would give a wrong rate for a beat under a real slew.
+
+**Test.** `ReportedSeriesTest.aRateStaysKnownAfterARelayHasBrieflyToldAWrongTime`.
+
+**Cost.** None. An agent's rates are still unknown for as long as it has the wrong time, which is about a beat.

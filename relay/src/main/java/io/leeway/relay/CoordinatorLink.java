@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.time.ClockStep;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 
 import io.leeway.link.Link;
@@ -50,6 +51,7 @@ final class CoordinatorLink {
   private final RoundTrip roundTrip = new RoundTrip();
   private State state = State.CONNECTING;
   private @Nullable Route route;
+  private @Nullable ClockStep step;
   private long heardAtUs;
   private long aliveSinceUs;
   private long echoedAtUs = Long.MIN_VALUE;
@@ -116,6 +118,15 @@ final class CoordinatorLink {
     echoedAtUs = nowUs;
     roundTrip.onEcho(echo, nowUs);
     noteArrival(echo, nowUs);
+  }
+
+  /** The recent step of its coordinator's clock, as the last heartbeat told it. */
+  @Nullable ClockStep step() {
+    return step;
+  }
+
+  void noteStep(@Nullable ClockStep told) {
+    step = told;
   }
 
   void onHeard(long nowUs) {

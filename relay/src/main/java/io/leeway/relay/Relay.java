@@ -632,7 +632,7 @@ public final class Relay implements StateMachine, Link.Listener {
     long nowUs = clock.monotonicUs();
     TimeFix now = nowUs == earlier.monotonicUs() ? earlier : new TimeFix(nowUs, earlier.at(nowUs));
     InetSocketAddress address = source.address();
-    Order order = source.order(slots(assigned), assigned, now);
+    Order order = source.order(slots(assigned), assigned, now, uplink.steps());
     if (address != null && order != null) {
       port.send(address, order);
     }

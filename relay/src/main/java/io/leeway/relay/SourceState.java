@@ -1,5 +1,7 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.wire.Versions;
+import io.leeway.protocol.time.ClockStep;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
@@ -426,7 +428,7 @@ final class SourceState {
   /**
    * Null until this incarnation has been heard, since the order must echo its own clock reading.
    */
-  @Nullable Order order(ReportSchedule slots, Assignment assignment, TimeFix now) {
+  @Nullable Order order(ReportSchedule slots, Assignment assignment, TimeFix now, List<ClockStep> steps) {
     Incarnation incarnation = current;
     if (incarnation == null || !canEcho) {
       return null;
@@ -446,6 +448,7 @@ final class SourceState {
         counts(),
         orderId(assignment),
         rules,
-        twins.isTwinned(heardAtUs));
+        twins.isTwinned(heardAtUs),
+ incarnation.expressions().version() < Versions.OLDEST_AGENT_WITH_STEPS ? List.of() : steps);
   }
 }

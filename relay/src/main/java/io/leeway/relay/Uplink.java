@@ -1,5 +1,7 @@
 package io.leeway.relay;
 
+import java.util.Objects;
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -184,6 +186,11 @@ final class Uplink {
     hasClock = isBelieved;
   }
 
+  /** Returns the recent steps of the clocks that tell this relay the time. */
+  List<ClockStep> steps() {
+    return links.all().stream().map(CoordinatorLink::step).filter(Objects::nonNull).toList();
+  }
+
   /** The listener is not told. */
   void closeLinks() {
     links.all().forEach(links::close);
@@ -254,6 +261,7 @@ final class Uplink {
   }
 
   private void onHeartbeat(CoordinatorLink link, Heartbeat heartbeat, long nowUs) {
+    link.noteStep(heartbeat.step());
     if (heartbeat.echo() != null) {
       link.onEcho(heartbeat.echo(), nowUs);
       listener.onEcho(heartbeat.echo());

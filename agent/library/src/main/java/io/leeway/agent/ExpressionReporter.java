@@ -1,5 +1,7 @@
 package io.leeway.agent;
 
+import io.leeway.agent.series.ClockSlips;
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.agent.series.Sheet;
@@ -110,10 +112,10 @@ final class ExpressionReporter {
     store.onOldId();
   }
 
-  /** Takes the time as a round trip has just given it. */
-  void onTime(TimeFix now) {
+  /** Takes what {@link ClockSlips#onTime} does. */
+  void onTime(TimeFix now, List<ClockStep> steps, long ownLeapUs) {
     boolean hadNeverSlipped = store.slips().isEmpty();
-    if (store.slips().onTime(now)) {
+    if (store.slips().onTime(now, steps, ownLeapUs)) {
       conditions.values().forEach(condition -> condition.streaks().interrupt());
       if (hadNeverSlipped) {
         evaluateAll();

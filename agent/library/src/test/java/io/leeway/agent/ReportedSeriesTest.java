@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.time.ClockStep;
 import static io.leeway.agent.SourceFixture.MS;
 import static io.leeway.agent.SourceFixture.RELAY;
 import static io.leeway.agent.SourceFixture.SECOND;
@@ -213,22 +214,52 @@ class ReportedSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2046: a step of the cluster's time is taken for a pause of the host")
   void aRateIsKnownSoonAfterAStepOfTheClustersTime() {
     ServerExpression rate = over(WindowCall.Function.RATE, "x", 80);
     countByTheHostsClock();
     order(rate, 0);
     passBeats(60);
 
-    clock.trueUs += 500 * MS;
-    clock.wallErrorUs -= 500 * MS;
-    passBeats(24);
+    for (long stepUs : new long[] {500 * MS, -300 * MS, 3_600 * SECOND}) {
+      stepTheClustersTime(stepUs);
+      for (int beat = 0; beat < 70; beat++) {
+        passBeats(1);
+        assertThat(reportOf(rate)).isEqualTo("100.0");
+      }
+    }
+  }
 
-    assertThat(reportOf(rate)).isNotEqualTo("WINDOW_FILLING");
+  @ParameterizedTest
+  @CsvSource({"0, 300", "3, 500"})
+  void aStepOfTheClustersTimeExcusesNoPauseBesideIt(int beatsBetween, long pauseMs) {
+    order(RATE, 0);
+    passBeats(30);
+
+    stepTheClustersTime(500 * MS);
+    passBeats(beatsBetween);
+    clock.trueUs += pauseMs * MS;
+    clock.wallErrorUs -= pauseMs * MS;
+    passBeats(3);
+
+    assertThat(reportOf(RATE)).isEqualTo("WINDOW_FILLING");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aHostWhoseClockLeapsWithTheClustersMayHaveSleptWithIt(int beatsBetween) {
+    order(RATE, 0);
+    passBeats(30);
+
+    stepTheClustersTime(60 * SECOND);
+    passBeats(beatsBetween);
+    clock.wallErrorUs += 60 * SECOND;
+    fixture.passBeat();
+    passBeats(3);
+
+    assertThat(reportOf(RATE)).isEqualTo("WINDOW_FILLING");
   }
 
   @Test
-  @ExpectedToFail("Bug 2047: a relay's passing error about the time is taken for the host's")
   void aRateStaysKnownAfterARelayHasBrieflyToldAWrongTime() {
     countByTheHostsClock();
     order(RATE, 0);
@@ -260,6 +291,12 @@ class ReportedSeriesTest {
     passBeats(2);
 
     assertThat(reportOf(peak)).isEqualTo("1000.0");
+  }
+
+  private void stepTheClustersTime(long stepUs) {
+    clock.trueUs += stepUs;
+    clock.wallErrorUs -= stepUs;
+    fixture.steps = List.of(new ClockStep(clock.trueUs, stepUs));
   }
 
   private void countByTheHostsClock() {

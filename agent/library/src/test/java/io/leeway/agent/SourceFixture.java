@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveRule;
@@ -32,6 +33,7 @@ final class SourceFixture {
   final Gauge errors;
   Timetable timetable = Timetable.DEFAULT;
   boolean enrolled = true;
+  List<ClockStep> steps = List.of();
   long roundTripUs = 2 * MS;
 
   private final List<Sent> sent = new ArrayList<>();
@@ -88,7 +90,7 @@ final class SourceFixture {
         ReportTimes.SPREAD_US / 2,
         enrolled,
         id,
-        List.of(rules));
+        List.of(rules), false, steps);
   }
 
   void deliver(InetSocketAddress from, Datagram datagram) {

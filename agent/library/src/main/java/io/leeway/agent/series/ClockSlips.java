@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.time.ClockTimes;
+import io.leeway.protocol.time.ClockStep;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.SeriesSelector;
@@ -36,6 +38,12 @@ public final class ClockSlips {
   /** Two relays may differ by this much about the time, so a smaller slip proves nothing. */
   private static final long LEAST_US = 20_000;
 
+  /** A relay's error about the time is put right within so long. */
+  private static final long LONGEST_ERROR_US = 30_000_000;
+
+  /** The clock seemed at some reading to have gained, and this was known until then. */
+  private record Gain(TimeFix before, long atUs, List<Slip> earlierSlips) {}
+
   /** Between two readings the clock lost this much time, or gained it if that is negative. */
   private record Slip(long fromUs, long untilUs, long lostUs) {}
 
@@ -49,27 +57,99 @@ public final class ClockSlips {
   private final List<Slip> slips = new ArrayList<>(0);
   private @Nullable TimeFix known;
 
+  /** The latest large slip, if it was a gain. */
+  private @Nullable Gain gain;
+
+  /** The steps that the known time already has in it. */
+  private List<ClockStep> spentSteps = List.of();
+
+  /** What would have been a slip, but for the latest step of the cluster's time. */
+  private @Nullable Slip excusedLoss;
+
   ClockSlips() {}
 
-  /** Takes the time as a round trip has just given it, and returns whether that shows a slip. */
-  public synchronized boolean onTime(TimeFix now) {
-    TimeFix last = known == null ? now : known;
-    TimeInterval expected = last.at(now.monotonicUs());
-    TimeInterval told = now.time();
-    long lostUs =
-        Math.max(0, told.earliestUs() - expected.latestUs())
-            + Math.min(0, told.latestUs() - expected.earliestUs());
+  /**
+   * Takes the time as a round trip has just given it, and returns whether that shows a slip.
+   *
+   * @param steps the recent steps of the cluster's clocks
+   * @param ownLeapUs how far this host's wall clock has recently stepped forwards
+   */
+  public synchronized boolean onTime(TimeFix now, List<ClockStep> steps, long ownLeapUs) {
+    if (known == null) {
+      known = now;
+      spentSteps = steps;
+      return false;
+    }
+    TimeFix last = known;
+    if (lostUs(last, now) != 0) {
+      last = withoutFalseGain(last, now);
+    }
+    if (lostUs(last, now) != 0) {
+      last = afterStep(last, now, steps);
+    }
+    long lostUs = lostUs(last, now);
+    TimeInterval expected = shifted(last, lostUs).at(now.monotonicUs());
     // Keeping only what both allow makes a slew add up, even if each round trip could hide it.
-    known =
-        new TimeFix(
-            now.monotonicUs(),
-            new TimeInterval(
-                Math.max(told.earliestUs(), expected.earliestUs() + lostUs),
-                Math.min(told.latestUs(), expected.latestUs() + lostUs)));
+    known = new TimeFix(now.monotonicUs(), now.time().intersect(expected));
+    if (Math.abs(lostUs) > LEAST_US) {
+      gain = lostUs < 0 ? new Gain(last, now.monotonicUs(), List.copyOf(slips)) : null;
+    }
     if (lostUs != 0) {
       add(new Slip(last.monotonicUs(), now.monotonicUs(), lostUs));
     }
+    // If this host's wall clock leaps too, it may have stood still along with the coordinators.
+    if (excusedLoss != null && now.monotonicUs() - excusedLoss.untilUs() <= ClockTimes.TIME_SERVICE_POLL_US && ownLeapUs > excusedLoss.lostUs() / 2) {
+      add(new Slip(excusedLoss.fromUs(), now.monotonicUs(), excusedLoss.lostUs()));
+      excusedLoss = null;
+      gain = null;
+      return true;
+    }
     return lostUs != 0;
+  }
+
+  /**
+   * A relay whose machine was paused tells too early a time until it hears from a coordinator. So a
+   * gain is forgotten if the time is soon back where it was.
+   */
+  private TimeFix withoutFalseGain(TimeFix last, TimeFix now) {
+    Gain seeming = gain;
+    if (seeming == null
+        || now.monotonicUs() - seeming.atUs() > LONGEST_ERROR_US
+        || lostUs(seeming.before(), now) != 0) {
+      return last;
+    }
+    gain = null;
+    slips.clear();
+    slips.addAll(seeming.earlierSlips());
+    return seeming.before();
+  }
+
+  /** Moves a fix by the step that accounts for the time now, if there is one. It does so once. */
+  private TimeFix afterStep(TimeFix last, TimeFix now, List<ClockStep> steps) {
+    for (ClockStep step : steps) {
+      TimeFix moved = shifted(last, step.sizeUs());
+      if (!spentSteps.contains(step) && lostUs(moved, now) == 0) {
+        spentSteps = steps;
+        gain = null;
+        excusedLoss =
+            step.sizeUs() > 0 ? new Slip(last.monotonicUs(), now.monotonicUs(), step.sizeUs()) : null;
+        return moved;
+      }
+    }
+    return last;
+  }
+
+  /** Returns the least that the clock must have lost between two fixes, or gained if negative. */
+  private static long lostUs(TimeFix last, TimeFix now) {
+    TimeInterval expected = last.at(now.monotonicUs());
+    return Math.max(0, now.time().earliestUs() - expected.latestUs())
+        + Math.min(0, now.time().latestUs() - expected.earliestUs());
+  }
+
+  private static TimeFix shifted(TimeFix fix, long byUs) {
+    TimeInterval time = fix.time();
+    return new TimeFix(
+        fix.monotonicUs(), new TimeInterval(time.earliestUs() + byUs, time.latestUs() + byUs));
   }
 
   public synchronized boolean isEmpty() {

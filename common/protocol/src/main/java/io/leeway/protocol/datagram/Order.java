@@ -1,5 +1,6 @@
 package io.leeway.protocol.datagram;
 
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
@@ -17,6 +18,7 @@ import java.util.List;
  * @param rules one for each gauge, or none to leave the agent's rules as they are
  * @param twinned whether other agents have its id. A relay that takes over contacts only one of
  *     them, so each asks the time at every beat, and so notices that it must look for that relay
+ * @param steps the recent steps of coordinators' clocks, by which the time may have moved
  */
 public record Order(
     String source,
@@ -27,7 +29,8 @@ public record Order(
     boolean enrolled,
     long id,
     List<MoveRule> rules,
-    boolean twinned)
+    boolean twinned,
+    List<ClockStep> steps)
     implements Datagram {
   /**
    * This bit of the id says that the source's first record is of this run, so that no earlier run's
@@ -47,7 +50,7 @@ public record Order(
       boolean enrolled,
       long id,
       List<MoveRule> rules) {
-    this(source, incarnation, echo, timetable, offsetUs, enrolled, id, rules, false);
+    this(source, incarnation, echo, timetable, offsetUs, enrolled, id, rules, false, List.of());
   }
 
   public boolean isToOldSource() {
@@ -64,7 +67,9 @@ public record Order(
     echo.write(out);
     out.unsigned(timetable.leaseUs()).unsigned(offsetUs);
     out.flag(enrolled).unsigned(id).list(rules, MoveRule::write);
-    if (twinned) {
+    if (!steps.isEmpty()) {
+      out.flag(twinned).list(steps, ClockStep::write);
+    } else if (twinned) {
       out.flag(true);
     }
   }
@@ -79,6 +84,7 @@ public record Order(
         in.flag(),
         in.unsigned(),
         in.list(MoveRule::read),
-        in.hasRemaining() && in.flag());
+        in.hasRemaining() && in.flag(),
+ in.hasRemaining() ? in.list(ClockStep::read) : List.of());
   }
 }

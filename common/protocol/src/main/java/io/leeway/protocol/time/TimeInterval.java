@@ -10,7 +10,7 @@ public record TimeInterval(long earliestUs, long latestUs) {
     return earliestUs <= other.latestUs && other.earliestUs <= latestUs;
   }
 
-  TimeInterval intersect(TimeInterval other) {
+  public TimeInterval intersect(TimeInterval other) {
     return new TimeInterval(
         Math.max(earliestUs, other.earliestUs), Math.min(latestUs, other.latestUs));
   }

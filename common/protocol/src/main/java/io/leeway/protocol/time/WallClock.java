@@ -14,6 +14,9 @@ public final class WallClock {
   /** How long a wall clock must run without a step before it is trusted on its own again. */
   public static final long PROBATION_US = 30_000_000;
 
+  /** A step is recent for so long, in which every agent that is in touch has asked the time. */
+  private static final long RECENT_US = PROBATION_US + 5 * ClockTimes.TIME_CHECK_US;
+
   /** The two clocks are each read to the microsecond, and may tick more coarsely than that. */
   private static final long READING_ERROR_US = 20;
 
@@ -25,6 +28,7 @@ public final class WallClock {
   private @Nullable TimeFix beforeStep;
   private long lastStepAtUs;
   private int steps;
+  private @Nullable ClockStep lastStep;
 
   public WallClock(Clock clock, ClockError error) {
     this.clock = clock;
@@ -45,6 +49,10 @@ public final class WallClock {
     if (!expected.overlaps(reading.time())) {
       steps++;
       lastStepAtUs = nowUs;
+      long wallUs = reading.time().earliestUs();
+      long earlierUs = lastStep == null || beforeStep == null ? 0 : lastStep.sizeUs();
+      long unsteppedUs = lastReading.time().earliestUs() + nowUs - lastReading.monotonicUs();
+      lastStep = new ClockStep(wallUs, earlierUs + wallUs - unsteppedUs);
       long leapUs = Math.max(0, reading.time().latestUs() - expected.earliestUs());
       // Either bound may be the last one that was measured before the step.
       TimeFix earlier = withError(lastReading, Math.max(earlierErrorUs, errorUs));
@@ -77,6 +85,11 @@ public final class WallClock {
   /** How many steps {@link #read} has seen. */
   public int steps() {
     return steps;
+  }
+
+  /** The latest step that {@link #read} has seen, if that was in the last few minutes. */
+  public @Nullable ClockStep recentStep() {
+    return lastReading.monotonicUs() - lastStepAtUs <= RECENT_US ? lastStep : null;
   }
 
   private void readError() {

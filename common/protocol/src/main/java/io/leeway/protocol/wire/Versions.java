@@ -26,6 +26,9 @@ public final class Versions {
   /** An agent of an earlier version does not remember since when a condition has held. */
   public static final int OLDEST_AGENT_WITH_STREAKS = 11;
 
+  /** An agent of an earlier version refuses an order that names steps of the cluster's time. */
+  public static final int OLDEST_AGENT_WITH_STEPS = 11;
+
   /**
    * The version that datagrams and replies to joins are marked with. They have since only gained
    * fields at their ends, so one reader serves every agent from this version on.

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.cluster;
 
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.cluster.Peer.Comparison;
 import io.leeway.protocol.time.AnswerTimes;
@@ -51,6 +52,10 @@ public final class Health {
   /** Whether the catalog has been read to its end at least once. */
   public boolean isLoaded() {
     return loaded;
+  }
+
+  public @Nullable ClockStep recentStep() {
+    return wallClock.recentStep();
   }
 
   public boolean trustsClock() {

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.zone;
 
+import java.util.function.Supplier;
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
@@ -22,6 +24,7 @@ final class RelayConnection {
 
   private final Link link;
   private final RelayHello hello;
+  private final Supplier<@Nullable ClockStep> recentStep;
   private final long arrivedAtUs;
   private long heardAtUs;
   private long stampedAtUs;
@@ -32,7 +35,8 @@ final class RelayConnection {
   private List<Expiry> keys = List.of();
   private List<FailingInputs> failingInputs = List.of();
 
-  RelayConnection(Link link, RelayHello hello, long nowUs) {
+  RelayConnection(Link link, RelayHello hello, Supplier<@Nullable ClockStep> recentStep, long nowUs) {
+    this.recentStep = recentStep;
     this.link = link;
     this.hello = hello;
     this.arrivedAtUs = nowUs;
@@ -139,7 +143,7 @@ final class RelayConnection {
       echo = new Echo(relayClockUs.getAsLong(), now.monotonicUs() - stampedAtUs, now.time());
       relayClockUs = OptionalLong.empty();
     }
-    link.send(new Heartbeat(echo, tellTime && echo == null ? now.time() : null));
+    link.send(new Heartbeat(echo, tellTime && echo == null ? now.time() : null, tellTime ? recentStep.get() : null));
   }
 
   /** Returns how unsure of the time the relay is for want of a clock, or zero if that is slight. */

@@ -199,7 +199,7 @@ public final class RelayManager {
     RelayConnection connection = connections.on(link);
     if (connection == null) {
       if (frame instanceof RelayHello hello) {
-        accept(new RelayConnection(link, hello, nowUs));
+        accept(new RelayConnection(link, hello, health::recentStep, nowUs));
       } else {
         link.close();
       }
