@@ -29,7 +29,7 @@ and is kept only when it comes a second time or as a range.
 
 The first guess was that questions could be one more token. Tokens get equal shares, and the oldest queries win, so a dashboard that stayed open would have had a newer standing
 query refused, or cut from a full report. Questions now come last in each of those orders, and are all dropped when a standing query needs the room.
-What remains: a subject is charged to the token that first needed it, so a query that is put while an equal question is kept has that question's rank in reports.
+A query that was put while an equal question was kept had that question's rank, until [bug 2049](bugs/bug-2049-alert-that-was-first-a-question.md) was mended.
 
 One replay each of 60,000 servers and 5,000 queries of gauges, with and without 20 new questions a second for 16 s. Each question has a window of its own of about a minute, and one in twenty is of the whole fleet.
 **Computing is free in a replay,** so these show the protocol's waits and messages, and not processor time. Real processes have not been asked at this size.

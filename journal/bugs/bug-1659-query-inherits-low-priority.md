@@ -1,7 +1,7 @@
-# Bug 1659: a query can inherit a question's low priority
+# Bug 1659: a query could inherit a question's low priority
 
-**Open.** A query that is put while an equal question is kept gets the question's low priority, until its zone next fails over. Put it after the question has expired.
+Found by a review of the documents and the journal.
 
-Found by a review of the documents and the journal. [questions](../questions.md) has what is known of it.
+**How it showed.** By reading, a query that was put while an equal question was kept had the question's share of relays and reports, until its zone failed over.
 
-**Test.** It has no marked test yet.
+**Cause, fix and test.** Those of [bug 2049](bug-2049-alert-that-was-first-a-question.md), which showed it on real processes.

@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.datagram.Report;
 import io.leeway.agent.series.ClockSlips;
 import io.leeway.protocol.time.ClockStep;
 import io.leeway.agent.series.SeriesStore;
@@ -60,6 +61,7 @@ final class ExpressionReporter {
 
   private final Map<Long, Condition> conditions = new LinkedHashMap<>();
   private Sheet sheet = new Sheet();
+  private final List<Long> questionIds = new ArrayList<>(0);
 
   private final DroppedWindows droppedWindows = new DroppedWindows();
   private final DroppedWindows droppedOfQuestions = new DroppedWindows();
@@ -146,6 +148,7 @@ final class ExpressionReporter {
     }
     store.setExpressions(all, questions);
     sheet = new Sheet();
+    questionIds.clear();
     byId.values().forEach(this::addLine);
   }
 
@@ -158,6 +161,13 @@ final class ExpressionReporter {
           decoded.encoded().id(),
           (id, known) -> new Condition(row, known == null ? new Streaks() : known.streaks()));
     }
+    if (ordered.isQuestion() && questionIds.size() < Report.MAX_QUESTIONS) {
+      questionIds.add(decoded.encoded().id());
+    }
+  }
+
+  List<Long> questionIds() {
+    return List.copyOf(questionIds);
   }
 
   /**

@@ -522,7 +522,7 @@ public final class Source implements StateMachine {
             leaving,
             readings,
             ofSeries,
-            time.date(instantUs, now).covering(coveredUs));
+            time.date(instantUs, now).covering(coveredUs), expressions.questionIds());
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.relay.evidence;
 
+import static io.leeway.protocol.datagram.ExpressionOrder.TOKEN_OF_QUESTIONS;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -105,7 +106,7 @@ public final class Columns {
   /** By subject: its variants, and last what its other sources are asked. */
   private final Choice[][] choicesBySubject;
 
-  /** By an expression's id, the token of the oldest subject that needs it. */
+  /** By an expression's id, the token of the oldest subject that needs it. Questions come last. */
   private final Map<Long, Integer> tokenById = new HashMap<>();
 
   /** By column, the sources whose agents are to evaluate it. */
@@ -162,7 +163,7 @@ public final class Columns {
       orderDeferred(source, wishes.deferredBySource[source], earlier);
     }
     for (Plan.Warmup warmup : layout.warmups()) {
-      int index = indexOf(warmup.expression(), 0, earlier);
+      int index = indexOf(warmup.expression(), tokenOf(warmup.expression().id()), earlier);
       warmup.sources().stream().forEach(source -> order(source, index));
     }
     if (earlier != null) {
@@ -234,6 +235,11 @@ public final class Columns {
   public boolean isOrderedOf(int source, long expression) {
     int column = indexOf(expression);
     return column != NONE && orderedByColumn.get(column).get(source);
+  }
+
+  /** Returns the expression of the column that has this id, which one must. */
+  public EncodedExpression expressionOf(long id) {
+    return columns.get(indexOf(id)).encoded();
   }
 
   /** Returns the number of the token that an expression is charged to. */
@@ -315,7 +321,7 @@ public final class Columns {
       Subject subject = requireNonNull(layout.subject(number));
       boolean isUsual = subject.variants().isEmpty();
       Choice[] choices = isUsual ? byQuestion[layout.questionNumber(number)] : null;
-      if (choices == null) {
+      if (choices == null || isPromotedBy(layout.token(number), subject)) {
         choices = choicesOf(subject, layout.token(number), earlier);
       }
       if (isUsual) {
@@ -334,6 +340,11 @@ public final class Columns {
       }
     }
     return wishes;
+  }
+
+  private boolean isPromotedBy(int token, Subject usual) {
+    EncodedExpression expression = usual.question().expression();
+    return token != TOKEN_OF_QUESTIONS && tokenOf(expression.id()) == TOKEN_OF_QUESTIONS;
   }
 
   private static BitSet setOf(Positions group) {
@@ -411,7 +422,7 @@ public final class Columns {
     if (expression == null) {
       return NONE;
     }
-    tokenById.putIfAbsent(expression.id(), token);
+    tokenById.merge(expression.id(), token, (first, next) -> first == TOKEN_OF_QUESTIONS ? next : first);
     int column = indexById.computeIfAbsent(expression.id(), (long first) -> columns.size());
     if (column == columns.size()) {
       Column known = earlier == null ? null : earlier.find(expression);

@@ -21,6 +21,7 @@ public final class AgentExpressions {
   private final int version;
   private Readings latest = Readings.NONE;
   private long nextOrderAtUs = Long.MIN_VALUE;
+  private long nextPromotionAtUs = Long.MIN_VALUE;
 
   /** The tokens that it is not asked for, since its reports did not fit with their expressions. */
   private final IntSet withheldTokens = new IntArraySet();
@@ -134,6 +135,15 @@ public final class AgentExpressions {
   /** Orders are spaced, because a report may have crossed the last one, or be one of a flood. */
   boolean mayBeOrdered(long nowUs) {
     return nowUs >= nextOrderAtUs;
+  }
+
+  /** Promotions are spaced by themselves, so that a stream of new questions cannot put them off. */
+  boolean takeTurnToPromote(long nowUs) {
+    if (nowUs < nextPromotionAtUs) {
+      return false;
+    }
+    nextPromotionAtUs = nowUs + ReportTimes.EXPRESSION_ORDER_US;
+    return true;
   }
 
   void onOrdered(long nowUs) {

@@ -60,8 +60,18 @@ public final class ExpressionOrderer {
           .ifPresent(token -> agent.expressions().withhold(token, sent, nowUs));
       settled[source] = null;
     }
+    if (!report.questions().isEmpty()) {
+      promote(source, report.questions(), nowUs);
+    }
     if (sent != null || (columns != null && columns.countOrderedOf(source) > 0)) {
       order(source, expressions -> expressions.heldAfter(report), false, nowUs);
+    }
+  }
+
+  private void promote(int source, List<Long> questions, long nowUs) {
+    RunningAgent agent = agents.apply(source);
+    if (columns != null && agent != null && agent.expressions().takeTurnToPromote(nowUs)) {
+      ExpressionOrders.promoting(agent, questions, columns).forEach(order -> port.send(agent.address(), order));
     }
   }
 

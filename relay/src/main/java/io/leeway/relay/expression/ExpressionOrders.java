@@ -1,5 +1,6 @@
 package io.leeway.relay.expression;
 
+import java.util.LinkedHashSet;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.keyed.EncodedExpression;
@@ -50,13 +51,27 @@ final class ExpressionOrders {
           && !ids.contains(expression.id())
           && !withheld.contains(plan.tokenOf(expression.id()))) {
         room--;
-        batch
-            .withRoomFor(BYTES_BESIDE_AN_EXPRESSION + expression.length())
-            .added()
-            .add(new ExpressionOrder.Addition(expression, plan.tokenOf(expression.id())));
+        batch.add(expression, plan);
       }
     }
     return batch.orders;
+  }
+
+  /** Orders again what an agent takes for questions, if a standing query needs it. */
+  static List<ExpressionOrder> promoting(RunningAgent agent, List<Long> questions, Columns plan) {
+    ExpressionOrders batch = new ExpressionOrders(agent.source(), agent.incarnation());
+    for (long id : new LinkedHashSet<>(questions)) {
+      if (plan.tokenOf(id) != ExpressionOrder.TOKEN_OF_QUESTIONS && plan.isOrderedOf(agent.position(), id)) {
+        batch.add(plan.expressionOf(id), plan);
+      }
+    }
+    return batch.orders;
+  }
+
+  private void add(EncodedExpression expression, Columns plan) {
+    withRoomFor(BYTES_BESIDE_AN_EXPRESSION + expression.length())
+        .added()
+        .add(new ExpressionOrder.Addition(expression, plan.tokenOf(expression.id())));
   }
 
   private ExpressionOrder withRoomFor(int bytes) {

@@ -57,7 +57,7 @@ public final class Layout {
     boolean lacksBuckets;
 
     final long sinceUs;
-    final int token;
+    int token;
     Rule rule = Rule.exact(Listing.ALL);
     List<UnknownSources> unknown = List.of();
     int extraSeries;
@@ -363,6 +363,7 @@ public final class Layout {
         .forEach(
             added ->
                 add(added.number(), new Entry(added.subject(), plan.sinceUs(), added.token())));
+    plan.promoted().forEach(promoted -> entry(promoted.number()).token = promoted.token());
     for (Plan.NewRule changed : plan.rules()) {
       Entry entry = entry(changed.number());
       entry.setRule(changed.replacing(entry.rule));

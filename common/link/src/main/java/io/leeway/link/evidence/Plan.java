@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param sinceUs the first instant for which the added subjects are wanted
  * @param moves what to follow between beats, if that has been planned again
  * @param warmups replace all the earlier ones, unless they are null
+ * @param promoted the subjects of questions that standing queries now need too
  */
 public record Plan(
     long serial,
@@ -28,8 +29,13 @@ public record Plan(
     long sinceUs,
     List<NewRule> rules,
     @Nullable MovePlan moves,
-    @Nullable List<Warmup> warmups)
+    @Nullable List<Warmup> warmups, List<Promotion> promoted)
     implements Frame {
+  /** Creates a plan that promotes no subject. */
+  public Plan(long serial, BitSet removed, List<Regrouping> regrouped, List<Addition> added, long sinceUs, List<NewRule> rules, @Nullable MovePlan moves, @Nullable List<Warmup> warmups) {
+    this(serial, removed, regrouped, added, sinceUs, rules, moves, warmups, List.of());
+  }
+
   /** Creates a plan that regroups no subject. */
   public Plan(
       long serial,
@@ -69,6 +75,17 @@ public record Plan(
 
     private static Addition read(WireReader in) {
       return new Addition(in.index(), Subject.read(in), in.index());
+    }
+  }
+
+  /** The subject with this number uses the share of another token from now on. */
+  public record Promotion(int number, int token) {
+    private void write(WireWriter out) {
+      out.unsigned(number).unsigned(token);
+    }
+
+    private static Promotion read(WireReader in) {
+      return new Promotion(in.index(), in.index());
     }
   }
 
@@ -116,7 +133,7 @@ public record Plan(
   }
 
   public boolean changesSubjects() {
-    return warmups != null || !removed.isEmpty() || !regrouped.isEmpty() || !added.isEmpty();
+    return warmups != null || !removed.isEmpty() || !regrouped.isEmpty() || !added.isEmpty() || !promoted.isEmpty();
   }
 
   @Override
@@ -125,6 +142,9 @@ public record Plan(
     out.list(added, Addition::write).signed(sinceUs);
     out.list(rules, NewRule::write).optional(moves, MovePlan::write);
     out.optional(warmups, (all, to) -> to.list(all, Warmup::write));
+    if (!promoted.isEmpty()) {
+ out.list(promoted, Promotion::write);
+}
   }
 
   public static Plan read(WireReader in) {
@@ -136,6 +156,7 @@ public record Plan(
         in.signed(),
         in.list(NewRule::read),
         in.optional(MovePlan::read),
-        in.optional(from -> from.list(Warmup::read)));
+        in.optional(from -> from.list(Warmup::read)),
+ in.hasRemaining() ? in.list(Promotion::read) : List.of());
   }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param readings one for each gauge
  * @param expressions the readings of the server expressions; null if the agent has none
  * @param dating null if the agent is of a release that gives none
+ * @param questions the ids of the expressions that it takes to be only for questions
  */
 public record Report(
     String source,
@@ -27,8 +28,19 @@ public record Report(
     boolean leaving,
     List<Reading> readings,
     @Nullable EncodedReadings expressions,
-    @Nullable Dating dating)
+    @Nullable Dating dating, List<Long> questions)
     implements Datagram {
+  /** A report names at most so many: a server's questions, and some shards of each. */
+  public static final int MAX_QUESTIONS = 1_024;
+
+  /** This precedes them. An agent of version 6 has another field there, which begins with 0 or 1. */
+  private static final int QUESTIONS_FOLLOW = 2;
+
+  /** Without questions. */
+  public Report(String source, long incarnation, long sentAtUs, long instantUs, long orderId, boolean wantsTime, boolean leaving, List<Reading> readings, @Nullable EncodedReadings expressions, @Nullable Dating dating) {
+    this(source, incarnation, sentAtUs, instantUs, orderId, wantsTime, leaving, readings, expressions, dating, List.of());
+  }
+
   /** Without a dating. */
   public Report(
       String source,
@@ -77,7 +89,7 @@ public record Report(
         leaving,
         readings,
         expressions,
-        other);
+        other, questions);
   }
 
   @Override
@@ -86,6 +98,9 @@ public record Report(
     out.flag(wantsTime).flag(leaving).list(readings, Reading::write);
     out.optional(expressions, EncodedReadings::write);
     Dating.write(dating, out);
+ if (!questions.isEmpty()) {
+ out.octet(QUESTIONS_FOLLOW).list(questions, (id, to) -> to.fixed64(id));
+}
   }
 
   static Report read(WireReader in) {
@@ -100,7 +115,7 @@ public record Report(
             in.flag(),
             in.list(Reading::read),
             in.optional(EncodedReadings::read),
-            Dating.read(in));
+            Dating.read(in), in.hasRemaining() && in.octet() == QUESTIONS_FOLLOW ? in.list(MAX_QUESTIONS, WireReader::fixed64) : List.of());
     in.skipRest();
     return report;
   }

@@ -159,6 +159,13 @@ class DatagramTest {
         .isEqualTo("05 0b 05 027331 0000000000000007 02020601 80897a 05 01 06 00".replace(" ", ""));
   }
 
+  @Example
+  void aReportNamesItsQuestionsThoughItHasNoDating() {
+    Report report = new Report("s1", 7, -1, 64, 3, true, false, List.of(), null, null, List.of(5L));
+
+    assertThat(decode(Datagram.WIRE.encode(report))).isEqualTo(report);
+  }
+
   private static Datagram decodeHex(String hex) {
     return decode(HexFormat.of().parseHex(hex.replace(" ", "")));
   }

@@ -74,8 +74,11 @@ public final class ZonePlan {
 
   private long members;
 
-  /** A subject is charged to the token that first needed it. */
+  /** A subject is charged to the token that first needed it, and to questions only if none does. */
   private final Map<PlannedSubject, String> owners = new HashMap<>();
+
+  /** The numbers of the subjects that are charged to questions. */
+  private final BitSet ofQuestions = new BitSet();
 
   private final Map<String, Long> membersByOwner = new HashMap<>();
 
@@ -85,6 +88,7 @@ public final class ZonePlan {
   private BitSet removed = new BitSet();
   private List<Plan.Regrouping> regrouped = new ArrayList<>();
   private List<Plan.Addition> added = new ArrayList<>();
+  private List<Plan.Promotion> promoted = new ArrayList<>();
   private long addedSinceUs = Long.MIN_VALUE;
   private final BitSet withNewRules = new BitSet();
   private final BitSet withNewTargets = new BitSet();
@@ -189,6 +193,7 @@ public final class ZonePlan {
     if (owner != null && sources.size() > 0 && number < Layout.MAX_SUBJECTS) {
       planned = new PlannedSubject(this, number, subject, metricOf(term));
       owners.put(planned, owner);
+      ofQuestions.set(number, owner.equals(StandingQuery.QUESTION_OWNER));
       charge(owner, sources.size());
       if (planned.metric() >= 0) {
         index(planned);
@@ -205,8 +210,36 @@ public final class ZonePlan {
           new Plan.Addition(
               number, subject, tokens.computeIfAbsent(owner, ZonePlan::numberOfToken)));
       addedSinceUs = Math.min(addedSinceUs, term.sinceUs());
+    } else if (planned != null) {
+      promote(planned, term);
     }
     return planned;
+  }
+
+  /** Takes from questions each subject whose term a standing query has come to share. */
+  void promoteShared() {
+    for (int number : ofQuestions.stream().toArray()) {
+      PlannedSubject planned = requireNonNull(byNumber.get(number));
+      planned.terms().forEach(term -> promote(planned, term));
+    }
+  }
+
+  /** The relay has the subject already, so it is promoted even if its token has no room left. */
+  private void promote(PlannedSubject planned, LiveTerm term) {
+    if (!ofQuestions.get(planned.number())) {
+      return;
+    }
+    for (LiveGroup group : term.groups()) {
+      String owner = group.query().standing().owner();
+      if (!owner.equals(StandingQuery.QUESTION_OWNER)) {
+        int size = planned.subject().sources().size();
+        charge(requireNonNull(owners.put(planned, owner)), -size);
+        charge(owner, size);
+        ofQuestions.clear(planned.number());
+        promoted.add(new Plan.Promotion(planned.number(), numberOfToken(owner)));
+        return;
+      }
+    }
   }
 
   /**
@@ -279,6 +312,8 @@ public final class ZonePlan {
     }
     byNumber.set(planned.number(), null);
     numbers.clear(planned.number());
+    ofQuestions.clear(planned.number());
+    promoted.removeIf(promotion -> promotion.number() == planned.number());
     withNewRules.clear(planned.number());
     removed.set(planned.number());
   }
@@ -375,6 +410,7 @@ public final class ZonePlan {
     if (hasSentAny
         && removed.isEmpty()
         && added.isEmpty()
+        && promoted.isEmpty()
         && rules.isEmpty()
         && moves == null
         && newWarmups == null) {
@@ -382,7 +418,8 @@ public final class ZonePlan {
     }
     Plan plan =
         new Plan(
-            session.nextPlan(), removed, regrouped, added, addedSinceUs, rules, moves, newWarmups);
+            session.nextPlan(), removed, regrouped, added, addedSinceUs, rules, moves, newWarmups, promoted);
+    promoted = new ArrayList<>();
     moves = null;
     removed = new BitSet();
     regrouped = new ArrayList<>();

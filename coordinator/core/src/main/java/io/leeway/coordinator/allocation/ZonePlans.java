@@ -192,6 +192,7 @@ public final class ZonePlans implements SubjectNumbers {
           }
         });
     addNewTerms(roster);
+    byZone.values().forEach(ZonePlan::promoteShared);
     // A warmup ends only now, when the subjects that take over its expression have been added.
     byZone.values().forEach(zone -> zone.planWarmups(this::queriesLookingBack));
   }

@@ -93,7 +93,6 @@ class ZoneLimitTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2049: a subject keeps the token of the question that first needed it")
   void aStandingQueryThatWasFirstAQuestionIsNoLongerChargedToQuestions() {
     Map<Integer, Integer> tokens = new TreeMap<>();
     for (String owner : List.of(StandingQuery.QUESTION_OWNER, "ops")) {
@@ -101,7 +100,8 @@ class ZoneLimitTest {
           new StandingQuery("q" + tokens.size(), Query.parse("max(depth) within 1"), 1, 0, owner);
       zone.add(registry.put(query).terms().get(0), Positions.only(7), null);
       Optional.ofNullable(zone.takeChanges())
-          .ifPresent(plan -> plan.added().forEach(it -> tokens.put(it.number(), it.token())));
+          .ifPresent(plan -> { plan.added().forEach(it -> tokens.put(it.number(), it.token()));
+ plan.promoted().forEach(it -> tokens.put(it.number(), it.token())); });
     }
 
     assertThat(tokens.values()).anyMatch(token -> token != ExpressionOrder.TOKEN_OF_QUESTIONS);

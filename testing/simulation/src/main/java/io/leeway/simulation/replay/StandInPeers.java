@@ -164,7 +164,7 @@ final class StandInPeers {
       } else if (frame instanceof PeerHeartbeat heartbeat && sender != null) {
         peers.onHeartbeat(sender, heartbeat, clock.wallClockOnly());
       } else if (frame instanceof RelayHeartbeat heartbeat) {
-        link.send(new Heartbeat(new Echo(heartbeat.sentAtUs(), 0, clock.read().time()), null));
+        link.send(new Heartbeat(new Echo(heartbeat.sentAtUs(), 0, clock.read().time())));
       } else if (frame instanceof Subscription subscription) {
         subscribed.addAll(subscription.added());
         subscription.removed().forEach(subscribed::remove);

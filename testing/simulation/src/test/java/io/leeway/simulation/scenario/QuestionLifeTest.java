@@ -1,5 +1,12 @@
 package io.leeway.simulation.scenario;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.Host;
+import java.time.Duration;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Feed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -108,6 +115,30 @@ class QuestionLifeTest {
     fleet.runBeats(4);
 
     assertThat(fleet.latest("q250").status()).isEqualTo(Status.BOUNDED);
+  }
+
+  /** The graph shares the alert's term, or only what each server works out for that. */
+  @ParameterizedTest
+  @CsvSource({"max(depth), false", "max(depth), true", "max by (instance) (depth), false"})
+  void anAlertThatWasGraphedFirstIsNoQuestionToItsAgents(String graph, boolean areOrdersLost) {
+    SourceHost proxy = fleet.addServer("proxy", "a");
+    fleet.show(proxy, "depth", "backend", Map.of("x", 500.0));
+    fleet.runBeats(4);
+    Feed input = proxy.source().series().addFeed(FeedConfig.of(Duration.ZERO).withOnly(any -> false));
+    send(graph, true);
+    fleet.runBeats(3);
+    assertThat(input.isOnlyAskedAbout("depth")).isTrue();
+
+    Host relay = fleet.world.relaysOf("a").get(0);
+    fleet.world.network().corrupt(relay, sent -> areOrdersLost && sent instanceof ExpressionOrder ? List.of() : List.of(sent));
+    fleet.put("alert", "max(depth) > 100");
+    fleet.runBeats(2);
+    fleet.world.network().corrupt(relay, sent -> List.of(sent));
+    fleet.runBeats(2);
+
+    assertThat(placed()).hasSize(1);
+    assertThat(input.wants("depth")).isTrue();
+    assertThat(input.isOnlyAskedAbout("depth")).isFalse();
   }
 
   private List<QuestionResult> ask(String text) {
