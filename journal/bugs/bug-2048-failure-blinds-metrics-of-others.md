@@ -1,13 +1,13 @@
-# Bug 2048: a backend that is down, or a new exporter that fails, makes healthy windows unknown
+# Bug 2048: a backend that was down, or a new exporter that failed, made healthy windows unknown
 
-**Open.** While a flag such as `haproxy_server_up` is 0, a metric with its prefix that only other backends have is unknown, and so are its windows for one window more. A newly added exporter that starts with `jmx_scrape_error 1` empties the windows of the server's other inputs too: give that input a `metrics` list.
-
-Found by an independent test of the fixes of the agent. The fixes of 1806 and 1808 had a part in it.
+Found by an independent test of the fixes of the agent. The fixes of 1806, 1808 and 2007 had a part in it.
 
 **How it showed.** One TCP backend was down for 8 s, and the HTTP rates of all healthy backends were unavailable then and for a window afterwards. So was a rate of another input, after 8 s of a new JMX exporter's failure.
 
-**Cause.** `ExporterHealth` keeps no note of which metrics a part had while it was up, so any metric that lacks the part may have lost it. The JMX exporter's flag may own any metric, so its `Loss` is of all metrics, those of other inputs included.
+**Cause.** `ExporterHealth` kept no note of which metrics a part had while it was up, so any metric that lacked the part might have lost it. The JMX exporter's flag may own any metric, so its `Loss` was of all metrics, those of other inputs included.
 
-**Why it is open.** To trust a part that still has some series would give a wrong sum where an exporter keeps only a count of that part's failures.
+**Fix.** `PartHistory` notes what a part has done without while it was up. A series that goes just before the flag falls is still awaited. HAProxy's flags are no failures at all, since it keeps its backends' counters itself. When an exporter's failure ends, its loss leaves out the metrics of other inputs that its page turns out not to have.
 
-**Test.** `ExporterHealthTest.aBackendThatIsDownLeavesTheMetricsThatItNeverHad`, which is expected to fail. The JMX case has no test.
+**Test.** In `ExporterHealthTest`: `aBackendThatIsDownLeavesTheMetricsThatItNeverHad`, `aPartThatLostItsSeriesJustBeforeItWentDownIsStillAwaited`, `aProxyCountsForItsBackendsWhetherOrNotTheyHaveEverBeenUp` and `aNewExportersFailureLeavesTheWindowsOfWhatItTurnsOutNotToHave`.
+
+**Cost.** A page with such flags keeps its last lists of series. A part of another exporter that an input has never seen up may have any metric with its prefix, as bug 2007 demands.

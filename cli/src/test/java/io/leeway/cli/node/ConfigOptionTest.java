@@ -27,6 +27,13 @@ class ConfigOptionTest {
   @TempDir Path dir;
 
   @Test
+  void aRelayDoesNotBelieveItsWallClockByDefault() throws IOException {
+    RelayCommand relay = (RelayCommand) parse("relay", "--config", write(RELAY).toString()).userObject();
+
+    assertThat(relay.clockError).isSameAs(ClockError.UNKNOWN);
+  }
+
+  @Test
   void aFileGivesOptionsAndTheCommandLineWins() throws IOException {
     Path file = write(RELAY + "clock_error = '2ms'\ncredentials = 'keys'\n");
 

@@ -64,6 +64,7 @@ final class ExporterHealth implements InputNotes.Keeper {
   }
 
   private final Map<String, Had> had = new HashMap<>();
+  private final PartHistory parts = new PartHistory();
   private final MetricNames expected;
   private final ExportersKernel kernel;
   private long nameCharacters;
@@ -86,6 +87,7 @@ final class ExporterHealth implements InputNotes.Keeper {
   synchronized Scrape judge(Scrape.Builder builder, ToIntFunction<String> linesOf) {
     Scrape page = builder.build();
     List<FailureFlag> failing = failingFlags(page);
+    parts.onPage(page, haveWorked, Set.copyOf(failing));
     failures = failing.stream().filter(this::isFailure).toList();
     if (!failing.stream().allMatch(FailureFlag::isAboutAPart)) {
       expected.wholeNames().stream()
@@ -153,6 +155,11 @@ final class ExporterHealth implements InputNotes.Keeper {
       had.replace(lines.getKey(), new Had(lines.getValue(), List.of()));
     }
     haveWorked = Set.copyOf(in.list(one -> new FailureFlag(one.text(), Labels.of(one.labels()))));
+  }
+
+  /** Returns the metrics that the page has had, which may be any if it has had too many. */
+  synchronized Predicate<String> metricsSoFar() {
+    return nameCharacters > MAX_NAME_CHARACTERS ? MetricNames.ANY : Set.copyOf(had.keySet())::contains;
   }
 
   FailedParts failedParts() {
@@ -261,7 +268,7 @@ final class ExporterHealth implements InputNotes.Keeper {
         ? Stream.concat(expected.patterns().stream(), present.filter(expected.negate()))
         : present
             .filter(new MetricNames(flag.mayOwn(expected)))
-            .filter(metric -> lacksPart(page.family(metric), part));
+            .filter(metric -> lacksPart(page.family(metric), part)).filter(metric -> !parts.hasDoneWithout(flag, metric));
   }
 
   /** Whether each of the metric's series has a label which says that it is of another part. */
@@ -270,7 +277,7 @@ final class ExporterHealth implements InputNotes.Keeper {
         && family.series().stream().allMatch(labels -> isOfAnother(labels, part));
   }
 
-  private static boolean isOfAnother(Labels series, Map<String, String> part) {
+  static boolean isOfAnother(Labels series, Map<String, String> part) {
     return part.keySet().stream()
         .anyMatch(
             label -> !series.get(label).isEmpty() && !series.get(label).equals(part.get(label)));

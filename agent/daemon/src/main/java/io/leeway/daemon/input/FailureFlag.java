@@ -26,8 +26,11 @@ record FailureFlag(String name, Labels labels) {
   private static final MetricNames OF_OTHER_RUNTIMES =
       new MetricNames(List.of("jvm_*", "nodejs_*", "python_*"));
 
-  /** A link that is down has no speed and no carrier, and nothing has failed to read those. */
-  private static final String LINK_UP = "node_network_up";
+  /**
+   * Nothing has failed to be read when one of these is 0. A link that is down has no speed, and a
+   * proxy keeps its backends' counters itself.
+   */
+  private static final Set<String> MERE_STATES = Set.of("node_network_up", "haproxy_server_up", "haproxy_backend_up");
 
   /** These exporters give no metric of their targets that does not begin as their flags do. */
   private static final Pattern KEEPS_TO_ITS_PREFIX =
@@ -72,7 +75,7 @@ record FailureFlag(String name, Labels labels) {
    * the exporter could read it.
    */
   boolean isAboutAPart() {
-    return name.endsWith("_up") && !name.equals(LINK_UP) && !isAboutCollecting();
+    return name.endsWith("_up") && !MERE_STATES.contains(name) && !isAboutCollecting();
   }
 
   /** Whether it is about all that the exporter reads. */
@@ -96,7 +99,11 @@ record FailureFlag(String name, Labels labels) {
 
   /** Another flag of success, such as {@code backup_success}, covers only {@code backup_*}. */
   boolean covers(String metric) {
-    return metric.regionMatches(0, name, 0, name.lastIndexOf('_') + 1) || isAboutCollecting();
+    return sharesItsPrefixWith(metric) || isAboutCollecting();
+  }
+
+  boolean sharesItsPrefixWith(String metric) {
+    return metric.regionMatches(0, name, 0, name.lastIndexOf('_') + 1);
   }
 
   /** Returns the patterns of every metric that it could have kept off the page. */

@@ -152,7 +152,7 @@ public final class PrometheusInput implements Input {
         new Feeds(
             store,
             up,
-            new UnknownMetrics(store, feedConfig.labels()),
+            new UnknownMetrics(store, feedConfig.labels(), health::metricsSoFar),
             new UnknownMetrics(store, feedConfig.labels()));
     feeds.unseen().changeTo(expected.and(metric -> !metric.equals(UP)), () -> {});
   }

@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import java.util.function.Supplier;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class UnknownMetrics implements AutoCloseable {
   private final SeriesStore store;
   private final FeedConfig config;
+  private final Supplier<Predicate<String>> ownMetrics;
   private @Nullable Predicate<String> metrics;
   private @Nullable MetricNames unrecorded;
   private Labels seriesLabels = Labels.NONE;
@@ -25,6 +27,12 @@ public final class UnknownMetrics implements AutoCloseable {
 
   /** A selector that the input's labels rule out is not affected. */
   public UnknownMetrics(SeriesStore store, Labels labels) {
+    this(store, labels, () -> MetricNames.ANY);
+  }
+
+  /** Spares the windows of other inputs' metrics that turn out not to be among the input's own. */
+  UnknownMetrics(SeriesStore store, Labels labels, Supplier<Predicate<String>> ownMetrics) {
+    this.ownMetrics = ownMetrics;
     this.store = store;
     this.config = FeedConfig.of(Duration.ZERO).withLabels(labels);
   }
@@ -54,6 +62,9 @@ public final class UnknownMetrics implements AutoCloseable {
         && nextLabels.equals(seriesLabels)) {
       publish.run();
       return;
+    }
+    if (feed != null && unrecorded != null) {
+      feed.standInOnlyForOwn(ownMetrics.get());
     }
     try (Feed unused = feed) {
       metrics = next;

@@ -1,5 +1,6 @@
 package io.leeway.daemon.config;
 
+import io.leeway.protocol.time.ClockError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +33,15 @@ class ConfigFileTest {
         .contains("host", "nginx", "statsd", "otlp");
     assertThat(config.retireOnStop()).isFalse();
     assertThat(config.source().limits().byMetric()).containsEntry("connections", 65_536.0);
+  }
+
+  @Test
+  void theWallClockIsBelievedOnlyAsFarAsASettingSays() {
+    String plain = "id='a'\nrelays=['r:1']\n[host]";
+
+    assertThat(reader.parse(plain).source().clockError()).isSameAs(ClockError.UNKNOWN);
+    assertThat(reader.parse("clock_error='none'\n" + plain).source().clockError()).isSameAs(ClockError.UNKNOWN);
+    assertThat(reader.parse("clock_error='7ms'\n" + plain).source().clockError().boundUs()).hasValue(7_000);
   }
 
   @Test

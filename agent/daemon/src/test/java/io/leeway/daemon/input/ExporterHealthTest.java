@@ -1,5 +1,9 @@
 package io.leeway.daemon.input;
 
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Feed;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
@@ -351,7 +355,6 @@ class ExporterHealthTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2048: a backend that is down costs metrics that it never had")
   void aBackendThatIsDownLeavesTheMetricsThatItNeverHad() {
     String web = "lb_server_up{server='web'} 1\nlb_server_responses{server='web'} 7";
     reader.series.want("lb_server_responses");
@@ -359,6 +362,44 @@ class ExporterHealthTest {
     read(web, "lb_server_up{server='db'} 0", "lb_server_bytes{server='db'} 5");
 
     assertThat(valuesOf("lb_server_responses")).containsExactly("[server, web]=7.0");
+  }
+
+  @Test
+  void aPartThatLostItsSeriesJustBeforeItWentDownIsStillAwaited() {
+    String web = "lb_server_up{server='web'} 1\nlb_server_responses{server='web'} 7";
+    reader.series.want("lb_server_responses");
+    read(web, "lb_server_up{server='db'} 1", "lb_server_responses{server='db'} 5");
+    read(web, "lb_server_up{server='db'} 1");
+    read(web, "lb_server_up{server='db'} 0");
+
+    assertThat(valuesOf("lb_server_responses")).containsExactly("INPUT_FAILED");
+  }
+
+  @Test
+  void aProxyCountsForItsBackendsWhetherOrNotTheyHaveEverBeenUp() {
+    reader.series.want("haproxy_server_http_responses_total");
+    read("haproxy_server_up{server='db'} 0", "haproxy_server_http_responses_total{server='web'} 7");
+
+    assertThat(valuesOf("haproxy_server_http_responses_total")).containsExactly("[server, web]=7.0");
+  }
+
+  @Test
+  void aNewExportersFailureLeavesTheWindowsOfWhatItTurnsOutNotToHave() {
+    List<WindowCall> rates = Stream.of("only_other", "of_both").map(it -> WindowCall.of(WindowCall.Function.RATE, SeriesSelector.of(it), Duration.ofSeconds(40))).toList();
+    reader.series.want(rates.get(0), rates.get(1));
+    Feed other = reader.series.store.addFeed(FeedConfig.of(Duration.ofSeconds(5)));
+    for (int second = 0; second < 62; second++) {
+      Scrape.Builder scrape = other.newScrape().add("only_other", Labels.NONE, 1);
+      other.publish(scrape.add("of_both", Labels.NONE, 1).build(), reader.series.nowUs);
+      if (second < 50) {
+        reader.series.nowUs += 1_000_000;
+      } else {
+        read(second < 58 ? "jmx_scrape_error 1" : "jmx_scrape_error 0\nof_both{k='a'} 1");
+      }
+    }
+
+    assertThat(reader.series.read(rates.get(0))).isEqualTo("0.0");
+    assertThat(reader.series.read(rates.get(1))).isEqualTo("WINDOW_FILLING");
   }
 
   @Test
@@ -433,6 +474,23 @@ class ExporterHealthTest {
     }
 
     assertThat(reader.series.read(count)).isEqualTo("[job, db]=4.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCacheThatStallsGivesNoRateThatLacksTheRiseBeforeAReset(boolean isReset) {
+    WindowCall rate = WindowCall.of(WindowCall.Function.RATE, SeriesSelector.of("part"), Duration.ofSeconds(60));
+    reader.series.want(rate);
+    String line = "";
+    for (int second = 0; second < 110; second++) {
+      if (second < 70 || second >= 95) {
+        int total = 1_000 * (isReset && second >= 95 ? second - 95 : second);
+        line = "part " + total + " " + reader.series.wallUs() / 1_000;
+      }
+      read(line);
+    }
+
+    assertThat(reader.series.read(rate)).isEqualTo(isReset ? "-Infinity..Infinity?" : "1000.0");
   }
 
   private Reader readerExpecting(String... patterns) {

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.stream.Stream;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
@@ -225,6 +226,10 @@ final class Evaluator {
             evaluate(feed, leaf -> leaf.take(feed, scrape, context));
           }
         });
+  }
+
+  Stream<String> metricsOfFeeds() {
+    return graph.metricsOfFeeds();
   }
 
   void save(WireWriter index, List<byte[]> parts) {

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Unknown;
@@ -142,6 +143,16 @@ public final class Feed implements AutoCloseable {
    */
   public void standInFor(MetricNames unrecorded) {
     loss = new Loss(unrecorded, config.labels(), false);
+  }
+
+  /** Leaves out of what it stands in for the metrics that some feed has had, other than these. */
+  public void standInOnlyForOwn(Predicate<String> own) {
+    Loss whole = loss;
+    if (whole != null) {
+      Set<String> spared = new HashSet<>(whole.metrics().exceptions());
+      evaluator.metricsOfFeeds().filter(own.negate()).forEach(spared::add);
+      standInFor(whole.metrics().except(spared));
+    }
   }
 
   /** Empties the windows. The input's metrics are unknown until it publishes again. */

@@ -156,6 +156,11 @@ final class Graph {
     closed.values().removeIf(untilUs -> untilUs < beforeUs);
   }
 
+  /** Returns the metrics that the feeds in use have had. Any thread may call. */
+  Stream<String> metricsOfFeeds() {
+    return feeds.stream().flatMap(feed -> feed.metrics().stream());
+  }
+
   /** Returns the recordings of the feeds that are in use. */
   List<Recording> recordings() {
     return feeds.stream().map(Feed::recording).filter(Objects::nonNull).toList();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class SelectedSeries {
 
   /** A gap between scrapes is bridged if it is no more than the window divided by this. */
-  private static final int LONGEST_GAP_DIVISOR = 5;
+  static final int LONGEST_GAP_DIVISOR = 5;
 
   /** A series that has gone is remembered for this long, if there is room. */
   private static final long MEMORY_US = 300_000_000;
@@ -383,7 +383,7 @@ final class SelectedSeries {
     }
     long atUs = scrape.atUs();
     boolean isMisled = sampled && wouldBeMisledBy(family);
-    boolean restarts = isMisled || (sampled && !continuesAt(scrape));
+    boolean restarts = isMisled || (sampled && !continuesAt(scrape, family));
     boolean same = !restarts && family.series().equals(offered) && !hasExpired(atUs);
     if (!same) {
       Matches selected = select(family.series());
@@ -528,13 +528,14 @@ final class SelectedSeries {
     return cells;
   }
 
-  private boolean continuesAt(ScrapeContext scrape) {
+  private boolean continuesAt(ScrapeContext scrape, Family family) {
+    boolean staysWithoutMetric = series.length == 0 && family.series().isEmpty() && family.series().equals(offered);
     long gapUs = scrape.atUs() - sampledAtUs;
     long longestUs = Math.max(scrape.maxAgeUs(), reachUs / LONGEST_GAP_DIVISOR);
     return stages.length == 0
         || (gapUs > 0
             && gapUs <= longestUs
-            && !isBrokenByLossBefore(scrape)
+            && (staysWithoutMetric || !isBrokenByLossBefore(scrape))
             && !(reachUs == selection.windowUs() && isGapTooLongForWindow(scrape)));
   }
 

@@ -16,6 +16,16 @@ final class Stamps {
 
   private long[] lastUs = {};
 
+  /** The time between each series' last two samples, where that is positive. It is not saved. */
+  private long[] stepUs = {};
+
+  /** Returns how long a new sample was in coming, if that was over twice as long as the last. */
+  long stallUs(int series, SampleNotes notes) {
+    long stampUs = notes.stampUs(series);
+    long gapUs = stampUs == NO_STAMP || series >= stepUs.length || stepUs[series] <= 0 ? 0 : stampUs - lastUs[series];
+    return gapUs > 0 && gapUs / 2 > stepUs[series] ? gapUs : 0;
+  }
+
   /** Notes the timestamp of a sample that is present. */
   Order advance(int series, SampleNotes notes) {
     long stampUs = notes.stampUs(series);
@@ -27,6 +37,10 @@ final class Stamps {
     if (stampUs == beforeUs) {
       return Order.SAME;
     }
+    if (stepUs.length == 0) {
+      stepUs = new long[lastUs.length];
+    }
+    stepUs[series] = beforeUs == NO_STAMP ? 0 : stampUs - beforeUs;
     return stampUs > beforeUs ? Order.LATER : Order.EARLIER;
   }
 
@@ -36,5 +50,6 @@ final class Stamps {
 
   void rearrange(int[] origins) {
     lastUs = Origins.rearranged(lastUs, origins);
+    stepUs = stepUs.length == 0 ? stepUs : Origins.rearranged(stepUs, origins);
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.leeway.agent.series.StoreFixture.Y;
 import static io.leeway.agent.series.StoreFixture.over;
 import static io.leeway.agent.series.StoreFixture.sum;
@@ -192,6 +193,35 @@ class LostSamplesTest {
     next.pass(40, "x 1");
 
     assertThat(next.read(mean)).isEqualTo("1.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"y 1, y 1, ''", "x 1, y 1, WINDOW_FILLING", "y 1, x 1, WINDOW_FILLING"})
+  void aPageThatLacksAMetricOnBothSidesOfACleanRestartIsNotMissingFromItsMean(String before, String after, String expected) {
+    ServerExpression mean = ofJob("page", WindowCall.Function.AVG_OVER_TIME, 100);
+    run.pass(200, before);
+    Run next = run.restart();
+    next.want(mean);
+    next.pass(3, after);
+
+    assertThat(next.read(mean)).isEqualTo(expected);
+  }
+
+  @Test
+  void aMetricThatIsPushedToOneInputMayHaveBeenInAnothersDroppedDatagrams() {
+    Feed other = run.store.addFeed(StoreFixture.EXPORTER.gainingMetricsUnread());
+    run.want(over(INCREASE, 100));
+    for (int second = 0; second < 310; second++) {
+      if (second == 200) {
+        run.pushed.forgetHistory();
+      }
+      run.pass(1, "y 1");
+      other.publish(StoreFixture.scrapeOf("x 1"), run.nowUs);
+      if (second >= 200 && second < 290) {
+        assertThat(run.read(over(INCREASE, 100))).isEqualTo("WINDOW_FILLING");
+      }
+    }
+    assertThat(run.read(over(INCREASE, 100))).isEqualTo("0.0");
   }
 
   @Test

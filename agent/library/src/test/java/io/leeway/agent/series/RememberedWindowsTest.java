@@ -186,6 +186,22 @@ class RememberedWindowsTest extends StoreFixture {
   }
 
   @Test
+  void afterACrashNeitherARateNorAPeakGoesOnAndBothComeBackExact() {
+    List<ServerExpression> windows = List.of(over(RATE, 300), over(MAX_OVER_TIME, 300));
+    count(this, 0, 400);
+    next.nowUs = nowUs;
+    next.store.restoreNotes(store.saveNotes());
+    next.want(windows.get(0), windows.get(1));
+
+    for (int second = 402; second < 695; second++) {
+      count(next, second, second + 1);
+      assertThat(windows).map(next::read).containsOnly("WINDOW_FILLING");
+    }
+    count(next, 695, 710);
+    assertThat(windows).map(next::read).containsExactly("1.0", "709.0");
+  }
+
+  @Test
   void afterARestartARateGoesOnButAPeakThatMayHaveBeenLostIsUnknown() {
     count(this, 0, 400);
     restart();
