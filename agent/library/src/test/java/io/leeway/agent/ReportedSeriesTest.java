@@ -259,8 +259,9 @@ class ReportedSeriesTest {
     assertThat(reportOf(RATE)).isEqualTo("WINDOW_FILLING");
   }
 
-  @Test
-  void aRateStaysKnownAfterARelayHasBrieflyToldAWrongTime() {
+  @ParameterizedTest
+  @ValueSource(longs = {100, 60, 90, 10})
+  void aRateStaysKnownAfterARelayHasBrieflyToldAWrongTime(long firstCorrectionMs) {
     countByTheHostsClock();
     order(RATE, 0);
     passBeats(30);
@@ -268,9 +269,11 @@ class ReportedSeriesTest {
     clock.trueUs -= 100 * MS;
     clock.wallErrorUs += 100 * MS;
     passBeats(2);
-    clock.trueUs += 100 * MS;
-    clock.wallErrorUs -= 100 * MS;
-    passBeats(5);
+    for (long correctionMs : new long[] {firstCorrectionMs, 100 - firstCorrectionMs}) {
+      clock.trueUs += correctionMs * MS;
+      clock.wallErrorUs -= correctionMs * MS;
+      passBeats(2);
+    }
 
     for (int beat = 0; beat < 20; beat++) {
       passBeats(1);

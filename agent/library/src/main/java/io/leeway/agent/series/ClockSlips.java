@@ -81,7 +81,7 @@ public final class ClockSlips {
       return false;
     }
     TimeFix last = known;
-    if (lostUs(last, now) != 0) {
+    if (lostUs(last, now) > 0) {
       last = withoutFalseGain(last, now);
     }
     if (lostUs(last, now) != 0) {
@@ -109,16 +109,15 @@ public final class ClockSlips {
 
   /**
    * A relay whose machine was paused tells too early a time until it hears from a coordinator. So a
-   * gain is forgotten if the time is soon back where it was.
+   * gain is forgotten as far as the time soon comes back, which may take several corrections.
    */
   private TimeFix withoutFalseGain(TimeFix last, TimeFix now) {
     Gain seeming = gain;
     if (seeming == null
-        || now.monotonicUs() - seeming.atUs() > LONGEST_ERROR_US
-        || lostUs(seeming.before(), now) != 0) {
+        || now.monotonicUs() - seeming.atUs() > LONGEST_ERROR_US) {
       return last;
     }
-    gain = null;
+    gain = lostUs(seeming.before(), now) < 0 ? seeming : null;
     slips.clear();
     slips.addAll(seeming.earlierSlips());
     return seeming.before();
