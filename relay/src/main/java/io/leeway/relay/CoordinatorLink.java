@@ -1,6 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.time.ClockStep;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 
 import io.leeway.link.Link;
@@ -9,6 +8,7 @@ import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.RelayKeys;
 import io.leeway.link.Route;
 import io.leeway.protocol.seal.Expiry;
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;

@@ -1,7 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.wire.Versions;
-import io.leeway.protocol.time.ClockStep;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
@@ -14,12 +12,14 @@ import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.relay.estimate.TrackedSource;
 import io.leeway.relay.evidence.LastHeard;
 import io.leeway.relay.evidence.Lease;
@@ -428,7 +428,8 @@ final class SourceState {
   /**
    * Null until this incarnation has been heard, since the order must echo its own clock reading.
    */
-  @Nullable Order order(ReportSchedule slots, Assignment assignment, TimeFix now, List<ClockStep> steps) {
+  @Nullable Order order(
+      ReportSchedule slots, Assignment assignment, TimeFix now, List<ClockStep> steps) {
     Incarnation incarnation = current;
     if (incarnation == null || !canEcho) {
       return null;
@@ -449,6 +450,6 @@ final class SourceState {
         orderId(assignment),
         rules,
         twins.isTwinned(heardAtUs),
- incarnation.expressions().version() < Versions.OLDEST_AGENT_WITH_STEPS ? List.of() : steps);
+        incarnation.expressions().version() < Versions.OLDEST_AGENT_WITH_STEPS ? List.of() : steps);
   }
 }

@@ -1,7 +1,5 @@
 package io.leeway.relay;
 
-import java.util.Objects;
-import io.leeway.protocol.time.ClockStep;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -16,6 +14,7 @@ import io.leeway.link.RunRecords;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.seal.Expiry;
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;

@@ -1,13 +1,12 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.Report;
 import io.leeway.agent.series.ClockSlips;
-import io.leeway.protocol.time.ClockStep;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.agent.series.Sheet;
 import io.leeway.agent.series.Streaks;
 import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.Streak;
 import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.protocol.expression.ServerExpression;
@@ -16,6 +15,7 @@ import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.keyed.ReadingsEncoder;
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;

@@ -522,7 +522,8 @@ public final class Source implements StateMachine {
             leaving,
             readings,
             ofSeries,
-            time.date(instantUs, now).covering(coveredUs), expressions.questionIds());
+            time.date(instantUs, now).covering(coveredUs),
+            expressions.questionIds());
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
   }
 

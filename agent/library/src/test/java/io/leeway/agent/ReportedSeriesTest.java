@@ -1,6 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.time.ClockStep;
 import static io.leeway.agent.SourceFixture.MS;
 import static io.leeway.agent.SourceFixture.RELAY;
 import static io.leeway.agent.SourceFixture.SECOND;
@@ -25,6 +24,7 @@ import io.leeway.protocol.keyed.Decoded;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ReadingsDecoder;
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.protocol.time.ManualClock;
 import java.time.Duration;
 import java.util.HashMap;

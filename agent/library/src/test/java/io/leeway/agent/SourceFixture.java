@@ -1,11 +1,11 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.time.ClockStep;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.time.ReportTimes;
@@ -90,7 +90,9 @@ final class SourceFixture {
         ReportTimes.SPREAD_US / 2,
         enrolled,
         id,
-        List.of(rules), false, steps);
+        List.of(rules),
+        false,
+        steps);
   }
 
   void deliver(InetSocketAddress from, Datagram datagram) {

@@ -28,7 +28,8 @@ class ConfigOptionTest {
 
   @Test
   void aRelayDoesNotBelieveItsWallClockByDefault() throws IOException {
-    RelayCommand relay = (RelayCommand) parse("relay", "--config", write(RELAY).toString()).userObject();
+    RelayCommand relay =
+        (RelayCommand) parse("relay", "--config", write(RELAY).toString()).userObject();
 
     assertThat(relay.clockError).isSameAs(ClockError.UNKNOWN);
   }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     shows a relay that its own clocks have stood still or been slewed
  * @param step a recent step of the clock that gave those times
  */
-public record Heartbeat(@Nullable Echo echo, @Nullable TimeInterval sent, @Nullable ClockStep step) implements Frame {
+public record Heartbeat(@Nullable Echo echo, @Nullable TimeInterval sent, @Nullable ClockStep step)
+    implements Frame {
   public Heartbeat(@Nullable Echo echo) {
     this(echo, null, null);
   }
@@ -31,6 +32,9 @@ public record Heartbeat(@Nullable Echo echo, @Nullable TimeInterval sent, @Nulla
   }
 
   static Heartbeat read(WireReader in) {
-    return new Heartbeat(in.optional(Echo::read), in.optional(WireReader::bracket), in.hasRemaining() ? ClockStep.read(in) : null);
+    return new Heartbeat(
+        in.optional(Echo::read),
+        in.optional(WireReader::bracket),
+        in.hasRemaining() ? ClockStep.read(in) : null);
   }
 }

@@ -422,7 +422,8 @@ public final class Columns {
     if (expression == null) {
       return NONE;
     }
-    tokenById.merge(expression.id(), token, (first, next) -> first == TOKEN_OF_QUESTIONS ? next : first);
+    tokenById.merge(
+        expression.id(), token, (first, next) -> first == TOKEN_OF_QUESTIONS ? next : first);
     int column = indexById.computeIfAbsent(expression.id(), (long first) -> columns.size());
     if (column == columns.size()) {
       Column known = earlier == null ? null : earlier.find(expression);

@@ -71,7 +71,8 @@ public final class ExpressionOrderer {
   private void promote(int source, List<Long> questions, long nowUs) {
     RunningAgent agent = agents.apply(source);
     if (columns != null && agent != null && agent.expressions().takeTurnToPromote(nowUs)) {
-      ExpressionOrders.promoting(agent, questions, columns).forEach(order -> port.send(agent.address(), order));
+      ExpressionOrders.promoting(agent, questions, columns)
+          .forEach(order -> port.send(agent.address(), order));
     }
   }
 

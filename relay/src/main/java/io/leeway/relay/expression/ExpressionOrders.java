@@ -1,6 +1,5 @@
 package io.leeway.relay.expression;
 
-import java.util.LinkedHashSet;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.keyed.EncodedExpression;
@@ -8,6 +7,7 @@ import io.leeway.relay.evidence.Columns;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -61,7 +61,8 @@ final class ExpressionOrders {
   static List<ExpressionOrder> promoting(RunningAgent agent, List<Long> questions, Columns plan) {
     ExpressionOrders batch = new ExpressionOrders(agent.source(), agent.incarnation());
     for (long id : new LinkedHashSet<>(questions)) {
-      if (plan.tokenOf(id) != ExpressionOrder.TOKEN_OF_QUESTIONS && plan.isOrderedOf(agent.position(), id)) {
+      if (plan.tokenOf(id) != ExpressionOrder.TOKEN_OF_QUESTIONS
+          && plan.isOrderedOf(agent.position(), id)) {
         batch.add(plan.expressionOf(id), plan);
       }
     }

@@ -159,7 +159,9 @@ final class ExporterHealth implements InputNotes.Keeper {
 
   /** Returns the metrics that the page has had, which may be any if it has had too many. */
   synchronized Predicate<String> metricsSoFar() {
-    return nameCharacters > MAX_NAME_CHARACTERS ? MetricNames.ANY : Set.copyOf(had.keySet())::contains;
+    return nameCharacters > MAX_NAME_CHARACTERS
+        ? MetricNames.ANY
+        : Set.copyOf(had.keySet())::contains;
   }
 
   FailedParts failedParts() {
@@ -268,7 +270,8 @@ final class ExporterHealth implements InputNotes.Keeper {
         ? Stream.concat(expected.patterns().stream(), present.filter(expected.negate()))
         : present
             .filter(new MetricNames(flag.mayOwn(expected)))
-            .filter(metric -> lacksPart(page.family(metric), part)).filter(metric -> !parts.hasDoneWithout(flag, metric));
+            .filter(metric -> lacksPart(page.family(metric), part))
+            .filter(metric -> !parts.hasDoneWithout(flag, metric));
   }
 
   /** Whether each of the metric's series has a label which says that it is of another part. */

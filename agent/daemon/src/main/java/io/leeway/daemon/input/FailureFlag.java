@@ -30,7 +30,8 @@ record FailureFlag(String name, Labels labels) {
    * Nothing has failed to be read when one of these is 0. A link that is down has no speed, and a
    * proxy keeps its backends' counters itself.
    */
-  private static final Set<String> MERE_STATES = Set.of("node_network_up", "haproxy_server_up", "haproxy_backend_up");
+  private static final Set<String> MERE_STATES =
+      Set.of("node_network_up", "haproxy_server_up", "haproxy_backend_up");
 
   /** These exporters give no metric of their targets that does not begin as their flags do. */
   private static final Pattern KEEPS_TO_ITS_PREFIX =

@@ -37,7 +37,8 @@ final class PartHistory {
       }
     }
     Map<String, List<Labels>> series = parts.isEmpty() ? Map.of() : listedIn(page);
-    lastSeries.forEach((metric, before) -> noteGone(metric, before, series.getOrDefault(metric, List.of())));
+    lastSeries.forEach(
+        (metric, before) -> noteGone(metric, before, series.getOrDefault(metric, List.of())));
     // Parts share one set for as long as the page keeps its metrics.
     listed = listed.equals(series.keySet()) ? listed : Set.copyOf(series.keySet());
     lastSeries = series;
@@ -58,8 +59,10 @@ final class PartHistory {
     now.forEach(gone::remove);
     parts.forEach(
         (flag, part) -> {
-          if (flag.sharesItsPrefixWith(metric) && !part.left.contains(metric)
-              && !gone.stream().allMatch(labels -> ExporterHealth.isOfAnother(labels, part.labels))) {
+          if (flag.sharesItsPrefixWith(metric)
+              && !part.left.contains(metric)
+              && !gone.stream()
+                  .allMatch(labels -> ExporterHealth.isOfAnother(labels, part.labels))) {
             part.left.add(metric);
           }
         });
@@ -67,11 +70,13 @@ final class PartHistory {
 
   private static Map<String, List<Labels>> listedIn(Scrape page) {
     Map<String, List<Labels>> series = new HashMap<>();
-    page.metrics().forEach((metric, family) -> {
-      if (family.problem() == null) {
-        series.put(metric, family.series());
-      }
-    });
+    page.metrics()
+        .forEach(
+            (metric, family) -> {
+              if (family.problem() == null) {
+                series.put(metric, family.series());
+              }
+            });
     return series;
   }
 }

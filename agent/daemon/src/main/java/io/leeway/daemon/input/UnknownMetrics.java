@@ -1,6 +1,5 @@
 package io.leeway.daemon.input;
 
-import java.util.function.Supplier;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package io.leeway.daemon.config;
 
-import io.leeway.protocol.time.ClockError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.daemon.input.Input;
+import io.leeway.protocol.time.ClockError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,8 +40,10 @@ class ConfigFileTest {
     String plain = "id='a'\nrelays=['r:1']\n[host]";
 
     assertThat(reader.parse(plain).source().clockError()).isSameAs(ClockError.UNKNOWN);
-    assertThat(reader.parse("clock_error='none'\n" + plain).source().clockError()).isSameAs(ClockError.UNKNOWN);
-    assertThat(reader.parse("clock_error='7ms'\n" + plain).source().clockError().boundUs()).hasValue(7_000);
+    assertThat(reader.parse("clock_error='none'\n" + plain).source().clockError())
+        .isSameAs(ClockError.UNKNOWN);
+    assertThat(reader.parse("clock_error='7ms'\n" + plain).source().clockError().boundUs())
+        .hasValue(7_000);
   }
 
   @Test

@@ -85,7 +85,10 @@ final class TroubledServer {
     Scrape.Builder scrape = feed.newScrape().add("level", Labels.NONE, moment.level());
     scrape.add("count", Labels.NONE, (double) total).add("alone", Labels.NONE, (double) total);
     feed.publishRead(scrape.build(), beganAtUs, slowS == 0 ? 0 : slowS * SECOND_US + 1);
-    agent.store.slips().onTime(new TimeFix(agent.nowUs, new TimeInterval(trueUs, trueUs)), List.of(), 0);
+    agent
+        .store
+        .slips()
+        .onTime(new TimeFix(agent.nowUs, new TimeInterval(trueUs, trueUs)), List.of(), 0);
   }
 
   /** A page or a gauge that fails has no samples, but what is pushed meanwhile is lost. */

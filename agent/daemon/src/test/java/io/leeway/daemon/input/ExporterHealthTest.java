@@ -1,13 +1,12 @@
 package io.leeway.daemon.input;
 
-import io.leeway.agent.series.Scrape;
-import io.leeway.agent.series.FeedConfig;
-import io.leeway.agent.series.Feed;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.MetricNames;
+import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.daemon.FakeEndpoint;
 import io.leeway.protocol.expression.LabelMatcher;
@@ -18,12 +17,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exporters that have never answered, or that say they have failed. */
 class ExporterHealthTest {
@@ -380,12 +379,19 @@ class ExporterHealthTest {
     reader.series.want("haproxy_server_http_responses_total");
     read("haproxy_server_up{server='db'} 0", "haproxy_server_http_responses_total{server='web'} 7");
 
-    assertThat(valuesOf("haproxy_server_http_responses_total")).containsExactly("[server, web]=7.0");
+    assertThat(valuesOf("haproxy_server_http_responses_total"))
+        .containsExactly("[server, web]=7.0");
   }
 
   @Test
   void aNewExportersFailureLeavesTheWindowsOfWhatItTurnsOutNotToHave() {
-    List<WindowCall> rates = Stream.of("only_other", "of_both").map(it -> WindowCall.of(WindowCall.Function.RATE, SeriesSelector.of(it), Duration.ofSeconds(40))).toList();
+    List<WindowCall> rates =
+        Stream.of("only_other", "of_both")
+            .map(
+                it ->
+                    WindowCall.of(
+                        WindowCall.Function.RATE, SeriesSelector.of(it), Duration.ofSeconds(40)))
+            .toList();
     reader.series.want(rates.get(0), rates.get(1));
     Feed other = reader.series.store.addFeed(FeedConfig.of(Duration.ofSeconds(5)));
     for (int second = 0; second < 62; second++) {
@@ -479,7 +485,8 @@ class ExporterHealthTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCacheThatStallsGivesNoRateThatLacksTheRiseBeforeAReset(boolean isReset) {
-    WindowCall rate = WindowCall.of(WindowCall.Function.RATE, SeriesSelector.of("part"), Duration.ofSeconds(60));
+    WindowCall rate =
+        WindowCall.of(WindowCall.Function.RATE, SeriesSelector.of("part"), Duration.ofSeconds(60));
     reader.series.want(rate);
     String line = "";
     for (int second = 0; second < 110; second++) {

@@ -1,12 +1,12 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.time.ClockTimes;
-import io.leeway.protocol.time.ClockStep;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.time.ClockStep;
+import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.wire.WireReader;
@@ -69,7 +69,8 @@ public final class ClockSlips {
   ClockSlips() {}
 
   /**
-   * Takes the time as a round trip has just given it, and returns whether that shows a slip.
+   * Takes the time as a round trip has just given it, and returns whether it has moved against the
+   * clock, by a slip or by a step.
    *
    * @param steps the recent steps of the cluster's clocks
    * @param ownLeapUs how far this host's wall clock has recently stepped forwards
@@ -81,6 +82,7 @@ public final class ClockSlips {
       return false;
     }
     TimeFix last = known;
+    boolean hasMoved = lostUs(last, now) != 0;
     if (lostUs(last, now) > 0) {
       last = withoutFalseGain(last, now);
     }
@@ -98,13 +100,15 @@ public final class ClockSlips {
       add(new Slip(last.monotonicUs(), now.monotonicUs(), lostUs));
     }
     // If this host's wall clock leaps too, it may have stood still along with the coordinators.
-    if (excusedLoss != null && now.monotonicUs() - excusedLoss.untilUs() <= ClockTimes.TIME_SERVICE_POLL_US && ownLeapUs > excusedLoss.lostUs() / 2) {
+    if (excusedLoss != null
+        && now.monotonicUs() - excusedLoss.untilUs() <= ClockTimes.TIME_SERVICE_POLL_US
+        && ownLeapUs > excusedLoss.lostUs() / 2) {
       add(new Slip(excusedLoss.fromUs(), now.monotonicUs(), excusedLoss.lostUs()));
       excusedLoss = null;
       gain = null;
       return true;
     }
-    return lostUs != 0;
+    return hasMoved;
   }
 
   /**
@@ -113,8 +117,7 @@ public final class ClockSlips {
    */
   private TimeFix withoutFalseGain(TimeFix last, TimeFix now) {
     Gain seeming = gain;
-    if (seeming == null
-        || now.monotonicUs() - seeming.atUs() > LONGEST_ERROR_US) {
+    if (seeming == null || now.monotonicUs() - seeming.atUs() > LONGEST_ERROR_US) {
       return last;
     }
     gain = lostUs(seeming.before(), now) < 0 ? seeming : null;
@@ -131,7 +134,9 @@ public final class ClockSlips {
         spentSteps = steps;
         gain = null;
         excusedLoss =
-            step.sizeUs() > 0 ? new Slip(last.monotonicUs(), now.monotonicUs(), step.sizeUs()) : null;
+            step.sizeUs() > 0
+                ? new Slip(last.monotonicUs(), now.monotonicUs(), step.sizeUs())
+                : null;
         return moved;
       }
     }

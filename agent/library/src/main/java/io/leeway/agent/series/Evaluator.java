@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import java.util.stream.Stream;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
@@ -19,6 +18,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -529,7 +529,8 @@ final class SelectedSeries {
   }
 
   private boolean continuesAt(ScrapeContext scrape, Family family) {
-    boolean staysWithoutMetric = series.length == 0 && family.series().isEmpty() && family.series().equals(offered);
+    boolean staysWithoutMetric =
+        series.length == 0 && family.series().isEmpty() && family.series().equals(offered);
     long gapUs = scrape.atUs() - sampledAtUs;
     long longestUs = Math.max(scrape.maxAgeUs(), reachUs / LONGEST_GAP_DIVISOR);
     return stages.length == 0

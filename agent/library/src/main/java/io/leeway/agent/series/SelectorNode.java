@@ -297,7 +297,8 @@ final class SelectorNode extends Node {
             || (mayNeedAnEarlierRun
                 && (lost.mayHideAnyMetric() || (hasPassedOverAFeed && !lost.isOfNewServer()))
                 && lost.isReachedBy(reachUs, nowUs));
-    if (reachesUnheard && (!isMetricHeard() || (nowUs - reachUs < unheardUntilUs && isMetricPushed()))) {
+    if (reachesUnheard
+        && (!isMetricHeard() || (nowUs - reachUs < unheardUntilUs && isMetricPushed()))) {
       return true;
     } else if (lostUntilUs == Long.MIN_VALUE) {
       return false;
@@ -336,7 +337,9 @@ final class SelectorNode extends Node {
 
   /** What is pushed to one input may as well be pushed to another. */
   private boolean isMetricPushed() {
-    return Arrays.stream(byFeed).map(FeedPart::feed).anyMatch(feed -> hasMetric(feed) && feed.config().gainsMetricsUnread());
+    return Arrays.stream(byFeed)
+        .map(FeedPart::feed)
+        .anyMatch(feed -> hasMetric(feed) && feed.config().gainsMetricsUnread());
   }
 
   private boolean hasMetric(Feed feed) {

@@ -22,7 +22,10 @@ final class Stamps {
   /** Returns how long a new sample was in coming, if that was over twice as long as the last. */
   long stallUs(int series, SampleNotes notes) {
     long stampUs = notes.stampUs(series);
-    long gapUs = stampUs == NO_STAMP || series >= stepUs.length || stepUs[series] <= 0 ? 0 : stampUs - lastUs[series];
+    long gapUs =
+        stampUs == NO_STAMP || series >= stepUs.length || stepUs[series] <= 0
+            ? 0
+            : stampUs - lastUs[series];
     return gapUs > 0 && gapUs / 2 > stepUs[series] ? gapUs : 0;
   }
 

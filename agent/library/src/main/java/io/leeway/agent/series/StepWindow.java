@@ -320,7 +320,11 @@ final class StepWindow implements Stage {
   private void take(
       int series, double value, boolean isCreatedAnew, ScrapeContext scrape, SampleNotes notes) {
     // A reset loses the rise before it, so a stalled cache may hide no more than an outage may.
-    boolean hidesTooMuch = isOfCounters && lengthUs > 0 && (value < lastValues[series] || isCreatedAnew) && stamps.stallUs(series, notes) > lengthUs / SelectedSeries.LONGEST_GAP_DIVISOR;
+    boolean hidesTooMuch =
+        isOfCounters
+            && lengthUs > 0
+            && (value < lastValues[series] || isCreatedAnew)
+            && stamps.stallUs(series, notes) > lengthUs / SelectedSeries.LONGEST_GAP_DIVISOR;
     Stamps.Order order = stamps.advance(series, notes);
     Range residual = isOfCounters ? notes.residual(series) : null;
     if (order == Stamps.Order.SAME) {

@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.leeway.agent.series.StoreFixture.Y;
 import static io.leeway.agent.series.StoreFixture.over;
 import static io.leeway.agent.series.StoreFixture.sum;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -197,7 +197,8 @@ class LostSamplesTest {
 
   @ParameterizedTest
   @CsvSource({"y 1, y 1, ''", "x 1, y 1, WINDOW_FILLING", "y 1, x 1, WINDOW_FILLING"})
-  void aPageThatLacksAMetricOnBothSidesOfACleanRestartIsNotMissingFromItsMean(String before, String after, String expected) {
+  void aPageThatLacksAMetricOnBothSidesOfACleanRestartIsNotMissingFromItsMean(
+      String before, String after, String expected) {
     ServerExpression mean = ofJob("page", WindowCall.Function.AVG_OVER_TIME, 100);
     run.pass(200, before);
     Run next = run.restart();

@@ -29,10 +29,19 @@ public record Plan(
     long sinceUs,
     List<NewRule> rules,
     @Nullable MovePlan moves,
-    @Nullable List<Warmup> warmups, List<Promotion> promoted)
+    @Nullable List<Warmup> warmups,
+    List<Promotion> promoted)
     implements Frame {
   /** Creates a plan that promotes no subject. */
-  public Plan(long serial, BitSet removed, List<Regrouping> regrouped, List<Addition> added, long sinceUs, List<NewRule> rules, @Nullable MovePlan moves, @Nullable List<Warmup> warmups) {
+  public Plan(
+      long serial,
+      BitSet removed,
+      List<Regrouping> regrouped,
+      List<Addition> added,
+      long sinceUs,
+      List<NewRule> rules,
+      @Nullable MovePlan moves,
+      @Nullable List<Warmup> warmups) {
     this(serial, removed, regrouped, added, sinceUs, rules, moves, warmups, List.of());
   }
 
@@ -133,7 +142,11 @@ public record Plan(
   }
 
   public boolean changesSubjects() {
-    return warmups != null || !removed.isEmpty() || !regrouped.isEmpty() || !added.isEmpty() || !promoted.isEmpty();
+    return warmups != null
+        || !removed.isEmpty()
+        || !regrouped.isEmpty()
+        || !added.isEmpty()
+        || !promoted.isEmpty();
   }
 
   @Override
@@ -143,8 +156,8 @@ public record Plan(
     out.list(rules, NewRule::write).optional(moves, MovePlan::write);
     out.optional(warmups, (all, to) -> to.list(all, Warmup::write));
     if (!promoted.isEmpty()) {
- out.list(promoted, Promotion::write);
-}
+      out.list(promoted, Promotion::write);
+    }
   }
 
   public static Plan read(WireReader in) {
@@ -157,6 +170,6 @@ public record Plan(
         in.list(NewRule::read),
         in.optional(MovePlan::read),
         in.optional(from -> from.list(Warmup::read)),
- in.hasRemaining() ? in.list(Promotion::read) : List.of());
+        in.hasRemaining() ? in.list(Promotion::read) : List.of());
   }
 }

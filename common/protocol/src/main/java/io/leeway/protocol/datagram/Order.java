@@ -85,6 +85,6 @@ public record Order(
         in.unsigned(),
         in.list(MoveRule::read),
         in.hasRemaining() && in.flag(),
- in.hasRemaining() ? in.list(ClockStep::read) : List.of());
+        in.hasRemaining() ? in.list(ClockStep::read) : List.of());
   }
 }

@@ -28,17 +28,41 @@ public record Report(
     boolean leaving,
     List<Reading> readings,
     @Nullable EncodedReadings expressions,
-    @Nullable Dating dating, List<Long> questions)
+    @Nullable Dating dating,
+    List<Long> questions)
     implements Datagram {
   /** A report names at most so many: a server's questions, and some shards of each. */
   public static final int MAX_QUESTIONS = 1_024;
 
-  /** This precedes them. An agent of version 6 has another field there, which begins with 0 or 1. */
+  /**
+   * This precedes them. An agent of version 6 has another field there, which begins with 0 or 1.
+   */
   private static final int QUESTIONS_FOLLOW = 2;
 
   /** Without questions. */
-  public Report(String source, long incarnation, long sentAtUs, long instantUs, long orderId, boolean wantsTime, boolean leaving, List<Reading> readings, @Nullable EncodedReadings expressions, @Nullable Dating dating) {
-    this(source, incarnation, sentAtUs, instantUs, orderId, wantsTime, leaving, readings, expressions, dating, List.of());
+  public Report(
+      String source,
+      long incarnation,
+      long sentAtUs,
+      long instantUs,
+      long orderId,
+      boolean wantsTime,
+      boolean leaving,
+      List<Reading> readings,
+      @Nullable EncodedReadings expressions,
+      @Nullable Dating dating) {
+    this(
+        source,
+        incarnation,
+        sentAtUs,
+        instantUs,
+        orderId,
+        wantsTime,
+        leaving,
+        readings,
+        expressions,
+        dating,
+        List.of());
   }
 
   /** Without a dating. */
@@ -89,7 +113,8 @@ public record Report(
         leaving,
         readings,
         expressions,
-        other, questions);
+        other,
+        questions);
   }
 
   @Override
@@ -98,9 +123,9 @@ public record Report(
     out.flag(wantsTime).flag(leaving).list(readings, Reading::write);
     out.optional(expressions, EncodedReadings::write);
     Dating.write(dating, out);
- if (!questions.isEmpty()) {
- out.octet(QUESTIONS_FOLLOW).list(questions, (id, to) -> to.fixed64(id));
-}
+    if (!questions.isEmpty()) {
+      out.octet(QUESTIONS_FOLLOW).list(questions, (id, to) -> to.fixed64(id));
+    }
   }
 
   static Report read(WireReader in) {
@@ -115,7 +140,10 @@ public record Report(
             in.flag(),
             in.list(Reading::read),
             in.optional(EncodedReadings::read),
-            Dating.read(in), in.hasRemaining() && in.octet() == QUESTIONS_FOLLOW ? in.list(MAX_QUESTIONS, WireReader::fixed64) : List.of());
+            Dating.read(in),
+            in.hasRemaining() && in.octet() == QUESTIONS_FOLLOW
+                ? in.list(MAX_QUESTIONS, WireReader::fixed64)
+                : List.of());
     in.skipRest();
     return report;
   }

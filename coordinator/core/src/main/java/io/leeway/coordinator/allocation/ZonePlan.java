@@ -418,7 +418,15 @@ public final class ZonePlan {
     }
     Plan plan =
         new Plan(
-            session.nextPlan(), removed, regrouped, added, addedSinceUs, rules, moves, newWarmups, promoted);
+            session.nextPlan(),
+            removed,
+            regrouped,
+            added,
+            addedSinceUs,
+            rules,
+            moves,
+            newWarmups,
+            promoted);
     promoted = new ArrayList<>();
     moves = null;
     removed = new BitSet();

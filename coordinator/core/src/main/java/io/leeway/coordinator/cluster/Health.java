@@ -1,10 +1,10 @@
 package io.leeway.coordinator.cluster;
 
-import io.leeway.protocol.time.ClockStep;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.cluster.Peer.Comparison;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.RoundTrip;

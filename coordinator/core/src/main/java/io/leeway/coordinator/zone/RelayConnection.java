@@ -1,7 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import java.util.function.Supplier;
-import io.leeway.protocol.time.ClockStep;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
@@ -10,12 +8,14 @@ import io.leeway.link.RelayHello;
 import io.leeway.link.Route;
 import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.seal.Expiry;
+import io.leeway.protocol.time.ClockStep;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A relay that has connected, whoever owns its zone. */
@@ -35,7 +35,8 @@ final class RelayConnection {
   private List<Expiry> keys = List.of();
   private List<FailingInputs> failingInputs = List.of();
 
-  RelayConnection(Link link, RelayHello hello, Supplier<@Nullable ClockStep> recentStep, long nowUs) {
+  RelayConnection(
+      Link link, RelayHello hello, Supplier<@Nullable ClockStep> recentStep, long nowUs) {
     this.recentStep = recentStep;
     this.link = link;
     this.hello = hello;
@@ -143,7 +144,11 @@ final class RelayConnection {
       echo = new Echo(relayClockUs.getAsLong(), now.monotonicUs() - stampedAtUs, now.time());
       relayClockUs = OptionalLong.empty();
     }
-    link.send(new Heartbeat(echo, tellTime && echo == null ? now.time() : null, tellTime ? recentStep.get() : null));
+    link.send(
+        new Heartbeat(
+            echo,
+            tellTime && echo == null ? now.time() : null,
+            tellTime ? recentStep.get() : null));
   }
 
   /** Returns how unsure of the time the relay is for want of a clock, or zero if that is slight. */

@@ -35,7 +35,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that are all admitted can ask more of one zone than its relay or its link can take. */
 class ZoneLimitTest {
@@ -100,8 +99,11 @@ class ZoneLimitTest {
           new StandingQuery("q" + tokens.size(), Query.parse("max(depth) within 1"), 1, 0, owner);
       zone.add(registry.put(query).terms().get(0), Positions.only(7), null);
       Optional.ofNullable(zone.takeChanges())
-          .ifPresent(plan -> { plan.added().forEach(it -> tokens.put(it.number(), it.token()));
- plan.promoted().forEach(it -> tokens.put(it.number(), it.token())); });
+          .ifPresent(
+              plan -> {
+                plan.added().forEach(it -> tokens.put(it.number(), it.token()));
+                plan.promoted().forEach(it -> tokens.put(it.number(), it.token()));
+              });
     }
 
     assertThat(tokens.values()).anyMatch(token -> token != ExpressionOrder.TOKEN_OF_QUESTIONS);

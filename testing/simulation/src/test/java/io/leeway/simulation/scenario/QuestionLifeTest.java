@@ -1,24 +1,23 @@
 package io.leeway.simulation.scenario;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.leeway.protocol.datagram.ExpressionOrder;
-import io.leeway.simulation.world.SourceHost;
-import io.leeway.simulation.world.Host;
-import java.time.Duration;
-import io.leeway.agent.series.FeedConfig;
-import io.leeway.agent.series.Feed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.question.QuestionResult;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.QuestionTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How questions come, stay, go and give way, in a cluster of three coordinators. */
@@ -124,13 +124,19 @@ class QuestionLifeTest {
     SourceHost proxy = fleet.addServer("proxy", "a");
     fleet.show(proxy, "depth", "backend", Map.of("x", 500.0));
     fleet.runBeats(4);
-    Feed input = proxy.source().series().addFeed(FeedConfig.of(Duration.ZERO).withOnly(any -> false));
+    Feed input =
+        proxy.source().series().addFeed(FeedConfig.of(Duration.ZERO).withOnly(any -> false));
     send(graph, true);
     fleet.runBeats(3);
     assertThat(input.isOnlyAskedAbout("depth")).isTrue();
 
     Host relay = fleet.world.relaysOf("a").get(0);
-    fleet.world.network().corrupt(relay, sent -> areOrdersLost && sent instanceof ExpressionOrder ? List.of() : List.of(sent));
+    fleet
+        .world
+        .network()
+        .corrupt(
+            relay,
+            sent -> areOrdersLost && sent instanceof ExpressionOrder ? List.of() : List.of(sent));
     fleet.put("alert", "max(depth) > 100");
     fleet.runBeats(2);
     fleet.world.network().corrupt(relay, sent -> List.of(sent));
