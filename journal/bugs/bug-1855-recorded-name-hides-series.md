@@ -1,6 +1,6 @@
 # Bug 1855: a recording rule hides the real series of its name
 
-**Partly open.** Readers of a recorded name miss series that servers give under it, if `leeway apply` saw none in its sample of the servers. Give recording rules names that no server uses.
+**Partly open.** Until you apply again, a reader of a recorded name can leave out the series that a server outside its selector has begun to give under it: for the first beat, and while that server is silent. Give recording rules names that no server uses.
 
 Found by an independent test of the operator's tools.
 
@@ -8,10 +8,12 @@ Found by an independent test of the operator's tools.
 
 **Cause.** A recorded name was replaced by its rules alone.
 
-**Fix.** Readers read `RULE or NAME` if a sample of the servers has ever had the name. A function of a window is then taken of each side.
+**Fix.** Readers read `RULE or NAME` if servers are found to have the name. A function of a window is then taken of each side.
+Any other reader ends in `recorded (NAME)`. Coordinators watch `group(NAME)` over the fleet, and the reader is unavailable while that has series. The next `apply` asks every server for the name, and writes the first form.
+No answer waits for the watch, since a rule for one site would then depend on every other. That is what stays open.
 
-**What failed.** Adding the name always was tried on 117 pairs of a rule and a reader in the simulation. It refused every `histogram_quantile` of recorded buckets, and doubled the terms of a reader of an aggregate, of which a query may have 16. The added name also lacks its rule's selector, so an alert on one rack came to have the whole fleet as members, and a tolerance to match. Adding it for names with no colon caused bugs 2074 and 2076, and was undone. The rest needs the coordinator to watch each recorded name, and to make its readers unknown.
+**What failed.** Adding the name always was tried on 117 pairs of a rule and a reader in the simulation. It refused every `histogram_quantile` of recorded buckets, and doubled the terms of a reader of an aggregate, of which a query may have 16. The added name also lacks its rule's selector, so an alert on one rack came to have the whole fleet as members, and a tolerance to match. Adding it for names with no colon caused bugs 2074 and 2076, and was undone.
 
-**Test.** `ApplyRulesTest.readersOfARecordedNameAlsoSeeTheSeriesThatServersGiveUnderIt`, `RandomRecordsTest`, and the marked `readersOfARecordedNameWouldSeeSeriesThatComeLater` and `readersOfARecordedTotalWouldSeeSeriesThatComeLater`.
+**Test.** `recorded-names.test`, `RandomRecordsTest`, and in `ApplyRulesTest` `readersOfARecordedNameAlsoSeeTheSeriesThatServersGiveUnderIt` and `readersOfARecordedNameWouldSeeSeriesThatComeLater`.
 
-**Cost.** One question for each command whose rules read a recorded name. Readers of an exported name are written again at the next `apply`, and no longer count as queries of a declared gauge alone.
+**Cost.** One expression on every server for each recorded name that is read, and one question at each `apply` for every 16 such names. Readers of an exported name no longer count as queries of a declared gauge alone.

@@ -1,24 +1,38 @@
 package io.leeway.cli.client;
 
+import static java.util.stream.Collectors.toCollection;
+
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Metric;
+import io.leeway.client.Query;
+import io.leeway.protocol.expression.NameSeries;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one command has learned of the cluster besides its queries, and keeps for all its rounds.
  */
 final class ClusterFacts {
+  private static final int NAMES_PER_QUESTION = 16;
+
   private record Put(String id, Manifest.Entry entry) {}
 
   private final LeewayClient client;
   private final Consumer<String> remark;
   private final Map<Put, String> refusals = new HashMap<>();
+
+  /** The recorded names that registered rules read, and that no question has covered yet. */
+  private @Nullable SortedSet<String> unasked;
+
   private @Nullable Set<String> exported;
   private @Nullable List<String> declared;
 
@@ -31,15 +45,46 @@ final class ClusterFacts {
   boolean isExported(String metric) {
     if (exported == null) {
       try {
-        exported = Set.copyOf(client.listMetricNames());
+        exported = new HashSet<>(client.listMetricNames());
       } catch (LeewayException e) {
-        remark.accept(
-            "warning: cannot tell whether servers have series of the recorded names: "
-                + e.getMessage());
-        exported = Set.of();
+        warnOf(e);
+        exported = new HashSet<>();
       }
     }
+    if (!exported.contains(metric) && unasked != null && unasked.contains(metric)) {
+      List<String> names = unasked.tailSet(metric).stream().limit(NAMES_PER_QUESTION).toList();
+      names.forEach(unasked::remove);
+      exported.addAll(askEveryServerFor(names));
+    }
     return exported.contains(metric);
+  }
+
+  /** Any server's series of a name that these read would stop them, so a sample is not enough. */
+  void noteWatched(List<Query> registered) {
+    if (unasked == null) {
+      unasked =
+          registered.stream()
+              .flatMap(query -> Stream.ofNullable(RuleSource.of(query)))
+              .flatMap(source -> source.reads().values().stream().flatMap(Set::stream))
+              .collect(toCollection(TreeSet::new));
+    }
+  }
+
+  private List<String> askEveryServerFor(List<String> metrics) {
+    try {
+      return client.ask(NameSeries.questionOf(metrics)).answer().groups().stream()
+          .map(group -> group.labels().getOrDefault(NameSeries.WORD, ""))
+          .toList();
+    } catch (LeewayException e) {
+      warnOf(e);
+      return List.of();
+    }
+  }
+
+  private void warnOf(LeewayException failure) {
+    remark.accept(
+        "warning: cannot tell whether servers have series of the recorded names: "
+            + failure.getMessage());
   }
 
   boolean isDeclared(String metric) {

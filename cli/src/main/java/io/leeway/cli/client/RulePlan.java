@@ -69,6 +69,7 @@ final class RulePlan {
             renamings,
             (name, file) -> fileNames.contains(file) && (prunes || ruleNames.contains(name)));
     Set<String> exported = exportedBefore(registered);
+    facts.noteWatched(registered);
     this.translator =
         new RuleTranslator(
             Stream.concat(own.stream(), others.rules().keySet().stream()),
@@ -298,7 +299,9 @@ final class RulePlan {
         && meansTheSame(respelled, next)) {
       entries.put(
           rule,
-          new Manifest.Entry(io.leeway.model.query.Query.parse(old.query()), next.metadata()));
+          new Manifest.Entry(
+              io.leeway.model.query.Query.parse(old.query()).withRecorded(next.query().recorded()),
+              next.metadata()));
     }
   }
 

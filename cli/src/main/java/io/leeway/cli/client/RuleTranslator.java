@@ -112,7 +112,8 @@ final class RuleTranslator {
     }
     try {
       return new Manifest.Entry(
-          rule.isAlert() ? alertOf(rule) : recordOf(rule),
+          (rule.isAlert() ? alertOf(rule) : recordOf(rule))
+              .withRecorded(recordedNamesOf(rule, isExported.negate())),
           withSource(metadataOf(rule), sourceOf(rule).toJson()));
     } catch (QuerySyntaxException e) {
       // The column is of a text that the user has not seen.
@@ -192,7 +193,11 @@ final class RuleTranslator {
         requireNonNullElse(rule.flags().bound, ""),
         rule.flags().tolerance,
         reads,
-        namesReadBy(rule).stream().filter(name -> records(name) && isExported.test(name)).toList());
+        recordedNamesOf(rule, isExported));
+  }
+
+  private List<String> recordedNamesOf(Rule reader, Predicate<String> test) {
+    return namesReadBy(reader).stream().filter(this::records).filter(test).toList();
   }
 
   /** A rule with no room for its source still runs, and is applied together with what it reads. */

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class ApplyRulesTest {
@@ -47,6 +46,7 @@ class ApplyRulesTest {
   ApplyRulesTest() throws IOException {
     coordinator.review(this::keepQueries);
     exportersGive();
+    aServerBeyondTheSampleGives();
     coordinator.reply(
         "GET /v1/metrics",
         200,
@@ -334,10 +334,14 @@ class ApplyRulesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1855: series that come after the apply stay hidden")
   void readersOfARecordedNameWouldSeeSeriesThatComeLater() throws IOException {
     apply(file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: sum(busy) > 3}"));
-    assertThat(textOf("Busy")).startsWith("sum(load or busy)");
+    assertThat(textOf("Busy")).endsWith(" recorded (busy)");
+
+    aServerBeyondTheSampleGives("busy");
+    apply(dir.resolve("a.yml").toString());
+
+    assertThat(textOf("Busy")).startsWith("sum(load or busy)").doesNotContain("recorded");
   }
 
   @Test
@@ -348,7 +352,6 @@ class ApplyRulesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1855: later series stay hidden under a name that aggregates over servers")
   void readersOfARecordedTotalWouldSeeSeriesThatComeLater() throws IOException {
     apply(file("a.yml", "{record: busy, expr: sum(load)}", "{alert: Busy, expr: sum(busy) > 3}"));
     assertThat(textOf("Busy")).contains("busy");
@@ -390,6 +393,8 @@ class ApplyRulesTest {
     String clauses = " within 5% tolerate 5% or 1 missing allow partial windows, no series";
     registered.computeIfPresent(
         "Hot", (id, query) -> ((ObjectNode) query).put("query", earlier + clauses));
+    apply(rules);
+    assertThat(textOf("Hot")).isEqualTo(earlier + clauses + " recorded (busy)");
 
     assertThat(apply(rules).out()).isEqualTo("Nothing to change.\n");
 
@@ -703,6 +708,19 @@ class ApplyRulesTest {
                     && coordinator.received.getOrDefault(request, "").contains("\"query\":\"topk")
                 ? new Reply(400, "{\"error\":{\"code\":\"invalid\",\"message\":\"no\"}}")
                 : keepQueries(request, prepared));
+  }
+
+  private void aServerBeyondTheSampleGives(String... metrics) {
+    List<?> groups =
+        Stream.of(metrics).map(name -> Map.of("labels", Map.of("__leeway_word", name))).toList();
+    coordinator.reply(
+        "POST /v1/ask",
+        200,
+        JSON.valueToTree(
+                Map.of(
+                    "answer",
+                    Map.of("status", "bounded", "expires_us", 1L << 50, "groups", groups)))
+            .toString());
   }
 
   private void exportersGive(String... metrics) {

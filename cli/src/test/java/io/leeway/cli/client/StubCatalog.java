@@ -52,7 +52,9 @@ final class StubCatalog {
   }
 
   private Reply replyTo(String request, StubCoordinator coordinator) {
-    if (request.startsWith("GET")) {
+    if (request.equals("POST /v1/ask")) {
+      return ok(Map.of("answer", Map.of("groups", List.of())));
+    } else if (request.startsWith("GET")) {
       return ok(Map.of("queries", queries.values(), "data", exported));
     }
     String path = request.substring(request.indexOf('/'));

@@ -43,7 +43,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The API of a healthy cluster: two coordinators, a relay, and agents that hold 10, 20 and 30. */
 @Timeout(90)
@@ -101,7 +100,6 @@ class ApiTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1878: a recorded name with no colon is taken for an exporter's")
   void aQuestionOfARecordedNameWithNoColonIsRefused() throws Exception {
     assertThat(askWhileRecorded("all_load").text()).contains("is recorded by a rule");
   }

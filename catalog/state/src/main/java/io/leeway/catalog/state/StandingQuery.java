@@ -53,7 +53,9 @@ public record StandingQuery(
 
   /** Whether the other query differs only in what costs nothing, such as its bound. */
   public boolean costsNoLessThan(Query other) {
-    return other.expression().equals(query.expression()) && other.everyUs() >= query.everyUs();
+    return other.expression().equals(query.expression())
+        && query.recorded().containsAll(other.recorded())
+        && other.everyUs() >= query.everyUs();
   }
 
   StandingQuery withSince(long instantUs) {

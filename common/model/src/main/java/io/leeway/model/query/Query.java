@@ -1,8 +1,12 @@
 package io.leeway.model.query;
 
+import static java.util.stream.Collectors.joining;
+
 import io.leeway.model.formula.Formula;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.expression.Texts;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -14,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param everyUs the longest wanted between answers, or {@link #EVERY_BEAT}
  * @param withoutEstimates whether it has opted out of them
+ * @param recorded the recorded names that were written out in it. It has no answer while a server
+ *     gives series of one, since it would leave those out
  */
 public record Query(
     Expression expression,
@@ -21,7 +27,8 @@ public record Query(
     Bound bound,
     Tolerance tolerance,
     long everyUs,
-    boolean withoutEstimates) {
+    boolean withoutEstimates,
+    List<String> recorded) {
   public static final long EVERY_BEAT = Long.MAX_VALUE;
 
   private static final String TOO_LONG_IN_FULL =
@@ -29,6 +36,16 @@ public record Query(
 
   private static final Set<Aggregate> ESTIMATED =
       Set.of(Aggregate.SUM, Aggregate.AVG, Aggregate.MIN, Aggregate.MAX);
+
+  public Query(
+      Expression expression,
+      @Nullable Alert alert,
+      Bound bound,
+      Tolerance tolerance,
+      long everyUs,
+      boolean withoutEstimates) {
+    this(expression, alert, bound, tolerance, everyUs, withoutEstimates, List.of());
+  }
 
   /** Throws {@link QuerySyntaxException}, which says where and what was expected. */
   public static Query parse(String text) {
@@ -120,13 +137,29 @@ public record Query(
   }
 
   public Query withoutTolerance() {
-    return new Query(expression, alert, bound, Tolerance.NONE, everyUs, withoutEstimates);
+    return new Query(expression, alert, bound, Tolerance.NONE, everyUs, withoutEstimates, recorded);
+  }
+
+  public Query withRecorded(List<String> names) {
+    return new Query(expression, alert, bound, tolerance, everyUs, withoutEstimates, names);
+  }
+
+  /** Returns the terms that show whether any server gives series of its recorded names. */
+  public List<Term> watchedTerms() {
+    return recorded.stream().map(name -> Terms.anySeries(name, new Selector(List.of()))).toList();
   }
 
   /** Returns what it asks of one {@linkplain Expression#ofGroup group} of its members. */
   public Query ofGroup(Map<String, String> labels) {
     return expression.isGrouped()
-        ? new Query(expression.ofGroup(labels), alert, bound, tolerance, everyUs, withoutEstimates)
+        ? new Query(
+            expression.ofGroup(labels),
+            alert,
+            bound,
+            tolerance,
+            everyUs,
+            withoutEstimates,
+            recorded)
         : this;
   }
 
@@ -203,6 +236,9 @@ public record Query(
         + tolerate
         + manner().clause()
         + every
-        + estimates;
+        + estimates
+        + (recorded.isEmpty()
+            ? ""
+            : recorded.stream().map(Texts::name).collect(joining(", ", " recorded (", ")")));
   }
 }

@@ -1,9 +1,13 @@
 package io.leeway.model.query;
 
 import io.leeway.model.metric.Threshold;
+import io.leeway.protocol.expression.SeriesSelector;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * query     = expression ["for" time] ["keep_firing_for" time] ["or" "silent"] [bound]
- *             [tolerance] [allowed] ["every" time] ["without" "estimates"] [schema]
+ *             [tolerance] [allowed] ["every" time] ["without" "estimates"] [recorded] [schema]
+ * recorded  = "recorded" "(" metric {"," metric} ")"
  * allowed   = "allow" allowance {"," allowance}
  * allowance = "partial" "windows" | "no" "series"
  * bound     = ("within" | "width") amount ["or" amount]
@@ -24,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryParser {
   static final int LONGEST_QUERY = 16_384;
+  private static final int MOST_RECORDED = 100;
   private static final Duration SHORTEST_TIME = Duration.ofMillis(200);
   private static final Duration LONGEST_TIME = Duration.ofHours(1);
   private static final Duration LONGEST_FOR = Duration.ofDays(7);
@@ -78,10 +84,11 @@ final class QueryParser {
     Manner manner = manner(isAlert);
     long everyUs = cursor.takeKeyword("every") ? everyUs() : Query.EVERY_BEAT;
     boolean withoutEstimates = takeWords("without", "estimates");
+    List<String> recorded = recorded();
     Schema schema = fitted(given == null ? schema() : given, syntax, manner);
     Clauses clauses =
         new Clauses(forUs, keepUs, countsSilence, bound, tolerance, everyUs, withoutEstimates);
-    return finish(syntax, schema, clauses, wasStored);
+    return finish(syntax, schema, clauses, wasStored).withRecorded(recorded);
   }
 
   /** Reads the whole text as a question: {@code expression [bound] [tolerance] [allowed]}. */
@@ -212,6 +219,19 @@ final class QueryParser {
       throw cursor.expected('"' + second + '"');
     }
     return present;
+  }
+
+  private List<String> recorded() {
+    if (!cursor.takeKeywordBeforeBracket("recorded")) {
+      return List.of();
+    }
+    SortedSet<String> names = new TreeSet<>();
+    cursor.expectSymbol("(");
+    do {
+      names.add(SeriesSelector.of(cursor.name("a metric's name")).metric());
+    } while (names.size() < MOST_RECORDED && cursor.takeSymbol(","));
+    cursor.expectSymbol(")");
+    return List.copyOf(names);
   }
 
   private Schema schema() {

@@ -1,5 +1,9 @@
 package io.leeway.protocol.expression;
 
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+
 /**
  * The metrics by which an agent tells the names that it knows, so that they reach a coordinator as
  * any question's answer does. Each has one series for each name, and exists only while it is asked.
@@ -21,4 +25,13 @@ public final class NameSeries {
   public static final int PARTS = 16;
 
   private NameSeries() {}
+
+  /** Returns the question that has a group for each of these metrics that some server has. */
+  public static String questionOf(List<String> metrics) {
+    String any =
+        metrics.stream()
+            .map(name -> name.replaceAll("[\\p{Punct}&&[^_:]]", "\\\\$0"))
+            .collect(joining("|"));
+    return "group by (%1$s) (%2$s{%1$s=~%3$s})".formatted(WORD, METRICS, Texts.quoted(any));
+  }
 }

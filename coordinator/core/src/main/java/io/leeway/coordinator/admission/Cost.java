@@ -85,12 +85,21 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
       Pick pick = query.expression().picks().get(written);
       Term term = pick != null && labelled(pick, sizes).members() == 0 ? pick.shared() : written;
       Selection selection = new Selection(term.selector(), query.expression().by());
-      long everywhere = PER_SLICE * size.slices() + PER_MEMBER * size.members();
-      long owned = PER_OWNED_SLICE * size.slices() + PER_OWNED_MEMBER * size.members();
-      owned += hasKeys(term, size) ? PER_OWNED_KEYED_SLICE * size.slices() : 0;
-      inputs.put(new Input(term.metric(), selection), everywhere + owned / capacity.owners());
+      inputs.put(new Input(term.metric(), selection), ofInput(term, size, capacity));
+    }
+    for (Term watched : query.watchedTerms()) {
+      Selection fleet = new Selection(watched.selector(), List.of());
+      inputs.put(
+          new Input(watched.metric(), fleet), ofInput(watched, sizes.apply(fleet), capacity));
     }
     return new Cost(own, Map.copyOf(inputs), stepsOf(query, sizes, capacity));
+  }
+
+  private static long ofInput(Term term, Size size, Capacity capacity) {
+    long everywhere = PER_SLICE * size.slices() + PER_MEMBER * size.members();
+    long owned = PER_OWNED_SLICE * size.slices() + PER_OWNED_MEMBER * size.members();
+    owned += hasKeys(term, size) ? PER_OWNED_KEYED_SLICE * size.slices() : 0;
+    return everywhere + owned / capacity.owners();
   }
 
   /** Of a query whose members are not searched for. */
@@ -112,13 +121,17 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
     return bytes;
   }
 
-  /** Returns the selections whose sizes the cost of an expression depends on. */
-  static List<Selection> selectionsOf(Expression expression) {
-    return Stream.concat(
-            expression.sharedTerms().stream().map(Term::selector),
-            expression.picks().values().stream().map(Pick::labelledServers))
-        .map(selector -> new Selection(selector, expression.by()))
-        .toList();
+  /** Returns the selections whose sizes the cost of a query depends on. */
+  static List<Selection> selectionsOf(Query query) {
+    Expression expression = query.expression();
+    Stream<Selection> watched =
+        query.watchedTerms().stream().map(term -> new Selection(term.selector(), List.of()));
+    Stream<Selection> read =
+        Stream.concat(
+                expression.sharedTerms().stream().map(Term::selector),
+                expression.picks().values().stream().map(Pick::labelledServers))
+            .map(selector -> new Selection(selector, expression.by()));
+    return Stream.concat(read, watched).toList();
   }
 
   /** A term that has a pick is measured in two parts, since a crowd has the large one in common. */

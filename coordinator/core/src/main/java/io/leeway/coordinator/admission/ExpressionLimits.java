@@ -139,7 +139,7 @@ final class ExpressionLimits {
 
   void add(Query query, String owner) {
     crowds.add(query);
-    if (!query.expression().isOfGauges()) {
+    if (!query.expression().isOfGauges() || !query.recorded().isEmpty()) {
       queries.merge(new Owned(query, owner), 1, Integer::sum);
       count(query, owner);
     }
@@ -262,7 +262,7 @@ final class ExpressionLimits {
    * counted. Relays give that only what room is left.
    */
   private List<Term> seriesTermsOf(Query query) {
-    List<Term> terms = new ArrayList<>();
+    List<Term> terms = new ArrayList<>(query.watchedTerms());
     for (Term term : query.expression().sharedTerms()) {
       List<String> ofSeries = new ArrayList<>(term.selector().openLabels());
       ofSeries.removeAll(serverLabels);

@@ -84,13 +84,13 @@ final class Pricing {
 
   /** Its sizes are kept up to date until {@link #untrack}. */
   void track(String id, Query query) {
-    for (Selection selection : selectionsOf(query)) {
+    for (Selection selection : Cost.selectionsOf(query)) {
       tracked.computeIfAbsent(selection, this::newEntry).queries.add(id);
     }
   }
 
   void untrack(String id, Query query) {
-    for (Selection selection : selectionsOf(query)) {
+    for (Selection selection : Cost.selectionsOf(query)) {
       Tracked entry = tracked.get(selection);
       if (entry != null && entry.queries.remove(id) && entry.queries.isEmpty()) {
         tracked.remove(selection);
@@ -111,11 +111,11 @@ final class Pricing {
   Cost costIn(Roster roster, Query query, Capacity capacity) {
     Cardinalities known = byVersion.get(roster.version());
     Cardinalities sizes =
-        known != null && tracked.keySet().containsAll(selectionsOf(query))
+        known != null && tracked.keySet().containsAll(Cost.selectionsOf(query))
             ? known
             : new Cardinalities(roster, scanner);
     Map<Selection, Size> measured = new HashMap<>();
-    for (Selection selection : selectionsOf(query)) {
+    for (Selection selection : Cost.selectionsOf(query)) {
       measured.computeIfAbsent(
           selection, first -> sizes.measure(first, membersOf(first, roster)).rounded());
     }
@@ -169,9 +169,5 @@ final class Pricing {
       largest = largest == null ? size : largest.max(size);
     }
     return requireNonNull(largest);
-  }
-
-  private static List<Selection> selectionsOf(Query query) {
-    return Cost.selectionsOf(query.expression());
   }
 }

@@ -440,13 +440,11 @@ public final class ZonePlan {
 
   /** Returns null if no owner of the term's queries has room. A token may have half of it all. */
   private @Nullable String ownerWithRoom(LiveTerm term, int size) {
-    for (LiveGroup group : term.groups()) {
-      String owner = group.query().standing().owner();
-      if (size <= roomOf(owner) / PARTS_OF_THE_ROOM) {
-        return owner;
-      }
-    }
-    return null;
+    return term.queries()
+        .map(query -> query.standing().owner())
+        .filter(owner -> size <= roomOf(owner) / PARTS_OF_THE_ROOM)
+        .findFirst()
+        .orElse(null);
   }
 
   private long roomOf(String owner) {

@@ -121,7 +121,7 @@ final class AnswerBuilder {
             .toList();
   }
 
-  private TermResult find(LiveTerm term) {
+  TermResult find(LiveTerm term) {
     return termResults.computeIfAbsent(term, batch::resultOf);
   }
 

@@ -28,10 +28,12 @@ import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -41,6 +43,8 @@ import java.util.function.Consumer;
  * with what there is, and may be improved afterwards.
  */
 public final class QueryEvaluator {
+  /** A far zone's sighting of a recorded name may come after its readers have been answered. */
+  private static final int BEATS_OF_A_SIGHTING = 3;
 
   private final long instantUs;
   private final RoundQueries queries;
@@ -61,6 +65,9 @@ public final class QueryEvaluator {
 
   /** The terms whose members have all been accounted for since the last turn. */
   private final List<LiveTerm> merged = new ArrayList<>();
+
+  /** The watched terms that have had a summary since the last turn. */
+  private final Set<LiveTerm> watched = new LinkedHashSet<>();
 
   private Roster roster;
 
@@ -127,6 +134,9 @@ public final class QueryEvaluator {
       return;
     }
     LiveTerm term = context.answered().needs(key) ? registry.withKey(key) : null;
+    if (term != null && !term.watchers().isEmpty()) {
+      watched.add(term);
+    }
     if (term != null && isWorthDrafting(term)) {
       for (LiveGroup group : term.groups()) {
         if (!staysUseless(group.query(), term)) {
@@ -267,6 +277,9 @@ public final class QueryEvaluator {
           certifier.batch(roster, AbsentZones.AWAITED), roster, tuner.probePlanner(), pacing);
       tuner.flush(nowUs);
     }
+    if (!watched.isEmpty()) {
+      lookForRecordedNames(pacing);
+    }
     boolean hasTurn = mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && !queue.isEmpty();
     if (hasTurn) {
       conclude(pacing);
@@ -306,12 +319,32 @@ public final class QueryEvaluator {
     feedback.clear();
   }
 
-  private void conclude(Pacing pacing) {
+  private AnswerBuilder newBuilder() {
     registry.admit(roster);
-    AnswerBuilder builder =
-        new AnswerBuilder(
-            certifier.batch(
-                roster, deadline.isEvidenceDue() ? AbsentZones.SILENT : AbsentZones.AWAITED));
+    return new AnswerBuilder(
+        certifier.batch(
+            roster, deadline.isEvidenceDue() ? AbsentZones.SILENT : AbsentZones.AWAITED));
+  }
+
+  private void lookForRecordedNames(Pacing pacing) {
+    AnswerBuilder builder = newBuilder();
+    for (LiveTerm term : watched) {
+      tuner.isolate(
+          term,
+          () -> {
+            if (!term.watchers().isEmpty()
+                && term.existsIn(roster)
+                && builder.find(term).hasReportedSeries()) {
+              term.onSighted(instantUs);
+            }
+          });
+    }
+    watched.clear();
+    tune(builder, pacing);
+  }
+
+  private void conclude(Pacing pacing) {
+    AnswerBuilder builder = newBuilder();
     long steps = 0;
     for (LiveQuery query : queue.takeSome(registry)) {
       if (steps > QueryQueue.STEPS_PER_TURN) {
@@ -322,6 +355,10 @@ public final class QueryEvaluator {
         context.progress().onStep();
       }
     }
+    tune(builder, pacing);
+  }
+
+  private void tune(AnswerBuilder builder, Pacing pacing) {
     // All are remembered first, since what a ratio allows one sum depends on the other.
     Map<LiveTerm, TermResult> results = builder.termResults();
     results.forEach((term, result) -> tuner.isolate(term, () -> tuner.remember(term, result)));
@@ -395,6 +432,9 @@ public final class QueryEvaluator {
       Reason ifConfirmed = groups.isEmpty() ? whyNoGroups(query) : Reason.ZONE_SILENT;
       Reason reason = isConfirmed() ? ifConfirmed : Reason.CATALOG_UNCONFIRMED;
       latestAnswers.offer(Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason));
+    } else if (query.wouldHideSeries(
+        instantUs, BEATS_OF_A_SIGHTING * context.catalog().settings().timetable().beatUs())) {
+      giveUp(query, Reason.AMBIGUOUS_SERIES);
     } else if (isWorthDrafting(query)) {
       AnswerBuilder.Draft draft = draft(standing, groups.get(), builder);
       boolean bounded = draft.answer().status() == Status.BOUNDED;

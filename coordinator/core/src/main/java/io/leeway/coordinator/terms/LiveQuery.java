@@ -42,6 +42,7 @@ public final class LiveQuery {
   private boolean suspended = true;
   private boolean hasFailed;
   private List<LiveTerm> terms = List.of();
+  private List<LiveTerm> watched = List.of();
   private StandingQuery standing;
 
   /** It begins suspended. */
@@ -103,6 +104,17 @@ public final class LiveQuery {
     return terms;
   }
 
+  /** Returns the terms of its recorded names. No answer waits for them. */
+  public List<LiveTerm> watched() {
+    return watched;
+  }
+
+  /** Returns whether a server gave series of one of its recorded names near an instant. */
+  public boolean wouldHideSeries(long instantUs, long withinUs) {
+    return !watched.isEmpty()
+        && watched.stream().anyMatch(term -> term.wasSightedNear(instantUs, withinUs));
+  }
+
   /** One that is in both sums of a ratio counts twice, up to the size of the fleet. */
   public int membersIn(Roster roster) {
     int members = terms().stream().mapToInt(term -> term.resolveMembers(roster).members()).sum();
@@ -117,6 +129,7 @@ public final class LiveQuery {
   /** The new revision must have the same expression. */
   void revise(StandingQuery revision) {
     standing = revision;
+    followRecordedNames();
     terms.forEach(term -> term.statistics().onQueriesChanged());
   }
 
@@ -147,6 +160,7 @@ public final class LiveQuery {
 
   void resume(Collection<Roster> rosters) {
     suspended = false;
+    followRecordedNames();
     ungrouped = followsRoster() ? null : List.of(group(EVERYONE, false));
     listTerms();
     regroup(rosters);
@@ -160,11 +174,23 @@ public final class LiveQuery {
   /** Gives up all that grows with the fleet. */
   void suspend() {
     suspended = true;
+    followRecordedNames();
     List.copyOf(groups.values()).forEach(this::drop);
     byRoster.clear();
     grouping = registry.newGrouping(expression());
     ungrouped = null;
     listTerms();
+  }
+
+  private void followRecordedNames() {
+    List<LiveTerm> before = watched;
+    watched =
+        suspended
+            ? List.of()
+            : standing.query().watchedTerms().stream().map(registry::open).toList();
+    watched.forEach(term -> term.watchers().add(this));
+    before.forEach(term -> term.watchers().remove(this));
+    before.forEach(registry::closeIfUnused);
   }
 
   private void listTerms() {

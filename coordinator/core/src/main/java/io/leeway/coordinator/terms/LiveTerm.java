@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A term that at least one standing query needs. */
@@ -59,6 +60,15 @@ public final class LiveTerm extends ResolvedTerm {
   private final List<LiveGroup> groups = new ArrayList<>(1);
   private final TermStatistics statistics = new TermStatistics();
 
+  /**
+   * The queries for which it is a {@linkplain io.leeway.model.query.Query#watchedTerms watched}
+   * term.
+   */
+  private final List<LiveQuery> watchers = new ArrayList<>(0);
+
+  /** While it is watched, the last instant at which a member had series. */
+  private long sightedAtUs = Long.MIN_VALUE;
+
   /** The keys that its queries pick, or null if those have changed. */
   private @Nullable Listing picked;
 
@@ -74,16 +84,30 @@ public final class LiveTerm extends ResolvedTerm {
     return groups;
   }
 
+  public List<LiveQuery> watchers() {
+    return watchers;
+  }
+
+  /** Returns the queries that read or watch it, some perhaps more than once. */
+  public Stream<LiveQuery> queries() {
+    return Stream.concat(groups.stream().map(LiveGroup::query), watchers.stream());
+  }
+
+  public void onSighted(long instantUs) {
+    sightedAtUs = instantUs;
+  }
+
+  boolean wasSightedNear(long instantUs, long withinUs) {
+    return sightedAtUs >= instantUs - withinUs && sightedAtUs <= instantUs + withinUs;
+  }
+
   public boolean isUnused() {
     return serial() == Long.MAX_VALUE;
   }
 
   /** Returns the first instant that any of its queries is answered for. */
   public long sinceUs() {
-    return groups.stream()
-        .mapToLong(group -> group.query().standing().sinceUs())
-        .min()
-        .orElse(Long.MAX_VALUE);
+    return queries().mapToLong(query -> query.standing().sinceUs()).min().orElse(Long.MAX_VALUE);
   }
 
   /** Returns whether any of its queries is an alert, whose allowance follows its value closely. */

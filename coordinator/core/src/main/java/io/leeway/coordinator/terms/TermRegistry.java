@@ -251,8 +251,8 @@ public final class TermRegistry {
     }
   }
 
-  private void closeIfUnused(LiveTerm term) {
-    if (term.groups().isEmpty()) {
+  void closeIfUnused(LiveTerm term) {
+    if (term.groups().isEmpty() && term.watchers().isEmpty()) {
       terms.remove(term.term());
       byKey.remove(term.key());
       index.remove(term);

@@ -305,6 +305,41 @@ class QueryScriptsTest {
         """);
   }
 
+  @Test
+  @ExpectedToFail("Bug 1855: no answer waits for the watch of a recorded name")
+  void aReaderStaysUnavailableWhileTheServerThatGivesItsNameIsSilent() {
+    run(
+        "silent exporter",
+        """
+        page a temp=10
+        page b warmth=950
+        source a site=ams
+        source b site=fra
+        query reader sum(temp{site="ams"}) within 1% recorded (warmth)
+        beat 4
+        cut b
+        beat 8
+        expect reader: unavailable
+        """);
+  }
+
+  @Test
+  void aNewReaderOfAnExportedNameIsNeverBounded() {
+    run(
+        "new reader",
+        """
+        page a temp=10
+        page b warmth=950
+        source a site=ams
+        source b site=fra
+        query plain sum(temp{site="ams"}) within 1%
+        beat 4
+        query reader sum(temp{site="ams"}) within 1% recorded (warmth)
+        beat
+        expect reader: unavailable
+        """);
+  }
+
   private static void run(String name, String text) {
     Script script = new Script();
     List<String> lines = text.lines().toList();

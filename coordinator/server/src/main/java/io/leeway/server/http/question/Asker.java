@@ -7,16 +7,23 @@ import io.leeway.coordinator.question.QuestionResult;
 import io.leeway.coordinator.question.QuestionResult.Answered;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.expression.NameSeries;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.vertx.core.Future;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Puts clients' questions to the coordinator. Use it on the API's loop. */
 public final class Asker {
+  /** A question's result, or else the rules that record some of its metrics. */
+  private record Visit(@Nullable QuestionResult result, Map<String, String> rules) {}
+
   private final CoordinatorGateway gateway;
   private final Routes routes;
 
@@ -29,39 +36,78 @@ public final class Asker {
   public Future<Answered> ask(ApiRequest request, String text, boolean willRepeat) {
     return routes
         .offLoop(request, () -> Query.parseQuestion(text))
+        .compose(query -> askUnlessRecorded(request, query, willRepeat));
+  }
+
+  private Future<Answered> askUnlessRecorded(ApiRequest request, Query query, boolean willRepeat) {
+    return gateway
+        .<Visit>visitCostly(
+            request,
+            (api, reply) -> {
+              Map<String, String> rules = rulesBehind(api, query);
+              if (rules.isEmpty()) {
+                api.ask(query, willRepeat, result -> reply.accept(new Visit(result, rules)));
+              } else {
+                reply.accept(new Visit(null, rules));
+              }
+            })
         .compose(
-            query ->
-                gateway.<QuestionResult>visitCostly(
-                    request, (api, reply) -> askUnlessRecorded(api, query, willRepeat, reply)))
-        .map(Asker::requireAnswer);
+            visit ->
+                visit.result() != null
+                    ? Future.succeededFuture(requireAnswer(visit.result()))
+                    : Future.all(
+                            visit.rules().entrySet().stream()
+                                .map(
+                                    rule ->
+                                        requireExported(request, rule.getKey(), rule.getValue()))
+                                .toList())
+                        .compose(exported -> askAsItIs(request, query, willRepeat)));
   }
 
   public Future<Roster> roster() {
     return gateway.ask(api -> api.catalog().rosters().latest());
   }
 
-  /**
-   * A recorded name has no series, so a question of one would seem to find nothing. One with no
-   * colon may also be an exporter's, and is asked.
-   */
-  private static void askUnlessRecorded(
-      CoordinatorApi api, Query question, boolean willRepeat, Consumer<QuestionResult> reply) {
+  private Future<Answered> askAsItIs(ApiRequest request, Query question, boolean willRepeat) {
+    return gateway
+        .<QuestionResult>visitCostly(request, (api, reply) -> api.ask(question, willRepeat, reply))
+        .map(Asker::requireAnswer);
+  }
+
+  /** Returns the id of a rule for each undeclared metric of a question that rules record. */
+  private static Map<String, String> rulesBehind(CoordinatorApi api, Query question) {
+    Map<String, String> rules = new TreeMap<>();
     for (String metric : question.expression().metrics()) {
-      if (!metric.contains(":")) {
-        continue;
-      }
       // A rule's id is its name, or that and a dash and a number, which sort before a full stop.
       for (StandingQuery query : api.catalog().queries().subMap(metric, metric + ".").values()) {
-        if (query.metadata().isOfRuleFile() && query.metadata().labels().isEmpty()) {
-          reply.accept(
-              new QuestionResult.Refused(
-                  "%s is recorded by a rule, and only rule files can read its name. Ask its expression instead, or read the answer of the query %s"
-                      .formatted(metric, query.id())));
-          return;
+        if (query.metadata().isOfRuleFile()
+            && query.metadata().labels().isEmpty()
+            && api.catalog().rosters().latest().metricIndex(metric) < 0) {
+          rules.putIfAbsent(metric, query.id());
         }
       }
     }
-    api.ask(question, willRepeat, reply);
+    return rules;
+  }
+
+  /**
+   * A recorded name has no series, so a question of one would seem to find nothing. One with no
+   * colon may also be an exporter's, which the servers are asked.
+   */
+  private Future<?> requireExported(ApiRequest request, String metric, String rule) {
+    ApiException refusal =
+        ApiException.badRequest(
+            "%s is recorded by a rule, and only rule files can read its name. Ask its expression instead, or read the answer of the query %s"
+                .formatted(metric, rule));
+    if (metric.contains(":")) {
+      return Future.failedFuture(refusal);
+    }
+    return askAsItIs(request, Query.parseQuestion(NameSeries.questionOf(List.of(metric))), true)
+        .compose(
+            names ->
+                names.answer().groups().isEmpty()
+                    ? Future.failedFuture(refusal)
+                    : Future.succeededFuture());
   }
 
   public Future<Roster> rosterAt(long instantUs) {
