@@ -77,6 +77,7 @@ public final class CoordinatorGateway {
   private long allKeptUntilUs = Long.MIN_VALUE;
   private int waiting;
   private final long startedAtUs;
+  private long answeredFromUs;
   private volatile boolean wasAtFault;
 
   public CoordinatorGateway(
@@ -94,6 +95,7 @@ public final class CoordinatorGateway {
     this.apiLoop = apiLoop;
     this.clock = clock;
     this.startedAtUs = clock.nowUs();
+    this.answeredFromUs = startedAtUs + STARTING_US;
   }
 
   /** Asks about the coordinator as it is, whose catalog may be behind. */
@@ -157,6 +159,10 @@ public final class CoordinatorGateway {
     return frontCoordinatorApi.workedAtUs();
   }
 
+  public long nowUs() {
+    return clock.nowUs();
+  }
+
   /**
    * Returns whether the coordinator had a {@link CoordinatorApi#fault} when it was last visited.
    */
@@ -164,21 +170,31 @@ public final class CoordinatorGateway {
     return wasAtFault;
   }
 
-  /** Fails while a coordinator that has just started has no answer to some earlier query. */
-  public Future<?> requireFirstAnswers() {
-    if (clock.nowUs() - startedAtUs > STARTING_US) {
-      return Future.succeededFuture();
-    }
-    return ask(api ->
-            api.queries(Set.of()).stream()
-                .filter(query -> query.sinceUs() < startedAtUs)
-                .allMatch(query -> Snapshot.wasPublished(api.latest(query))))
-        .compose(
-            hasAll ->
-                hasAll
-                    ? Future.succeededFuture()
-                    : Future.failedFuture(
-                        ApiException.unavailable("it has just started, and lacks some answers")));
+  /**
+   * Fails if a coordinator that has just started lacks an earlier query's answer for an instant.
+   */
+  public Future<?> requireAnswersSince(long instantUs) {
+    Future<Long> latestUs =
+        instantUs >= answeredFromUs
+            ? Future.succeededFuture(instantUs)
+            : ask(this::whenEarlierQueriesWereAnswered);
+    return latestUs.compose(
+        fromUs -> {
+          answeredFromUs = Math.min(answeredFromUs, fromUs);
+          return instantUs >= answeredFromUs
+              ? Future.succeededFuture()
+              : Future.failedFuture(
+                  ApiException.unavailable("it has just started, and lacks some answers"));
+        });
+  }
+
+  private long whenEarlierQueriesWereAnswered(CoordinatorApi api) {
+    return api.queries(Set.of()).stream()
+        .filter(query -> query.sinceUs() < startedAtUs)
+        .map(api::latest)
+        .mapToLong(answer -> Snapshot.wasPublished(answer) ? answer.timestampUs() : Long.MAX_VALUE)
+        .max()
+        .orElse(Long.MIN_VALUE);
   }
 
   public Future<ClusterOverview> overview() {

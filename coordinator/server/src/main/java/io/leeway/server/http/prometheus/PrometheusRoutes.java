@@ -38,11 +38,12 @@ record PrometheusRoutes(
 
   /** Reads the history, which has only the queries that are answered here. */
   <T> Future<T> fromHistory(ApiRequest request, Callable<T> read) {
+    long askedAtUs = gateway.nowUs();
     return gateway
         .confirmUnlessAny(query -> true)
         .compose(ready -> gateway.keepAnsweringAll())
         .compose(kept -> gateway.awaitPresentBeat())
-        .compose(closed -> gateway.requireFirstAnswers())
+        .compose(closed -> gateway.requireAnswersSince(askedAtUs))
         .compose(answered -> historyWritten.get())
         .compose(written -> offLoop(request, read));
   }
