@@ -20,6 +20,7 @@ about 4 s apart. In the first two a profiler was then started on the same core, 
 of which the profiler ran for 30.
 
 **Test.** `QuestionLifeTest.aCoordinatorThatStaysLateRefusesNewWorkUntilItKeepsUp` shows the refusal. The simulation does not model the cost
-of work, so no test shows the recovery, or what is left.
+of work, so no test shows the recovery. `QuestionLifeTest.coordinatorsThatAreAllOverloadedStillGiveSomeUsableAnswers` plays what is left as
+pauses, and is expected to fail.
 
 **Cost.** While a coordinator is late, its estimates lack some moves.

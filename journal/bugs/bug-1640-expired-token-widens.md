@@ -1,7 +1,18 @@
 # Bug 1640: an expired join token still makes missing members
 
-**Open.** An expired join token, or one server's key, can still make missing members, and with over 500 ids makes the zone's queries unavailable. Use `revoke-zone` if one is stolen.
+**Open.** An expired join token, or one server's key, can still make missing members, and with over 500 ids makes the zone's queries
+unavailable. Use `revoke-zone` if one is stolen.
 
-Found by a review of the documents and the journal. [who-counts](../who-counts.md) has what is known of it.
+Found by a review of the documents and the journal.
 
-**Test.** It has no marked test yet. `JoinTest.aServerWithAnExpiredTokenIsMissedAndWarnedOfUntilItHasAnother` shows the cause: a real server with such a token must be missed.
+**How it showed.** Requests for over 500 ids overflow a zone's list, and the queries that may select the rest are unavailable.
+
+**Cause.** A real server with an expired token must be missed (bug 1401), and a thief's request has the same bytes.
+
+**Fix.** Four were worked out, and none was built, since each is wrong about real servers. To ignore a token some time after its expiry
+leaves out every server of an image that has it. To drop the requests beyond the 500th leaves some out of bounded answers. To limit the ids
+at one address leaves out containers behind one host, and addresses can be forged. To widen over the known servers, and name the zone, gives
+an interval that is known to lack members. A true interval over any number of unknown servers says no more than `unavailable` does. What is
+left to try is to count the unnamed as missing members, which needs their number by label.
+
+**Test.** `HeardRunsTest.anExpiredTokenLeavesNoServerUnnamed` is expected to fail.

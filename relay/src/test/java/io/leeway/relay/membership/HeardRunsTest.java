@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An active relay whose roster describes nobody hears the agents of one id. */
 class HeardRunsTest {
@@ -53,6 +54,18 @@ class HeardRunsTest {
     assertThat(runs.listAt(instantAtUs, instantAtUs, List.of(), nowUs).named())
         .extracting(UndescribedRun::state)
         .containsExactly(RunState.JOINING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1640: requests with an expired token overflow a zone's list",
+      withExceptions = AssertionError.class)
+  void anExpiredTokenLeavesNoServerUnnamed() {
+    for (int id = 0; id <= UndescribedRuns.MAX_NAMED; id++) {
+      runs.onKeyRequest(new Member("made-up" + id, new TreeMap<>()), RunState.TOKEN_EXPIRED, nowUs);
+    }
+
+    assertThat(list().unnamed()).isZero();
   }
 
   @Test

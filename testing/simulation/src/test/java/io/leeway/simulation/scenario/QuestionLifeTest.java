@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How questions come, stay, go and give way, in a cluster of three coordinators. */
 class QuestionLifeTest {
@@ -200,6 +201,26 @@ class QuestionLifeTest {
     fleet.runBeats(1);
 
     assertThat(((QuestionResult.Answered) results.get(0)).answer().timestampUs()).isEqualTo(beatUs);
+  }
+
+  /** The simulation has no cost of work, so long steps of it are played as pauses. */
+  @Test
+  @ExpectedToFail(
+      value = "Bugs 1630 and 1510: coordinators that stay overloaded give no usable answer",
+      withExceptions = AssertionError.class)
+  void coordinatorsThatAreAllOverloadedStillGiveSomeUsableAnswers() {
+    List<CoordinatorHost> all = fleet.world.coordinators();
+    List<Runnable> resumes = new ArrayList<>(all.stream().map(CoordinatorHost::pause).toList());
+    int usable = 0;
+    for (int turn = 0; turn < 60; turn++) {
+      int working = turn % all.size();
+      resumes.get(working).run();
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 1_000_000);
+      usable += turn > 10 && fleet.latestAt(all.get(working), "standing").mayBeActedOn() ? 1 : 0;
+      resumes.set(working, all.get(working).pause());
+    }
+
+    assertThat(usable).isPositive();
   }
 
   @Test
