@@ -222,14 +222,14 @@ final class Mirror {
   /**
    * Returns the starts of those ended pages that Alertmanager is not known to have taken. A page
    * that ended before this coordinator started may have been delivered under another URL, so any
-   * delivery of that counts.
+   * delivery of that counts, and so does a post of its end that was begun.
    */
   List<AlertmanagerAlert> missedStarts(List<PageEnds.End> ends, AlertSnapshot snapshot) {
     return ends.stream()
         .filter(end -> !end.receivers().contains(receiver))
         .filter(
             end ->
-                end.receivers().isEmpty()
+                (end.receivers().isEmpty() && end.posts().isEmpty())
                     || snapshot.pastInstantOf(end.page().atUs()).isAfter(startedAt))
         .filter(hasNoOpenPage(snapshot))
         .filter(end -> Stream.ofNullable(posted.get(labelsOf(end))).noneMatch(Posted::isStarted))

@@ -1,6 +1,7 @@
 package io.leeway.server.alerting;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.PageEnds;
@@ -232,16 +233,13 @@ final class Notifier implements AutoCloseable {
     if (ends.isEmpty()) {
       return Fate.TAKEN;
     }
-    long post = ThreadLocalRandom.current().nextLong();
     List<Long> versions = ends.stream().map(end -> end.page().version()).toList();
     Fate fate =
-        coordinator.submit(new PageChange.BeginPost(post, versions)).get()
-            ? postEnds(post, coordinator.snapshot())
-            : Fate.UNSENT;
-    if (fate != Fate.IN_DOUBT) {
-      unsettled.add(new PageChange.SettlePost(post, fate == Fate.TAKEN ? takenBy : ""));
-      settle(coordinator);
-    }
+        switch (sendMissedStarts(ends, coordinator)) {
+          case TAKEN -> sendRecorded(versions, takenBy, coordinator);
+          case REJECTED -> Fate.REJECTED;
+          default -> Fate.UNSENT;
+        };
     int half = ends.size() / 2;
     if (fate == Fate.REJECTED && half == 0) {
       rejectedEnds.addAll(versions);
@@ -252,16 +250,47 @@ final class Notifier implements AutoCloseable {
     return fate;
   }
 
-  /** Returns what became of a post's ends. They follow only starts that have been taken. */
+  /** These go first, so that the catalog's record of a post of ends shows that each was started. */
+  private Fate sendMissedStarts(List<PageEnds.End> ends, CoordinatorAccess coordinator)
+      throws ExecutionException, InterruptedException {
+    if (mirror.missedStarts(ends, coordinator.snapshot()).isEmpty()) {
+      return Fate.TAKEN;
+    } else if (!coordinator.confirmCatalog()) {
+      return Fate.UNSENT;
+    }
+    AlertSnapshot snapshot = coordinator.snapshot();
+    Set<Long> versions = ends.stream().map(end -> end.page().version()).collect(toSet());
+    List<PageEnds.End> current =
+        snapshot.ends().stream().filter(end -> versions.contains(end.page().version())).toList();
+    return mayGoOnElsewhere(current, snapshot)
+        ? Fate.UNSENT
+        : postAll(mirror.missedStarts(current, snapshot), snapshot.now());
+  }
+
+  private Fate sendRecorded(List<Long> versions, String takenBy, CoordinatorAccess coordinator)
+      throws ExecutionException, InterruptedException {
+    long post = ThreadLocalRandom.current().nextLong();
+    Fate fate =
+        coordinator.submit(new PageChange.BeginPost(post, versions)).get()
+            ? postEnds(post, coordinator.snapshot())
+            : Fate.UNSENT;
+    if (fate != Fate.IN_DOUBT) {
+      unsettled.add(new PageChange.SettlePost(post, fate == Fate.TAKEN ? takenBy : ""));
+      settle(coordinator);
+    }
+    return fate;
+  }
+
+  private static boolean mayGoOnElsewhere(List<PageEnds.End> ends, AlertSnapshot snapshot) {
+    return ends.stream().anyMatch(end -> snapshot.pagingElsewhere().contains(end.query()));
+  }
+
+  /** Returns what became of a post's ends. */
   private Fate postEnds(long post, AlertSnapshot snapshot) throws InterruptedException {
     List<PageEnds.End> begun =
         snapshot.ends().stream().filter(end -> end.posts().containsKey(post)).toList();
-    if (begun.stream().anyMatch(end -> snapshot.pagingElsewhere().contains(end.query()))) {
+    if (mayGoOnElsewhere(begun, snapshot)) {
       return Fate.UNSENT;
-    }
-    Fate ofStarts = postAll(mirror.missedStarts(begun, snapshot), snapshot.now());
-    if (ofStarts != Fate.TAKEN) {
-      return ofStarts == Fate.REJECTED ? ofStarts : Fate.UNSENT;
     }
     Fate fate = postAll(mirror.endsOf(begun, snapshot), snapshot.now());
     if (fate == Fate.TAKEN) {

@@ -109,6 +109,17 @@ class MirrorTest {
   }
 
   @Test
+  void aCoordinatorThatHasRestartedStartsNoPageWhoseEndMayHaveArrived() {
+    end("am");
+    ends.get(0).receivers().clear();
+    ends.get(0).posts().put(1L, second * 1_000_000L);
+
+    assertThat(post(Fate.TAKEN))
+        .extracting(AlertmanagerAlert::endsAt)
+        .containsExactly(Instant.ofEpochSecond(110));
+  }
+
+  @Test
   void aCoordinatorThatHasRestartedStartsAPageWhoseEndNoAlertmanagerHasTaken() {
     end("am");
     ends.get(0).receivers().clear();
