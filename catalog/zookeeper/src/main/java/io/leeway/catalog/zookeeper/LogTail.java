@@ -3,6 +3,7 @@ package io.leeway.catalog.zookeeper;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.leeway.protocol.seal.WholeFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,6 +38,7 @@ final class LogTail {
   private static final int RECORD_HEADER_BYTES = 12;
   private static final int ZXID_OFFSET = RECORD_HEADER_BYTES + 12;
   private static final byte END_OF_RECORD = 'B';
+  private static final int BLOCK_BYTES = 1 << 16;
   private static final int NO_RECORD = -1;
 
   private LogTail() {}
@@ -44,7 +46,9 @@ final class LogTail {
   static void repair(File folder, boolean isOnlyCopy, AcknowledgedFile acknowledged)
       throws IOException {
     for (Path log : newestFirst(folder)) {
-      if (cutDamage(log, isOnlyCopy, acknowledged) > FILE_HEADER_BYTES) {
+      int sound = cutDamage(log, isOnlyCopy, acknowledged);
+      if (sound > FILE_HEADER_BYTES) {
+        makeDurable(log, sound);
         return;
       }
       Files.delete(log);
@@ -64,6 +68,22 @@ final class LogTail {
       }
       Files.delete(log);
     }
+  }
+
+  /**
+   * The last run may have left records in the cache alone, and the next log will follow them. They
+   * are written again, since after a failed sync Linux takes their pages for clean.
+   */
+  private static void makeDurable(Path log, int length) throws IOException {
+    try (FileChannel file = FileChannel.open(log, READ, WRITE)) {
+      ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
+      long at = 0;
+      while (at < length && file.read(block.clear(), at) > 0) {
+        at += file.write(block.flip(), at);
+      }
+      file.force(true);
+    }
+    WholeFiles.sync(log.resolveSibling(""));
   }
 
   private static List<Path> newestFirst(File folder) {

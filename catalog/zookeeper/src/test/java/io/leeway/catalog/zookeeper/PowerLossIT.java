@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -43,6 +44,26 @@ class PowerLossIT {
 
       assertThat(read()).startsWith(acknowledged.toArray(String[]::new));
     }
+  }
+
+  @Test
+  void aLogThatAMemberHasStartedFromOutlastsALossOfPower() throws Exception {
+    add(1);
+    start(VolatileDisk::environment);
+    try (Client writer = new Client(connectString())) {
+      writer.write("never synced");
+    }
+    killAll();
+    Path log = new LocalMembers(dir, 1).logs(1).get(0);
+    VolatileDisk disk = members.values().iterator().next();
+    disk.undoSyncsOf(log);
+    start(VolatileDisk::environment);
+    assertThat(read()).contains("never synced");
+
+    killAll();
+    disk.losePower();
+
+    assertThat(log).content(ISO_8859_1).contains("never synced");
   }
 
   @Test

@@ -37,6 +37,11 @@ final class VolatileDisk {
     return Map.of("LD_PRELOAD", library.toString());
   }
 
+  /** Leaves a file's bytes in the cache alone, as syncs that fail do. */
+  void undoSyncsOf(Path file) throws IOException {
+    Files.delete(recordOf(file));
+  }
+
   /** The member must have been killed. */
   void losePower() throws IOException {
     Path record = recordOf(folder);
