@@ -1,5 +1,6 @@
 package io.leeway.model.membership;
 
+import java.util.Collection;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.Member;
@@ -32,6 +33,15 @@ public record Pins(SortedMap<String, List<String>> byLabel) {
               }
             });
     return new Pins(shared);
+  }
+
+  /** Returns the pins of some labels to the values that some members have, if there are any. */
+  public static Pins toValuesOf(Collection<Member> members, List<String> labels) {
+    SortedMap<String, List<String>> values = new TreeMap<>();
+    for (String label : labels) {
+      values.put(label, members.stream().map(member -> valueOf(label, member)).distinct().toList());
+    }
+    return members.isEmpty() ? NONE : new Pins(values);
   }
 
   /** Returns the pins that these and some others have in common. */

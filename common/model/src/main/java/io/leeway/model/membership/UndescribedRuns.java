@@ -92,14 +92,6 @@ public record UndescribedRuns(
         named, unnamed, labelsOfUnnamed, Extent.SINCE_TAKEOVER, hasWrongTokens);
   }
 
-  /** Returns an earlier list, with a count of those of these runs that it lacks. */
-  public UndescribedRuns asLateNewsTo(UndescribedRuns earlier) {
-    List<Member> added = new ArrayList<>(named.stream().map(UndescribedRun::member).toList());
-    added.removeAll(earlier.named.stream().map(UndescribedRun::member).collect(Collectors.toSet()));
-    UndescribedRuns known = naming(earlier.named);
-    return added.isEmpty() ? known : known.withUnnamed(added.size(), Pins.sharedBy(added));
-  }
-
   /**
    * Returns the list as far as its zone may speak for it. A run with a label that the pins rule out
    * is missed under an allowed value, unless its record had that label before the pins came.

@@ -216,6 +216,15 @@ public record Result(
             alertDecision);
   }
 
+  /** See {@link Answer#withLateZone}. */
+  Result withLateZone(boolean isTolerated) {
+    return new Result(
+        status == Status.BOUNDED ? Status.WIDENED : status, range, allowedWidth,
+        isTolerated ? coverage : coverage.notTolerated(),
+        worse(reason, Reason.ZONE_SILENT), reported, withinBound, isTolerated ? actOn : null, peak, bucket, ranking,
+        isTolerated || alert() != AlertState.CLEAR ? alertDecision : AlertDecision.UNKNOWN);
+  }
+
   /** Returns the same result, which blames the clocks if it is too wide. */
   public Result blamingClocks() {
     return reason == Reason.TOO_WIDE ? withReason(Reason.CLOCK_UNCERTAIN) : this;

@@ -14,10 +14,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The queries that wait for some zone's list of undescribed runs at one instant. A query waits for
  * every zone whose pins allow it a member, unless the zone has no relay or its list is overdue.
+ * Its answer then says which lists it {@linkplain UnheardZones lacks}.
  */
 final class AwaitedLists {
   private final PartialMerger merger;
   private final BitSet unserved = new BitSet();
+  private final BitSet dark = new BitSet();
+
+  /** Members change only at a beat, so its lists will do for the instants until the next. */
+  private PartialMerger ofBeat;
+
+  private @Nullable UnheardZones lacking;
 
   /** By the number of each query that waits, the zones that it was last found to wait for. */
   private final Int2ObjectMap<BitSet> waiting = new Int2ObjectOpenHashMap<>();
@@ -32,7 +39,20 @@ final class AwaitedLists {
   private boolean isOverdue;
 
   AwaitedLists(PartialMerger merger) {
-    this.merger = merger;
+    this.merger = merger; this.ofBeat = merger; }
+
+  void follow(AwaitedLists beat) { ofBeat = beat.merger; }
+
+  /** Returns the zones without whose lists an answer would now be given. */
+  UnheardZones lackingIn(Roster present) {
+    moveTo(present);
+    if (lacking == null) {
+      BitSet zones = (BitSet) enrolledZones.clone();
+      zones.andNot(merger.coveredZones());
+      zones.andNot(ofBeat.coveredZones());
+      lacking = new UnheardZones(present, zones, unserved);
+    }
+    return lacking;
   }
 
   /** Returns whether a query must wait, in which case it is released when the wait is over. */
@@ -42,17 +62,16 @@ final class AwaitedLists {
     }
     BitSet awaited = (BitSet) unheardIn(roster).clone();
     awaited.andNot(query.pinnedOut().in(catalog));
-    if (!awaited.isEmpty()) {
-      waiting.put(query.number(), awaited);
+    if (!awaited.isEmpty()) { waiting.put(query.number(), awaited);
     }
     return !awaited.isEmpty();
   }
 
   /** Notes that the partials or the roster have changed. */
   void onNews() {
-    unheard = null;
-    hasNews = true;
-  }
+    unheard = null; lacking = null; hasNews = true; }
+
+  void onDark(BitSet zones) { dark.or(zones); onNews(); }
 
   void onUnserved(BitSet zones) {
     unserved.or(zones);
@@ -86,17 +105,19 @@ final class AwaitedLists {
     return isOverdue || waiting.isEmpty() ? Long.MAX_VALUE : now.monotonicAfter(dueUs);
   }
 
-  private BitSet unheardIn(Roster present) {
+  private void moveTo(Roster present) {
     if (present != roster) {
       roster = present;
       unheard = null;
-      enrolledZones.clear();
+      lacking = null; enrolledZones.clear();
       present.zones().forEach(zone -> enrolledZones.set(zone.number(), !zone.isOfUnenrolled()));
     }
-    if (unheard == null) {
+    }
+
+ private BitSet unheardIn(Roster present) { moveTo(present); if (unheard == null) {
       BitSet zones = (BitSet) enrolledZones.clone();
       zones.andNot(merger.coveredZones());
-      zones.andNot(unserved);
+      zones.andNot(unserved); zones.andNot(dark);
       unheard = zones;
     }
     return unheard;

@@ -68,6 +68,8 @@ public final class QueryEvaluator {
 
   /** The watched terms that have had a summary since the last turn. */
   private final Set<LiveTerm> watched = new LinkedHashSet<>();
+  /** The queries whose answers lack nothing but a late zone's list, by their numbers. */
+  private final BitSet lackingLists = new BitSet();
 
   private Roster roster;
 
@@ -98,6 +100,9 @@ public final class QueryEvaluator {
     this.certifier =
         new Certifier(instantUs, merger, context, context.outliers(), registry.scanner());
   }
+
+  /** Takes the evaluator of the last beat before this instant. */
+  public void follow(QueryEvaluator beat) { lists.follow(beat.lists); }
 
   public boolean isConfirmed() {
     return certifier.isConfirmed();
@@ -177,8 +182,9 @@ public final class QueryEvaluator {
   }
 
   /** A partial has come, which may speak for further zones. */
-  public void onPartial() {
-    lists.onNews();
+  public void onPartial(Partial partial) { lists.onNews(); if (!partial.zones().isEmpty()) { reconsiderLackingLists(); } }
+
+ private void reconsiderLackingLists() { reconsider(lackingLists); lackingLists.clear();
   }
 
   public void onFeedback(Feedback received) {
@@ -193,8 +199,7 @@ public final class QueryEvaluator {
 
   /** Their owner has stopped waiting for these zones. */
   public void onDark(BitSet zones) {
-    members.onDark(zones);
-    lists.onUnserved(zones);
+    members.onDark(zones); lists.onDark(zones);
     if (deadline.isOverdue()) {
       onWaitEnded();
     }
@@ -202,7 +207,7 @@ public final class QueryEvaluator {
 
   /** These zones have no relay, so their lists are not waited for. */
   public void onUnserved(BitSet zones) {
-    lists.onUnserved(zones);
+    lists.onUnserved(zones); reconsiderLackingLists();
   }
 
   /** Whatever has not come is no longer waited for. */
@@ -255,7 +260,7 @@ public final class QueryEvaluator {
       queue.addTooWide();
     }
 
-    long dueUs = instantUs + times.dueUs();
+    long dueUs = context.catalog().settings().timetable().beatAtOrBefore(instantUs) + times.dueUs();
     lateReportsAtUs = now.monotonicAfter(instantUs + times.lateReportUs());
     reconsider(lists.takeReleased(now, dueUs));
     boolean mayAnswer =
@@ -436,7 +441,11 @@ public final class QueryEvaluator {
         instantUs, BEATS_OF_A_SIGHTING * context.catalog().settings().timetable().beatUs())) {
       giveUp(query, Reason.AMBIGUOUS_SERIES);
     } else if (isWorthDrafting(query)) {
-      AnswerBuilder.Draft draft = draft(standing, groups.get(), builder);
+      UnheardZones unheard = lists.lackingIn(roster);
+      AnswerBuilder.Draft draft = draft(standing, groups.get(), builder).lacking(unheard.namesFor(query, context.catalog()));
+      if (draft.answer().claimsAllMembers() && unheard.isAnyLateFor(query, context.catalog())) {
+        awaitOrLackAList(query, draft.answer()); return;
+      }
       boolean bounded = draft.answer().status() == Status.BOUNDED;
       if (!draft.answer().mayBeActedOn() && draft.narrowable() && awaitsARetry(query, pacing)) {
         // The beat may close meanwhile, since the retry has a round of its own.
@@ -461,6 +470,15 @@ public final class QueryEvaluator {
         // No probe can be on its way, so the end of a wait would give the same answer again.
         queue.markSettled(query.number());
       }
+    }
+  }
+
+  /** A late list is awaited until the deadline, and improves the answer if it comes afterwards. */
+  private void awaitOrLackAList(LiveQuery query, Answer answer) { lackingLists.set(query.number());
+    if (!deadline.isClosed()) {
+      queue.markHeld(query.number());
+    } else {
+      latestAnswers.offer(answer.withLateZone(query.standing().query().tolerance()));
     }
   }
 

@@ -227,17 +227,17 @@ public final class UndescribedMembers {
         && unnamed.stream()
             .anyMatch(
                 some ->
-                    expression.terms().stream().anyMatch(term -> maySelect(term.selector(), some)));
+                    expression.terms().stream().anyMatch(term -> maySelect(term.selector(), roster, some.zone(), some.labels())));
   }
 
-  private boolean maySelect(Selector selector, Unnamed some) {
-    return some.labels().allowsMemberOf(selector)
+  /** Returns whether a selector may pick a run of which only its zone and some labels are known. */
+ public static boolean maySelect(Selector selector, Roster roster, int zone, Pins labels) { return labels.allowsMemberOf(selector)
         && selector.matchers().stream()
-            .noneMatch(matcher -> namesOnlyIdsBeyond(some.zone(), matcher));
+            .noneMatch(matcher -> namesOnlyIdsBeyond(roster, zone, matcher));
   }
 
   /** A zone must name a run to cast doubt on an id that another zone has recorded. */
-  private boolean namesOnlyIdsBeyond(int zone, Matcher matcher) {
+  private static boolean namesOnlyIdsBeyond(Roster roster, int zone, Matcher matcher) {
     List<String> ids = Member.isIdLabel(matcher.label()) ? matcher.namedValues() : List.of();
     return !ids.isEmpty()
         && ids.stream().allMatch(id -> matcher.accepts(id) && isEnrolledBeyond(roster, zone, id));

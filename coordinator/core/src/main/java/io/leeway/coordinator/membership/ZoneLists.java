@@ -86,17 +86,6 @@ public final class ZoneLists {
   }
 
   /**
-   * Takes a list that has come after answers may have been given by the zone's last one. An
-   * instant's members must not change, so its new runs are only counted, and are named from the
-   * next instant on.
-   */
-  public void learnLate(int zone, long instantUs, UndescribedRuns list, Timetable timetable) {
-    UndescribedRuns last = inForceAt(instantUs - 1, byZone.getOrDefault(zone, new TreeMap<>()));
-    learn(zone, instantUs, list.asLateNewsTo(last), timetable);
-    learn(zone, instantUs + 1, list, timetable);
-  }
-
-  /**
    * No answer needs a list that was replaced long before an instant, or that a wrong clock put long
    * after it.
    */

@@ -61,7 +61,7 @@ final class Round {
   private final QueryEvaluator evaluator;
   private final ZoneTimeouts zoneTimeouts = new ZoneTimeouts();
   private final Set<RelaySession> polled = new HashSet<>();
-  private final BitSet darkZones = new BitSet();
+  
   private LocalAggregator own;
   private final AnswerTimes times;
   private boolean begun;
@@ -98,6 +98,9 @@ final class Round {
   void follow(Round earlier) {
     own.expectToTake(earlier.firstPartialTookUs);
   }
+
+  /** Takes the last beat before this instant, which has the same members. */
+  void shareMembersOf(Round beat) { evaluator.follow(beat.evaluator); }
 
   long instantUs() {
     return instantUs;
@@ -194,7 +197,7 @@ final class Round {
           .filter(covered -> !merger.covers(covered.zone()))
           .forEach(covered -> learnList(covered.zone(), covered.undescribed(), isCertain));
     }
-    evaluator.onPartial();
+    evaluator.onPartial(partial);
     for (int row = 0; row < partial.summaries().size(); row++) {
       evaluator.onSummary(partial.summaries().term(row), partial.summaries().accountedFor(row));
     }
@@ -219,11 +222,7 @@ final class Round {
    */
   private void learnList(int zone, UndescribedRuns given, boolean isRosterCertain) {
     UndescribedRuns list = isRosterCertain ? given : given.asAddition();
-    if (darkZones.get(zone)) {
-      context.zoneLists().learnLate(zone, instantUs, list, timetable());
-    } else {
-      context.zoneLists().learn(zone, instantUs, list, timetable());
-    }
+    context.zoneLists().learn(zone, instantUs, list, timetable());
   }
 
   void onListOfRuns(ListOfRuns list) {
@@ -266,7 +265,6 @@ final class Round {
   }
 
   void onDark(BitSet zones) {
-    zones.stream().filter(zone -> !merger.covers(zone)).forEach(darkZones::set);
     evaluator.onDark(zones);
   }
 

@@ -326,9 +326,7 @@ public final class Rounds {
         if (round.isBeat() && earlier != null) {
           round.follow(earlier);
         }
-        if (round.isBeat()) {
-          registry.keepOnly(rounds.values().stream().map(Round::roster).toList());
-        }
+        Round beat = rounds.get(timetable().beatAtOrBefore(instantUs)); if (round.isBeat()) { registry.keepOnly(rounds.values().stream().map(Round::roster).toList()); } else if (beat != null) { round.shareMembersOf(beat); }
       }
     }
     return round;

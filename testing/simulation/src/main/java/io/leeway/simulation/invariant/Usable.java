@@ -41,13 +41,17 @@ final class Usable implements Invariant {
         claim);
     if (value.actOn() != null) {
       checkMayBeActedOn(claim);
-    } else if (value.reason() != Reason.CATALOG_UNCONFIRMED && claim.namesAllMissing()) {
+    } else if (value.reason() != Reason.CATALOG_UNCONFIRMED && claim.namesAllMissing() && !mayLackAMemberThatItNeeds(claim)) {
       boolean sharp = value.withinBound() || meets(value.reported(), CLEARLY, claim);
       require(
           !sharp || !claim.matching().allMatch(moment -> isTolerated(moment, claim)),
           "it does not say that it may be acted on",
           claim);
     }
+  }
+
+  private static boolean mayLackAMemberThatItNeeds(Claim claim) {
+    return claim.answer().reason() == Reason.ZONE_SILENT && claim.query().tolerance().isNone();
   }
 
   private void checkMayBeActedOn(Claim claim) {

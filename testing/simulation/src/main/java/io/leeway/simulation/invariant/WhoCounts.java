@@ -28,10 +28,9 @@ import java.util.stream.Stream;
 final class WhoCounts {
   private final FleetModel fleet;
   private final CatalogHistory history;
-  private final CoordinatorHost host;
+  
 
-  WhoCounts(Truth truth, CoordinatorHost host) {
-    this.host = host;
+  WhoCounts(Truth truth) {
     this.fleet = truth.fleet();
     this.history = truth.catalogHistory();
   }
@@ -41,13 +40,13 @@ final class WhoCounts {
    *
    * @param rosters who the answer says that its members are. The other invariants hold it to that
    */
-  void check(Answer answer, long givenUs, Query query, List<Roster> rosters) {
+  void check(Answer answer, Query query, List<Roster> rosters) {
     if (answer.status() == Status.UNAVAILABLE || answer.reason() == Reason.CATALOG_UNCONFIRMED) {
       return;
     }
     List<String> complaints = new ArrayList<>();
     for (Roster roster : rosters) {
-      Optional<String> complaint = complaints(answer, givenUs, query, roster).findFirst();
+      Optional<String> complaint = complaints(answer, query, roster).findFirst();
       if (complaint.isEmpty()) {
         return;
       }
@@ -56,7 +55,7 @@ final class WhoCounts {
     throw new Violation(this, query + ": " + complaints + "\n  answer: " + answer);
   }
 
-  private Stream<String> complaints(Answer answer, long givenUs, Query query, Roster roster) {
+  private Stream<String> complaints(Answer answer, Query query, Roster roster) {
     Expression expression = query.expression();
     long instantUs = answer.timestampUs();
     long beatUs =
@@ -81,7 +80,7 @@ final class WhoCounts {
       boolean vouches = listsAll && !Liveness.isOfLeases(term);
       List<Member> counted =
           members.stream().filter(member -> vouches && !missing.contains(member.id())).toList();
-      fleet.requiredAt(instantUs, beatUs, zonesOf(counted, roster), silentZonesOf(answer)).stream()
+      fleet.requiredAt(instantUs, beatUs, zonesOf(counted, roster), unheardZonesOf(answer)).stream()
           .filter(
               runs ->
                   runs.stream()
@@ -89,10 +88,7 @@ final class WhoCounts {
                           run ->
                               missing.contains(run.id()) && lacksGroupOf(run, answer, expression)))
           .filter(runs -> !missingEverywhere.contains(runs.get(0).id()))
-          .filter(
-              runs ->
-                  instantUs != beatUs
-                      || !fleet.isNewsOverdue(runs.get(0), beatUs, host, givenUs, roster))
+          
           .filter(runs -> !isInMaintenance(runs.get(0), roster, instantUs))
           .filter(
               runs ->
@@ -150,11 +146,9 @@ final class WhoCounts {
         .collect(Collectors.toSet());
   }
 
-  private static Set<String> silentZonesOf(Answer answer) {
-    return answer.result().coverage().missing().parts().stream()
-        .filter(part -> part.reason() == Reason.ZONE_SILENT)
-        .map(part -> part.zone().name())
-        .collect(Collectors.toSet());
+  /** A bounded answer has no excuse. */
+  private static Set<String> unheardZonesOf(Answer answer) {
+    return answer.status() == Status.BOUNDED ? Set.of() : Set.copyOf(answer.unheardZones());
   }
 
   private String describe(Member member) {

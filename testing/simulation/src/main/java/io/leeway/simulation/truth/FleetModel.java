@@ -62,10 +62,6 @@ public final class FleetModel implements Wiretap {
     }
   }
 
-  private record Digested(long instantUs, String zone, Host coordinator) {}
-
-  private record PassedOn(long instantUs, int zone, Host coordinator) {}
-
   private final Timeline timeline;
   private final Disturbances disturbances = new Disturbances();
   private final Map<String, List<Biography>> byId = new TreeMap<>();
@@ -76,9 +72,6 @@ public final class FleetModel implements Wiretap {
 
   /** By instant, the relays whose digests of it have reached a coordinator. */
   private final NavigableMap<Long, Set<RelayLife>> digested = new TreeMap<>();
-
-  private final Map<Digested, Long> digestedAtUs = new HashMap<>();
-  private final Map<PassedOn, Long> passedOnAtUs = new HashMap<>();
 
   private long longestBeatUs = Timetable.DEFAULT.beatUs();
   private long shortestLeaseUs = Timetable.DEFAULT.leaseUs();
@@ -153,14 +146,6 @@ public final class FleetModel implements Wiretap {
       digested
           .computeIfAbsent(digest.instantUs(), first -> new HashSet<>())
           .add(RelayLife.of(relay));
-      digestedAtUs.putIfAbsent(new Digested(digest.instantUs(), relay.zone(), to), nowUs);
-    } else if (message instanceof Partial partial) {
-      partial
-          .zones()
-          .forEach(
-              covered ->
-                  passedOnAtUs.putIfAbsent(
-                      new PassedOn(partial.instantUs(), covered.zone(), to), nowUs));
     } else if (message instanceof RunRecords records) {
       records.refusals().stream()
           .filter(refusal -> refusal.state() == RunState.ID_TAKEN)
@@ -191,29 +176,6 @@ public final class FleetModel implements Wiretap {
         .map(run -> withSuccessors(run, instantUs))
         .filter(runs -> runs.stream().noneMatch(one -> one.run.isLeaving()))
         .toList();
-  }
-
-  /**
-   * Returns whether a run is new since the beat before, and the first list that has it was overdue
-   * at a coordinator when that gave an answer.
-   */
-  public boolean isNewsOverdue(
-      Biography run, long beatUs, Host coordinator, long givenUs, Roster roster) {
-    return givenUs >= beatUs + AnswerTimes.LOCAL_DUE_US
-        && !wasReady(run, beatUs)
-        && run.greetedUs.values().stream().allMatch(atUs -> atUs >= beatUs - longestBeatUs)
-        && run.greetedUs.keySet().stream()
-            .allMatch(
-                relay -> heardAtUs(coordinator, relay.host().zone(), beatUs, roster) > givenUs);
-  }
-
-  private long heardAtUs(Host coordinator, String zone, long beatUs, Roster roster) {
-    return roster.zones().stream()
-        .filter(one -> one.name().equals(zone))
-        .map(one -> new PassedOn(beatUs, one.number(), coordinator))
-        .mapToLong(list -> passedOnAtUs.getOrDefault(list, NEVER))
-        .reduce(
-            digestedAtUs.getOrDefault(new Digested(beatUs, zone, coordinator), NEVER), Math::min);
   }
 
   /** Returns whether an operator has asked for maintenance that may hold a server at an instant. */
@@ -288,7 +250,7 @@ public final class FleetModel implements Wiretap {
 
   /**
    * A relay is reachable whenever the answer used its digest. It is also while no fault is at work,
-   * unless the answer gives its zone as silent, which a long link is enough for.
+   * unless the answer names its zone as unheard, which a long link is enough for.
    */
   private boolean wasHeard(
       Biography run,
@@ -307,18 +269,11 @@ public final class FleetModel implements Wiretap {
                 greeting ->
                     (wasServing(greeting.getKey(), greeting.getValue())
                             && !silentZones.contains(greeting.getKey().host().zone())
-                            && !isListOverdue(greeting.getKey().host().zone(), beatUs)
+                            
                             && disturbances.wereHostsHealthy(greeting.getValue(), timeline.nowUs()))
                         || (run.run.endedUs() == NEVER
                             && evidentZones.contains(greeting.getKey().host().zone())
                             && spokeAlone(greeting.getKey(), instantUs)));
-  }
-
-  /** An answer gives a zone as silent only if it has members there. */
-  private boolean isListOverdue(String zone, long beatUs) {
-    return timeline.nowUs() >= beatUs + AnswerTimes.LATEST_DEADLINE_US
-        && digested.getOrDefault(beatUs, Set.of()).stream()
-            .noneMatch(relay -> relay.host().zone().equals(zone));
   }
 
   private boolean wasServing(RelayLife relay, long atUs) {

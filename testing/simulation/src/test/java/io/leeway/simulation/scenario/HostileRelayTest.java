@@ -111,7 +111,6 @@ class HostileRelayTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2050: every query waits for the list of a zone that has no pins")
   void norDoesOneOfAZoneWithoutPins() {
     keepReconnectingWithoutDigests();
 

@@ -17,7 +17,6 @@ class LateListTest {
   private final ScenarioCluster scene = new ScenarioCluster();
 
   @Test
-  @ExpectedToFail("Bug 1611: a query stops waiting for an overdue list, and does not say so")
   void noAnswerIsBoundedWithoutIt() {
     scene.startRun("a3", "a", 1);
     scene.put("q", "sum(load{run='r1'}) within 1");
@@ -38,8 +37,6 @@ class LateListTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "Bug 1654: a late list's new servers are only counted, so nothing is assumed of them")
   void aQueryThatIsAnsweredAfterTheListHasComeMissesIt() {
     scene.put("q", "sum(load) within 1% tolerate 1 missing");
     // A query that already lacks a member waits for the catalog.
