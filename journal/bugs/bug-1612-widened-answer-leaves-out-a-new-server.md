@@ -1,7 +1,10 @@
 # Bug 1612: a widened answer leaves out a server that has just started
 
-**Open.** While a zone is silent or late, as in an overload, widened answers leave its just-started servers out of `members`, `missing` and the interval. Give a server work only once its agent is ready, or list it in the inventory first.
+**Partly open.** While a zone is silent or late, a widened answer's interval allows for only the servers that are known there, and not for one that has just started. The answer names the zone in `unheard_zones`. Give a server work only once its agent is ready, or list it in the inventory first.
 
-Found by the bench, whose judge still excuses it. The cause and the remedy are those of [bug 1611](bug-1611-late-list-is-not-awaited.md).
+Found by the bench. The cause and the fix are those of [bug 1611](bug-1611-late-list-is-not-awaited.md).
 
-**Test.** `LateListTest.noIntervalLeavesItOut` is expected to fail.
+**Why the rest stays.** A zone that is cut off sends the same, nothing, whether it has gained no server or a thousand. So a sum that allowed for them would be open whenever any zone is silent,
+against the promise that a missing member costs its own range and no more.
+
+**Test.** `LateListTest.aWidenedAnswerThatLacksItNamesItsZone`. `noIntervalLeavesItOut` is expected to fail.

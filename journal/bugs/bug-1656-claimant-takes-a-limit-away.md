@@ -1,7 +1,9 @@
 # Bug 1656: a dead server also costs the range of a claimant of its id
 
-**Open.** A dead server also costs the range of a claimant of its id that the query does not select, so sums are wider than promised. Stop the claimant, or retire the dead server.
+A dead server also cost the range of a claimant of its id that the query did not select.
 
-Found by the audit, at seed 18004. A record stands for every run of its id, and one with no key has no limit. No fix has been tried.
+Found by the audit, at seed 18004. A record stands for every run of its id, and one with no key has no limit.
 
-**Test.** `UncheckedRangeTest.aDeadServerKeepsItsLimitInAQueryThatDoesNotSelectItsClaimant` is expected to fail.
+**Fix.** An agent whose token was refused for the id widens the record only in the terms that select it.
+
+**Test.** `UncheckedRangeTest.aDeadServerKeepsItsLimitInAQueryThatDoesNotSelectItsClaimant`. Its query of the whole fleet now leaves out the claimant, of which the simulation's truth knows nothing.

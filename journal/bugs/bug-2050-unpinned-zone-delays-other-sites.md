@@ -1,7 +1,11 @@
 # Bug 2050: a failing zone without pins delays the queries of other sites
 
-**Open.** While a relay keeps reconnecting and never reports, queries of other sites lose some of their answers between beats. Pin each zone's site.
+While a relay kept reconnecting and never reported, queries of other sites lost some of their answers between beats.
 
-Found by a review of eased checks. A query waits for the list of every zone whose pins allow it a member. Default pins would mend it, as for [bug 1611](bug-1611-late-list-is-not-awaited.md).
+Found by a review of eased checks.
 
-**Test.** `HostileRelayTest.norDoesOneOfAZoneWithoutPins` is expected to fail.
+**Cause.** Each instant waited anew for every zone's list, so a beat overtook the last instant before it.
+
+**Fix.** Members change only at a beat, so the wait ends when that beat's lists are due.
+
+**Test.** `HostileRelayTest.norDoesOneOfAZoneWithoutPins`.

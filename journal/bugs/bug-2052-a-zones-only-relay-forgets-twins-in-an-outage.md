@@ -1,6 +1,6 @@
 # Bug 2052: a zone's only relay forgets twins in an outage
 
-**Open.** After a zone's only relay was cut off, paused, or restarted with the coordinator, an answer can be bounded with one of two twins for a beat or two. Give each agent its own id: `leeway status` warns of twins.
+After an outage of a zone's only relay, an answer was bounded with one of two twins for a beat or two.
 
 Found by an independent test of the fixes of membership, with real processes. It is what remains of bug 1835.
 
@@ -8,4 +8,9 @@ Found by an independent test of the fixes of membership, with real processes. It
 
 **Cause.** `TwinDetector`'s doubt lapses while the relay hears nobody, and a relay inherits no doubt from itself.
 
-**Test.** `ReturningRelayTest.twinsStayMissingThroughOutagesOfTheOnlyRelay`, which is expected to fail.
+**Fix.** A time in which no twin was heard ends no doubt. An agent that was last told of a twin says so in its hello, since nobody else remembers that
+through a restart of both the relay and the coordinator. That takes an agent of version 11.
+
+**Test.** `ReturningRelayTest.twinsStayMissingThroughOutagesOfTheOnlyRelay` and `twinsStayMissingAfterTheOnlyRelayHeardNeither`.
+
+**Cost.** A server whose twin stopped during the outage is missing for four leases after it.

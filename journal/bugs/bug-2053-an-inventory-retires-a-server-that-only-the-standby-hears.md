@@ -1,6 +1,6 @@
 # Bug 2053: an inventory retires a server that only the standby hears
 
-**Open.** `leeway inventory load --retire` retires a running server that the inventory no longer lists if it reaches only its zone's standby relay, and answers are then bounded without it. Stop a server before it leaves the inventory, or load without `--retire` and use `leeway source retire`.
+`leeway inventory load --retire` retired a running server that reached only its zone's standby relay.
 
 Found by an independent test of the fixes of membership, with real processes. It is akin to bug 1833.
 
@@ -8,4 +8,8 @@ Found by an independent test of the fixes of membership, with real processes. It
 
 **Cause.** `InventoryChange.silentIn` lacks the exemption of `SilenceRetirer`. Only a zone's owner knows whom its standby hears, and any coordinator may take a load.
 
-**Test.** `MembershipTest.anInventoryDoesNotRetireAServerThatOnlyTheStandbyHears`, which is expected to fail.
+**Fix.** A partial says which of a zone's silent servers a standby may hear, so every coordinator knows.
+
+**Test.** `MembershipTest.anInventoryDoesNotRetireAServerThatOnlyTheStandbyHears`.
+
+**Cost.** One more field for each zone in a partial. For a few seconds after a zone with a standby changes owners, a load leaves its servers to the next load.

@@ -29,7 +29,7 @@ final class TwinDetector {
   private @Nullable Speaker reporter;
   private long twinnedUntilUs = NEVER;
 
-  private long doubtedUntilUs = NEVER;
+  private long doubtedUntilUs = NEVER; private long heardAtUs = Long.MAX_VALUE;
 
   boolean isTwinned(long nowUs) {
     return hasHeardTwins(nowUs) || nowUs < doubtedUntilUs;
@@ -39,13 +39,19 @@ final class TwinDetector {
     return nowUs < twinnedUntilUs;
   }
 
-  /** Takes the word of the relay that served before this one that there are twins. */
+  /** What has become of earlier twins is known to the relay that has served meanwhile. */
+  void onTakeover() { heardAtUs = Long.MAX_VALUE; }
+
+  /** Takes it that there were twins when they were last heard, here or elsewhere. */
   void inheritDoubt(long nowUs, Timetable timetable) {
     doubtedUntilUs = nowUs + RunTimes.inheritedDoubtUs(timetable);
   }
 
   /** Takes note of any message of an incarnation. */
   void onHeard(long incarnation, long nowUs, Timetable timetable) {
+    // A time in which none of the twins was heard does not show that one has stopped.
+    if (hasHeardTwins(heardAtUs) && nowUs - heardAtUs > timetable.answerLifetimeUs()) { inheritDoubt(nowUs, timetable); }
+    heardAtUs = nowUs;
     if (!replacedIncarnations.isEmpty() && replacedIncarnations.containsKey(incarnation)) {
       markTwinned(nowUs, timetable);
     }

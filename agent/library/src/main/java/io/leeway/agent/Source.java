@@ -580,6 +580,4 @@ public final class Source implements StateMachine {
         config.limits(),
         Versions.CURRENT,
         !deniedInputs,
-        earlierIncarnation);
-  }
-}
+        earlierIncarnation, twinned); } }

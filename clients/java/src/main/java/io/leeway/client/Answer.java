@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param alert for an alert, whether it is firing: with groups, whether any is
  * @param alertOn the interval that decided a firing or clear alert
  * @param groups for a query with {@code by}; the answer is bounded only if all of them are
+ * @param unheardZones up to 100 zones that were not heard, and may have new members that it lacks
  */
 public record Answer(
     String query,
@@ -56,8 +57,7 @@ public record Answer(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Ranked> ranking,
     @Nullable Alert alert,
     @Nullable Basis alertOn,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Group> groups)
-    implements Result {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Group> groups, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheardZones) implements Result {
 
   /** The reason given for an answer that expired before a newer one came. */
   public static final String EXPIRED = "expired";
@@ -83,15 +83,15 @@ public record Answer(
   public Answer {
     missingSources = missingSources == null ? List.of() : List.copyOf(missingSources);
     ranking = ranking == null ? List.of() : List.copyOf(ranking);
-    groups = groups == null ? List.of() : List.copyOf(groups);
+    groups = groups == null ? List.of() : List.copyOf(groups); unheardZones = unheardZones == null ? List.of() : List.copyOf(unheardZones);
   }
 
   /**
-   * Counts its missing members, unbounded groups and unknown alerts. A later answer for the same
+   * Counts its missing members, unheard zones, unbounded groups and unknown alerts. A later answer for the same
    * instant may settle some of it.
    */
   int unknowns() {
-    return missing + unknownsOf(this) + groups.stream().mapToInt(Answer::unknownsOf).sum();
+    return missing + unheardZones.size() + unknownsOf(this) + groups.stream().mapToInt(Answer::unknownsOf).sum();
   }
 
   private static int unknownsOf(Result result) {
@@ -126,7 +126,5 @@ public record Answer(
         null,
         List.of(),
         alert == null ? null : Alert.UNKNOWN,
-        null,
-        List.of());
-  }
+        null, List.of(), unheardZones); }
 }

@@ -64,7 +64,7 @@ public record ClusterOverview(
    *
    * @param owner null if no coordinator is active
    * @param silent the positions of the members that did not report and are not in maintenance
-   * @param wasHeard false if no digest of the zone came, so that its silent members may be running
+   * @param gone those of them that no relay hears; none if no digest of the zone came
    */
-  public record ZoneState(Zone zone, @Nullable String owner, BitSet silent, boolean wasHeard) {}
+  public record ZoneState(Zone zone, @Nullable String owner, BitSet silent, BitSet gone) {}
 }

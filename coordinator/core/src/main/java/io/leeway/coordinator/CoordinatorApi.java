@@ -406,7 +406,7 @@ public final class CoordinatorApi {
               zone,
               owner == null ? null : owner.id(),
               silentSources.silentIn(zone),
-              silentSources.wasHeard(zone)));
+              silentSources.goneFrom(zone)));
     }
     int growth = catalog().rosters().latest().sources() - silentSources.roster().sources();
     return new ClusterOverview(

@@ -231,7 +231,6 @@ class MembershipTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2053: an inventory asks only the active relay who is silent")
   void anInventoryDoesNotRetireAServerThatOnlyTheStandbyHears() throws Exception {
     try (DatagramSocket gate = new DatagramSocket(0, InetAddress.getLoopbackAddress());
         Cluster cluster = new Cluster(dir)) {

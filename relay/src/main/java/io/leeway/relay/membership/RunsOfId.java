@@ -149,16 +149,12 @@ final class RunsOfId {
     } else if (run.obstacle != null && run.obstacle != RunState.TWIN) {
       return run.obstacle;
     }
-    // Another relay may have heard the recorded run after this one began. A living run that was too
-    // young to have succeeded it there is taken for a restart all the same.
-    boolean isRestarting =
-        run.isAlive(nowUs, timetable)
-            && run.firstHeardAtUs + RunTimes.successionUs(timetable) + timetable.leaseUs()
-                > servingSinceUs;
+    // Another relay may have heard the recorded run after this one began. A living run is taken for a
+    // restart all the same, since it widens the same answers, and soon succeeds the other or meets it.
     boolean mayOverlapRecord =
         recorded != RunId.UNKNOWN
             && run.replaces != recorded
-            && !isRestarting
+            && !run.isAlive(nowUs, timetable)
             && run.firstHeardAtUs < servingSinceUs;
     return mayOverlapRecord || others(run).anyMatch(run::overlaps)
         ? RunState.TWIN

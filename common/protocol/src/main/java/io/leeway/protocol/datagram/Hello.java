@@ -16,6 +16,7 @@ import java.util.SortedMap;
  * @param hasInputs whether it has an input of series. One that does not say is taken to have one
  * @param predecessor the incarnation that its own process has stopped for this one, or 0
  * @param version the agent's protocol version, or 0 if it is from before version 7 and does not say
+ * @param hadTwin whether its last order said that another agent has its id
  */
 public record Hello(
     String source,
@@ -27,8 +28,13 @@ public record Hello(
     Limits limits,
     int version,
     boolean hasInputs,
-    long predecessor)
-    implements Datagram {
+    long predecessor, boolean hadTwin) implements Datagram {
+
+  /** Creates the hello of an agent that has been told of no twin. */
+  public Hello(String source, long incarnation, long sentAtUs, boolean leaving, SortedMap<String, String> labels, List<String> gauges, Limits limits, int version, boolean hasInputs, long predecessor) {
+    this(source, incarnation, sentAtUs, leaving, labels, gauges, limits, version, hasInputs, predecessor, false);
+  }
+
   /** Creates the hello of an agent of this build. */
   public Hello(
       String source,
@@ -78,9 +84,7 @@ public record Hello(
     limits.write(out);
     out.unsigned(version).flag(hasInputs);
     // The longest descriptions leave no room for it, and such a run waits like any other successor.
-    if (predecessor != 0 && out.size() + Long.BYTES <= MAX_BYTES) {
-      out.fixed64(predecessor);
-    }
+    if ((predecessor != 0 || hadTwin) && out.size() + Long.BYTES <= MAX_BYTES) { out.fixed64(predecessor); if (hadTwin && out.size() < MAX_BYTES) { out.flag(true); } }
   }
 
   static Hello read(WireReader in) {
@@ -94,6 +98,6 @@ public record Hello(
         Limits.read(in),
         in.hasRemaining() ? in.index() : 0,
         !in.hasRemaining() || in.flag(),
-        in.hasRemaining() ? in.fixed64() : 0);
+        in.hasRemaining() ? in.fixed64() : 0, in.hasRemaining() && in.flag());
   }
 }

@@ -201,7 +201,7 @@ public record Answer(
 
   /** How much it leaves open. Of two that are otherwise alike, the one with less is the better. */
   public int doubts() {
-    int doubts = result.doubts();
+    int doubts = result.doubts() + unheardZones.size();
     for (Group group : groups) {
       doubts += group.result().doubts();
     }

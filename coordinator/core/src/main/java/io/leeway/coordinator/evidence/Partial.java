@@ -36,21 +36,26 @@ public record Partial(
   /**
    * A zone, the positions of its silent and its late sources, its outliers for each metric that has
    * any, and its undescribed runs.
-   */
+ *
+ * @param overheard those of the silent that a standby relay may hear
+ */
   public record Covered(
-      int zone, BitSet silent, BitSet late, List<Outliers> outliers, UndescribedRuns undescribed) {
+      int zone, BitSet silent, BitSet overheard, BitSet late, List<Outliers> outliers, UndescribedRuns undescribed) {
+
+ public Covered(int zone, BitSet silent, BitSet late, List<Outliers> outliers, UndescribedRuns undescribed) { this(zone, silent, new BitSet(), late, outliers, undescribed); }
+
     public Covered(int zone, BitSet silent, List<Outliers> outliers) {
       this(zone, silent, new BitSet(), outliers, UndescribedRuns.NONE);
     }
 
     void write(WireWriter out) {
-      out.unsigned(zone).bits(silent).bits(late).list(outliers, Outliers::write);
+      out.unsigned(zone).bits(silent).bits(overheard).bits(late).list(outliers, Outliers::write);
       undescribed.write(out);
     }
 
     static Covered read(WireReader in) {
       return new Covered(
-          in.index(), in.bits(), in.bits(), in.list(Outliers::read), UndescribedRuns.read(in));
+          in.index(), in.bits(), in.bits(), in.bits(), in.list(Outliers::read), UndescribedRuns.read(in));
     }
   }
 

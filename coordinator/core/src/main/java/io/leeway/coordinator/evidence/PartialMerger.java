@@ -309,13 +309,6 @@ public final class PartialMerger {
     return demand;
   }
 
-  /** For each zone that somebody has spoken for. */
-  public Map<Integer, BitSet> silentByZone() {
-    Map<Integer, BitSet> silent = new HashMap<>();
-    descriptions().forEach(covered -> silent.put(covered.zone(), covered.silent()));
-    return silent;
-  }
-
   /** Returns what the partials that count say of their zones. */
   public List<Covered> descriptions() {
     return Arrays.stream(countedPartials).flatMap(one -> one.covered.values().stream()).toList();

@@ -67,6 +67,8 @@ public final class RelaySession {
   /** The version of the zone that the layout is of. */
   private Zone digestedZone;
 
+ private Predicate<String> overheard = source -> false;
+
   /** Creates a session with a relay whose heap is no limit. */
   public RelaySession(long session, Zone zone, List<Metric> metrics) {
     this(session, zone, metrics, () -> Long.MAX_VALUE, source -> false);
@@ -254,4 +256,9 @@ public final class RelaySession {
       lastMetric = outliers.metric();
     }
   }
+
+  /** Takes a test of whether one of the zone's standby relays may hear a source. */
+  public void noteOverheard(Predicate<String> sources) { overheard = sources; }
+
+  boolean mayStandbyHear(String source) { return overheard.test(source); }
 }

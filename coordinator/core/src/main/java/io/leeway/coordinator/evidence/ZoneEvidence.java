@@ -157,6 +157,13 @@ public final class ZoneEvidence {
     return silent;
   }
 
+  /** Returns those of the {@link #silent} sources that a standby relay may hear. */
+  BitSet overheard() {
+    BitSet overheard = new BitSet();
+    silent().stream().filter(source -> relaySession.mayStandbyHear(zone.member(source).id())).forEach(overheard::set);
+    return overheard;
+  }
+
   /** Returns the sources that reported after their leases had run out. */
   BitSet late() {
     return (BitSet) latest.presence().late().clone();

@@ -262,9 +262,12 @@ public final class UndescribedMembers {
     return runsOf(server.id(), one -> one.server().equals(server));
   }
 
-  /** Returns the runs that a source's record stands for, and does not describe. */
-  public List<UndescribedRun> runsBehind(String id) {
-    return runsOf(id, one -> one.home() != null);
+  /**
+   * Returns the runs that a source's record stands for in a term, and does not describe. An agent that was
+   * refused the record's key is another server, which counts only by its own labels.
+   */
+  public List<UndescribedRun> runsBehind(String id, Term term) {
+    return runsOf(id, one -> one.home() != null && (one.run().state() != RunState.TOKEN_REFUSED || one.run().member().isMemberOf(term)));
   }
 
   /** Returns whether the record of any of some sources of the roster stands for a run. */

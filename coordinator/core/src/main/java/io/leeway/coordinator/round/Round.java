@@ -129,9 +129,7 @@ final class Round {
         && beat.evaluator.hasBacklog();
   }
 
-  Map<Integer, BitSet> silentByZone() {
-    return merger.silentByZone();
-  }
+  Map<Integer, Partial.Covered> descriptionsByZone() { Map<Integer, Partial.Covered> byZone = new LinkedHashMap<>(); merger.descriptions().forEach(covered -> byZone.put(covered.zone(), covered)); return byZone; }
 
   boolean hasHeard(Zone zone) {
     return merger.covers(zone.number());

@@ -207,7 +207,7 @@ public final class Rounds {
   public SilentSources silentSources() {
     for (Round round : rounds.descendingMap().values()) {
       if (round.isClosed()) {
-        return new SilentSources(round.instantUs(), round.roster(), round.silentByZone());
+        return new SilentSources(round.instantUs(), round.roster(), round.descriptionsByZone());
       }
     }
     return new SilentSources(Long.MIN_VALUE, context.catalog().rosters().latest(), Map.of());
@@ -259,7 +259,7 @@ public final class Rounds {
     if (!timetable().equals(knownTimetable)) {
       SilentSources last = lastObserved();
       knownTimetable = timetable();
-      beforeLeaseChange = last.silentByZone().isEmpty() ? null : last;
+      beforeLeaseChange = last.byZone().isEmpty() ? null : last;
       unobservedUntilUs = now.time().latestUs() + CatalogTimes.ROSTER_NOTICE_US;
     } else if (beforeLeaseChange != null && silentSources().beatUs() > unobservedUntilUs) {
       beforeLeaseChange = null;

@@ -1,5 +1,8 @@
 package io.leeway.simulation.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.leeway.coordinator.answer.AlertState;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,7 +29,7 @@ class LateListTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1612: an answer gives a silent zone's last known members as all of them")
+  @ExpectedToFail("Bug 1612: an interval allows for only the known members of an unheard zone")
   void noIntervalLeavesItOut() {
     assertThat(answersAsItJoins("all", 800_000))
         .noneMatch(
@@ -56,6 +59,35 @@ class LateListTest {
     assertThat(answersTo("q", scene.run(BEAT_US - 1)))
         .last()
         .matches(answer -> answer.missingSources().contains("b3"));
+  }
+
+  @Test
+  void aListThatMissesTheDeadlineLeavesNothingToActOn() {
+    scene.startRun("a3", "a", 1);
+    scene.put("q", "sum(load{run='r1'}) > 150");
+
+    assertThat(answersAsItJoins("q", 1_400_000))
+        .filteredOn(answer -> answer.members() == 1)
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.WIDENED && !answer.mayBeActedOn())
+        .allMatch(answer -> answer.result().alert() == AlertState.UNKNOWN)
+        .allMatch(answer -> answer.unheardZones().equals(List.of("b")));
+  }
+
+  @Test
+  void aWidenedAnswerThatLacksItNamesItsZone() {
+    assertThat(answersAsItJoins("all", 800_000))
+        .filteredOn(answer -> answer.members() == 8)
+        .isNotEmpty()
+        .allMatch(answer -> answer.unheardZones().contains("b"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"site='a'", "id='a1'"})
+  void aQueryOfAnotherPlaceStaysBoundedWithoutPins(String selector) {
+    scene.put("q", "sum(load{" + selector + "}) within 1%");
+
+    assertThat(answersAsItJoins("q", 5_000_000)).extracting(Answer::status).containsOnly(Status.BOUNDED);
   }
 
   private List<Answer> answersAsItJoins(String query, long delayUs) {

@@ -44,7 +44,6 @@ class ReturningRelayTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2052: a zone's only relay forgets twins while it hears nobody")
   void twinsStayMissingThroughOutagesOfTheOnlyRelay() {
     RelayHost relay = relayOfB(true);
     relayOfB(false).kill();
@@ -64,7 +63,22 @@ class ReturningRelayTest {
   }
 
   @Test
-  void hellosThatWaitedInAPausedStandbyUndoNoRelabellingOrRetirement() {
+  void twinsStayMissingAfterTheOnlyRelayHeardNeither() {
+    RelayHost relay = relayOfB(true);
+    relayOfB(false).kill();
+    scene.addTwin("b1");
+    scene.run(8 * BEAT_US);
+
+    for (int outage = 0; outage < 7; outage++) {
+      Runnable mend = scene.world.network().impair((from, to) -> from == relay || to == relay, Conditions.CUT);
+      scene.run(5 * BEAT_US + BEAT_US / 7);
+      mend.run();
+
+      assertThat(answersTo("b", scene.run(8 * BEAT_US))).isNotEmpty().noneMatch(answer -> answer.status() == Status.BOUNDED);
+    }
+  }
+
+  @Test void hellosThatWaitedInAPausedStandbyUndoNoRelabellingOrRetirement() {
     Runnable resume = relayOfB(false).pause();
     scene.run(6 * BEAT_US);
     scene.startRun("gone", "b", 1);
@@ -145,7 +159,6 @@ class ReturningRelayTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1843: a run that began long before its relay served is taken for a twin")
   void aServerThatWasRelabelledDuringAnOutageCountsInOnePool() {
     scene.startRun("b3", "b", 1);
     scene.startRun("a3", "a", 1);

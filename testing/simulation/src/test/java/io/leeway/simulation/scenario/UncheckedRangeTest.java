@@ -83,9 +83,8 @@ class UncheckedRangeTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1656: a keyless claimant of an id takes away its server's own limit")
   void aDeadServerKeepsItsLimitInAQueryThatDoesNotSelectItsClaimant() {
-    scene.startWithLimit("b3", "b", 200, 100);
+    scene.put("all", "sum(load{site!='elsewhere'}) within 1%"); scene.startWithLimit("b3", "b", 200, 100);
     scene.run(4 * BEAT_US);
     scene.source("b3").kill();
     var labels = new TreeMap<>(Map.of("site", "elsewhere"));

@@ -97,8 +97,7 @@ final class InventoryChange {
 
   private static Set<String> silentIn(ClusterOverview overview) {
     return overview.zones().stream()
-        .filter(ClusterOverview.ZoneState::wasHeard)
-        .flatMap(state -> state.silent().stream().mapToObj(state.zone()::member))
+        .flatMap(state -> state.gone().stream().mapToObj(state.zone()::member))
         .map(Member::id)
         .collect(Collectors.toSet());
   }
