@@ -92,8 +92,6 @@ class LatestAnswersTest {
             null,
             List.of(),
             null,
-            null,
-            List.of()),
-        expiresUs);
+            null, List.of(), List.of()), expiresUs);
   }
 }
