@@ -100,6 +100,8 @@ class Result:
     def is_tolerated(self):
         tolerate, members = self.query.get("tolerate", {}), self.said["members"]
         most = max(tolerate.get("count", 0), tolerate.get("percent", 0) * members / 100)
+        if self.said.get("reason") == "zone_silent" and not any(tolerate.values()):
+            return False  # The zone has members, or may have new ones.
         return self.said["missing"] <= most
 
     def demand(self, members):

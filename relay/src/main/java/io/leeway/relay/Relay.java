@@ -356,7 +356,9 @@ public final class Relay implements StateMachine, Link.Listener {
           Incarnation.of(hello, memberOf(hello, salt), sourceTable.intern(hello.gauges()));
       source.replaceIncarnation(newcomer, nowUs, assigned.timetable());
       // Only the agents remember twins through a restart of both their relay and its coordinator.
-      if (hello.hadTwin() && !source.isTwinned(nowUs)) { source.twins().inheritDoubt(nowUs, assigned.timetable()); }
+      if (hello.hadTwin() && !source.isTwinned(nowUs)) {
+        source.twins().inheritDoubt(nowUs, assigned.timetable());
+      }
     }
     sourceTable.locate(source, from, nowUs);
     source.onHeard(hello.sentAtUs(), nowUs);
@@ -518,7 +520,8 @@ public final class Relay implements StateMachine, Link.Listener {
     sourceTable.assign(next.sources(), nowUs);
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
-      sourceTable.all().forEach(source -> source.lastHeard().forget()); sourceTable.all().forEach(source -> source.twins().onTakeover());
+      sourceTable.all().forEach(source -> source.lastHeard().forget());
+      sourceTable.all().forEach(source -> source.twins().onTakeover());
     }
     if (next.active()) {
       twins.onTakeover(nowUs, next.timetable());

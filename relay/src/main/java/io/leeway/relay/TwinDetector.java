@@ -29,7 +29,8 @@ final class TwinDetector {
   private @Nullable Speaker reporter;
   private long twinnedUntilUs = NEVER;
 
-  private long doubtedUntilUs = NEVER; private long heardAtUs = Long.MAX_VALUE;
+  private long doubtedUntilUs = NEVER;
+  private long heardAtUs = Long.MAX_VALUE;
 
   boolean isTwinned(long nowUs) {
     return hasHeardTwins(nowUs) || nowUs < doubtedUntilUs;
@@ -40,7 +41,9 @@ final class TwinDetector {
   }
 
   /** What has become of earlier twins is known to the relay that has served meanwhile. */
-  void onTakeover() { heardAtUs = Long.MAX_VALUE; }
+  void onTakeover() {
+    heardAtUs = Long.MAX_VALUE;
+  }
 
   /** Takes it that there were twins when they were last heard, here or elsewhere. */
   void inheritDoubt(long nowUs, Timetable timetable) {
@@ -49,8 +52,12 @@ final class TwinDetector {
 
   /** Takes note of any message of an incarnation. */
   void onHeard(long incarnation, long nowUs, Timetable timetable) {
-    // A time in which none of the twins was heard does not show that one has stopped.
-    if (hasHeardTwins(heardAtUs) && nowUs - heardAtUs > timetable.answerLifetimeUs()) { inheritDoubt(nowUs, timetable); }
+    // A time in which no reporting twin was heard does not show that one has stopped.
+    if (reporter != null
+        && hasHeardTwins(heardAtUs)
+        && nowUs - heardAtUs > timetable.answerLifetimeUs()) {
+      inheritDoubt(nowUs, timetable);
+    }
     heardAtUs = nowUs;
     if (!replacedIncarnations.isEmpty() && replacedIncarnations.containsKey(incarnation)) {
       markTwinned(nowUs, timetable);

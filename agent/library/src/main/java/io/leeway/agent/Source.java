@@ -580,4 +580,7 @@ public final class Source implements StateMachine {
         config.limits(),
         Versions.CURRENT,
         !deniedInputs,
-        earlierIncarnation, twinned); } }
+        earlierIncarnation,
+        twinned);
+  }
+}

@@ -57,7 +57,9 @@ public record Answer(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Ranked> ranking,
     @Nullable Alert alert,
     @Nullable Basis alertOn,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Group> groups, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheardZones) implements Result {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Group> groups,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheardZones)
+    implements Result {
 
   /** The reason given for an answer that expired before a newer one came. */
   public static final String EXPIRED = "expired";
@@ -83,15 +85,19 @@ public record Answer(
   public Answer {
     missingSources = missingSources == null ? List.of() : List.copyOf(missingSources);
     ranking = ranking == null ? List.of() : List.copyOf(ranking);
-    groups = groups == null ? List.of() : List.copyOf(groups); unheardZones = unheardZones == null ? List.of() : List.copyOf(unheardZones);
+    groups = groups == null ? List.of() : List.copyOf(groups);
+    unheardZones = unheardZones == null ? List.of() : List.copyOf(unheardZones);
   }
 
   /**
-   * Counts its missing members, unheard zones, unbounded groups and unknown alerts. A later answer for the same
-   * instant may settle some of it.
+   * Counts its missing members, unheard zones, unbounded groups and unknown alerts. A later answer
+   * for the same instant may settle some of it.
    */
   int unknowns() {
-    return missing + unheardZones.size() + unknownsOf(this) + groups.stream().mapToInt(Answer::unknownsOf).sum();
+    return missing
+        + unheardZones.size()
+        + unknownsOf(this)
+        + groups.stream().mapToInt(Answer::unknownsOf).sum();
   }
 
   private static int unknownsOf(Result result) {
@@ -126,5 +132,8 @@ public record Answer(
         null,
         List.of(),
         alert == null ? null : Alert.UNKNOWN,
-        null, List.of(), unheardZones); }
+        null,
+        List.of(),
+        unheardZones);
+  }
 }

@@ -92,6 +92,9 @@ class LatestAnswersTest {
             null,
             List.of(),
             null,
-            null, List.of(), List.of()), expiresUs);
+            null,
+            List.of(),
+            List.of()),
+        expiresUs);
   }
 }

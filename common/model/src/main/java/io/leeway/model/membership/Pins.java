@@ -1,11 +1,11 @@
 package io.leeway.model.membership;
 
-import java.util.Collection;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

@@ -28,11 +28,34 @@ public record Hello(
     Limits limits,
     int version,
     boolean hasInputs,
-    long predecessor, boolean hadTwin) implements Datagram {
+    long predecessor,
+    boolean hadTwin)
+    implements Datagram {
 
   /** Creates the hello of an agent that has been told of no twin. */
-  public Hello(String source, long incarnation, long sentAtUs, boolean leaving, SortedMap<String, String> labels, List<String> gauges, Limits limits, int version, boolean hasInputs, long predecessor) {
-    this(source, incarnation, sentAtUs, leaving, labels, gauges, limits, version, hasInputs, predecessor, false);
+  public Hello(
+      String source,
+      long incarnation,
+      long sentAtUs,
+      boolean leaving,
+      SortedMap<String, String> labels,
+      List<String> gauges,
+      Limits limits,
+      int version,
+      boolean hasInputs,
+      long predecessor) {
+    this(
+        source,
+        incarnation,
+        sentAtUs,
+        leaving,
+        labels,
+        gauges,
+        limits,
+        version,
+        hasInputs,
+        predecessor,
+        false);
   }
 
   /** Creates the hello of an agent of this build. */
@@ -84,7 +107,12 @@ public record Hello(
     limits.write(out);
     out.unsigned(version).flag(hasInputs);
     // The longest descriptions leave no room for it, and such a run waits like any other successor.
-    if ((predecessor != 0 || hadTwin) && out.size() + Long.BYTES <= MAX_BYTES) { out.fixed64(predecessor); if (hadTwin && out.size() < MAX_BYTES) { out.flag(true); } }
+    if ((predecessor != 0 || hadTwin) && out.size() + Long.BYTES <= MAX_BYTES) {
+      out.fixed64(predecessor);
+      if (hadTwin && out.size() < MAX_BYTES) {
+        out.flag(true);
+      }
+    }
   }
 
   static Hello read(WireReader in) {
@@ -98,6 +126,7 @@ public record Hello(
         Limits.read(in),
         in.hasRemaining() ? in.index() : 0,
         !in.hasRemaining() || in.flag(),
-        in.hasRemaining() ? in.fixed64() : 0, in.hasRemaining() && in.flag());
+        in.hasRemaining() ? in.fixed64() : 0,
+        in.hasRemaining() && in.flag());
   }
 }

@@ -1,9 +1,9 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.query.Tolerance;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param result its interval and label or, if it has groups, their combined status
  * @param groups every group that has members at the instant, or whose series some member reported
  * @param unlisted the states of an alert's other groups
- * @param unheardZones the zones whose lists of new servers it lacks, so that it may have more members
+ * @param unheardZones the zones whose lists of new servers it lacks, so that it may have more
+ *     members
  */
 public record Answer(
     String query,
@@ -32,9 +33,17 @@ public record Answer(
     long expiresUs,
     Result result,
     List<Group> groups,
-    UnlistedAlerts unlisted, List<String> unheardZones) {
+    UnlistedAlerts unlisted,
+    List<String> unheardZones) {
 
-  public Answer(String query, long revision, long timestampUs, long expiresUs, Result result, List<Group> groups, UnlistedAlerts unlisted) {
+  public Answer(
+      String query,
+      long revision,
+      long timestampUs,
+      long expiresUs,
+      Result result,
+      List<Group> groups,
+      UnlistedAlerts unlisted) {
     this(query, revision, timestampUs, expiresUs, result, groups, unlisted, List.of());
   }
 
@@ -86,7 +95,10 @@ public record Answer(
         timestampUs,
         expiresUs,
         result.notCounting(zone, positions),
-        recounted, unlisted, unheardZones); }
+        recounted,
+        unlisted,
+        unheardZones);
+  }
 
   public Answer withUnheardZones(List<String> zones) {
     return new Answer(query, revision, timestampUs, expiresUs, result, groups, unlisted, zones);
@@ -94,20 +106,33 @@ public record Answer(
 
   /** Returns whether it has a value, and nothing in it says that a member may be lacking. */
   public boolean claimsAllMembers() {
-    return status() != Status.UNAVAILABLE && reason() != Reason.CATALOG_UNCONFIRMED && result.coverage().isComplete();
+    return status() != Status.UNAVAILABLE
+        && reason() != Reason.CATALOG_UNCONFIRMED
+        && result.coverage().isComplete();
   }
 
   /**
-   * Returns the same answer, of which a late zone may have more members. Only a query that tolerates missing members
-   * may then be acted on, or be clear.
+   * Returns the same answer, of which a late zone may have more members. Only a query that
+   * tolerates missing members may then be acted on, or be clear.
    */
   public Answer withLateZone(Tolerance tolerance) {
     UnaryOperator<Result> change = part -> part.withLateZone(!tolerance.isNone());
     UnaryOperator<Group> ofGroup = group -> new Group(group.labels(), change.apply(group.result()));
-    UnlistedAlerts rest = new UnlistedAlerts(
-        unlisted.gone().stream().map(ofGroup).toList(),
-        unlisted.others().stream().map(some -> new UnlistedAlerts.Others(some.labels(), change.apply(some.result()))).toList());
-    return new Answer(query, revision, timestampUs, expiresUs, change.apply(result), groups.stream().map(ofGroup).toList(), rest, unheardZones);
+    UnlistedAlerts rest =
+        new UnlistedAlerts(
+            unlisted.gone().stream().map(ofGroup).toList(),
+            unlisted.others().stream()
+                .map(some -> new UnlistedAlerts.Others(some.labels(), change.apply(some.result())))
+                .toList());
+    return new Answer(
+        query,
+        revision,
+        timestampUs,
+        expiresUs,
+        change.apply(result),
+        groups.stream().map(ofGroup).toList(),
+        rest,
+        unheardZones);
   }
 
   /**
@@ -148,14 +173,25 @@ public record Answer(
         timestampUs,
         expiresUs,
         result.withAlert(status() == Status.UNAVAILABLE ? AlertDecision.UNKNOWN : whole),
-        listed, rest, unheardZones);
+        listed,
+        rest,
+        unheardZones);
   }
 
   /** Returns only what it says of the query as a whole. */
   public Answer withoutGroups() {
-    return new Answer(query, revision, timestampUs, expiresUs, result, List.of(), UnlistedAlerts.NONE, unheardZones); }
+    return new Answer(
+        query,
+        revision,
+        timestampUs,
+        expiresUs,
+        result,
+        List.of(),
+        UnlistedAlerts.NONE,
+        unheardZones);
+  }
 
- public Status status() {
+  public Status status() {
     return result.status();
   }
 

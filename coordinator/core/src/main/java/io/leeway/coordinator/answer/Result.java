@@ -219,9 +219,17 @@ public record Result(
   /** See {@link Answer#withLateZone}. */
   Result withLateZone(boolean isTolerated) {
     return new Result(
-        status == Status.BOUNDED ? Status.WIDENED : status, range, allowedWidth,
+        status == Status.BOUNDED ? Status.WIDENED : status,
+        range,
+        allowedWidth,
         isTolerated ? coverage : coverage.notTolerated(),
-        worse(reason, Reason.ZONE_SILENT), reported, withinBound, isTolerated ? actOn : null, peak, bucket, ranking,
+        worse(reason, Reason.ZONE_SILENT),
+        reported,
+        withinBound,
+        isTolerated ? actOn : null,
+        peak,
+        bucket,
+        ranking,
         isTolerated || alert() != AlertState.CLEAR ? alertDecision : AlertDecision.UNKNOWN);
   }
 

@@ -26,7 +26,13 @@ final class AnswerBuilder {
    * @param settled whether every group is as good as was asked, or as good as it will get
    * @param narrowable whether probes could improve some group
    */
-  record Draft(Answer answer, boolean settled, boolean narrowable) { Draft lacking(List<String> zones) { return zones.isEmpty() ? this : new Draft(answer.withUnheardZones(zones), settled, narrowable); } }
+  record Draft(Answer answer, boolean settled, boolean narrowable) {
+    Draft lacking(List<String> zones) {
+      return zones.isEmpty()
+          ? this
+          : new Draft(answer.withUnheardZones(zones), settled, narrowable);
+    }
+  }
 
   private final Certifier.Batch batch;
   private final Map<LiveTerm, TermResult> termResults = new LinkedHashMap<>();

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The queries that wait for some zone's list of undescribed runs at one instant. A query waits for
- * every zone whose pins allow it a member, unless the zone has no relay or its list is overdue.
- * Its answer then says which lists it {@linkplain UnheardZones lacks}.
+ * every zone whose pins allow it a member, unless the zone has no relay or its list is overdue. Its
+ * answer then says which lists it {@linkplain UnheardZones lacks}.
  */
 final class AwaitedLists {
   private final PartialMerger merger;
@@ -39,9 +39,13 @@ final class AwaitedLists {
   private boolean isOverdue;
 
   AwaitedLists(PartialMerger merger) {
-    this.merger = merger; this.ofBeat = merger; }
+    this.merger = merger;
+    this.ofBeat = merger;
+  }
 
-  void follow(AwaitedLists beat) { ofBeat = beat.merger; }
+  void follow(AwaitedLists beat) {
+    ofBeat = beat.merger;
+  }
 
   /** Returns the zones without whose lists an answer would now be given. */
   UnheardZones lackingIn(Roster present) {
@@ -62,16 +66,23 @@ final class AwaitedLists {
     }
     BitSet awaited = (BitSet) unheardIn(roster).clone();
     awaited.andNot(query.pinnedOut().in(catalog));
-    if (!awaited.isEmpty()) { waiting.put(query.number(), awaited);
+    if (!awaited.isEmpty()) {
+      waiting.put(query.number(), awaited);
     }
     return !awaited.isEmpty();
   }
 
   /** Notes that the partials or the roster have changed. */
   void onNews() {
-    unheard = null; lacking = null; hasNews = true; }
+    unheard = null;
+    lacking = null;
+    hasNews = true;
+  }
 
-  void onDark(BitSet zones) { dark.or(zones); onNews(); }
+  void onDark(BitSet zones) {
+    dark.or(zones);
+    onNews();
+  }
 
   void onUnserved(BitSet zones) {
     unserved.or(zones);
@@ -109,15 +120,19 @@ final class AwaitedLists {
     if (present != roster) {
       roster = present;
       unheard = null;
-      lacking = null; enrolledZones.clear();
+      lacking = null;
+      enrolledZones.clear();
       present.zones().forEach(zone -> enrolledZones.set(zone.number(), !zone.isOfUnenrolled()));
     }
-    }
+  }
 
- private BitSet unheardIn(Roster present) { moveTo(present); if (unheard == null) {
+  private BitSet unheardIn(Roster present) {
+    moveTo(present);
+    if (unheard == null) {
       BitSet zones = (BitSet) enrolledZones.clone();
       zones.andNot(merger.coveredZones());
-      zones.andNot(unserved); zones.andNot(dark);
+      zones.andNot(unserved);
+      zones.andNot(dark);
       unheard = zones;
     }
     return unheard;

@@ -68,6 +68,7 @@ public final class QueryEvaluator {
 
   /** The watched terms that have had a summary since the last turn. */
   private final Set<LiveTerm> watched = new LinkedHashSet<>();
+
   /** The queries whose answers lack nothing but a late zone's list, by their numbers. */
   private final BitSet lackingLists = new BitSet();
 
@@ -102,7 +103,9 @@ public final class QueryEvaluator {
   }
 
   /** Takes the evaluator of the last beat before this instant. */
-  public void follow(QueryEvaluator beat) { lists.follow(beat.lists); }
+  public void follow(QueryEvaluator beat) {
+    lists.follow(beat.lists);
+  }
 
   public boolean isConfirmed() {
     return certifier.isConfirmed();
@@ -182,9 +185,16 @@ public final class QueryEvaluator {
   }
 
   /** A partial has come, which may speak for further zones. */
-  public void onPartial(Partial partial) { lists.onNews(); if (!partial.zones().isEmpty()) { reconsiderLackingLists(); } }
+  public void onPartial(Partial partial) {
+    lists.onNews();
+    if (!partial.zones().isEmpty()) {
+      reconsiderLackingLists();
+    }
+  }
 
- private void reconsiderLackingLists() { reconsider(lackingLists); lackingLists.clear();
+  private void reconsiderLackingLists() {
+    reconsider(lackingLists);
+    lackingLists.clear();
   }
 
   public void onFeedback(Feedback received) {
@@ -199,7 +209,8 @@ public final class QueryEvaluator {
 
   /** Their owner has stopped waiting for these zones. */
   public void onDark(BitSet zones) {
-    members.onDark(zones); lists.onDark(zones);
+    members.onDark(zones);
+    lists.onDark(zones);
     if (deadline.isOverdue()) {
       onWaitEnded();
     }
@@ -207,7 +218,8 @@ public final class QueryEvaluator {
 
   /** These zones have no relay, so their lists are not waited for. */
   public void onUnserved(BitSet zones) {
-    lists.onUnserved(zones); reconsiderLackingLists();
+    lists.onUnserved(zones);
+    reconsiderLackingLists();
   }
 
   /** Whatever has not come is no longer waited for. */
@@ -442,9 +454,12 @@ public final class QueryEvaluator {
       giveUp(query, Reason.AMBIGUOUS_SERIES);
     } else if (isWorthDrafting(query)) {
       UnheardZones unheard = lists.lackingIn(roster);
-      AnswerBuilder.Draft draft = draft(standing, groups.get(), builder).lacking(unheard.namesFor(query, context.catalog()));
+      AnswerBuilder.Draft draft =
+          draft(standing, groups.get(), builder)
+              .lacking(unheard.namesFor(query, context.catalog()));
       if (draft.answer().claimsAllMembers() && unheard.isAnyLateFor(query, context.catalog())) {
-        awaitOrLackAList(query, draft.answer()); return;
+        awaitOrLackAList(query, draft.answer());
+        return;
       }
       boolean bounded = draft.answer().status() == Status.BOUNDED;
       if (!draft.answer().mayBeActedOn() && draft.narrowable() && awaitsARetry(query, pacing)) {
@@ -474,7 +489,8 @@ public final class QueryEvaluator {
   }
 
   /** A late list is awaited until the deadline, and improves the answer if it comes afterwards. */
-  private void awaitOrLackAList(LiveQuery query, Answer answer) { lackingLists.set(query.number());
+  private void awaitOrLackAList(LiveQuery query, Answer answer) {
+    lackingLists.set(query.number());
     if (!deadline.isClosed()) {
       queue.markHeld(query.number());
     } else {

@@ -1,12 +1,12 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.model.query.Term;
-import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.catalog.state.Catalog;
+import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.model.membership.Pins;
-import io.leeway.model.roster.Zone;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +38,8 @@ final class UnheardZones {
         ? List.of()
         : names.computeIfAbsent(
             allowing(query, catalog, all),
-            zones -> zones.stream().mapToObj(roster.zones()::get).map(Zone::name).sorted().toList());
+            zones ->
+                zones.stream().mapToObj(roster.zones()::get).map(Zone::name).sorted().toList());
   }
 
   /** Returns whether a zone is late that is in a place where a query may have members. */

@@ -277,7 +277,9 @@ public final class LocalEvidence {
         // A summary that was made of an earlier relay's digest may still stand.
         late.or(covered.get(zone).late());
       }
-      Covered described = new Covered(zone, heard(zone).silent(), heard(zone).overheard(), late, found, listOf(zone));
+      Covered described =
+          new Covered(
+              zone, heard(zone).silent(), heard(zone).overheard(), late, found, listOf(zone));
       if (!described.equals(covered.put(zone, described))) {
         changed.add(described);
       }

@@ -36,13 +36,25 @@ public record Partial(
   /**
    * A zone, the positions of its silent and its late sources, its outliers for each metric that has
    * any, and its undescribed runs.
- *
- * @param overheard those of the silent that a standby relay may hear
- */
+   *
+   * @param overheard those of the silent that a standby relay may hear
+   */
   public record Covered(
-      int zone, BitSet silent, BitSet overheard, BitSet late, List<Outliers> outliers, UndescribedRuns undescribed) {
+      int zone,
+      BitSet silent,
+      BitSet overheard,
+      BitSet late,
+      List<Outliers> outliers,
+      UndescribedRuns undescribed) {
 
- public Covered(int zone, BitSet silent, BitSet late, List<Outliers> outliers, UndescribedRuns undescribed) { this(zone, silent, new BitSet(), late, outliers, undescribed); }
+    public Covered(
+        int zone,
+        BitSet silent,
+        BitSet late,
+        List<Outliers> outliers,
+        UndescribedRuns undescribed) {
+      this(zone, silent, new BitSet(), late, outliers, undescribed);
+    }
 
     public Covered(int zone, BitSet silent, List<Outliers> outliers) {
       this(zone, silent, new BitSet(), outliers, UndescribedRuns.NONE);
@@ -55,7 +67,12 @@ public record Partial(
 
     static Covered read(WireReader in) {
       return new Covered(
-          in.index(), in.bits(), in.bits(), in.bits(), in.list(Outliers::read), UndescribedRuns.read(in));
+          in.index(),
+          in.bits(),
+          in.bits(),
+          in.bits(),
+          in.list(Outliers::read),
+          UndescribedRuns.read(in));
     }
   }
 

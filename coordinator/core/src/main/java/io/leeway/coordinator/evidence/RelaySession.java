@@ -67,7 +67,7 @@ public final class RelaySession {
   /** The version of the zone that the layout is of. */
   private Zone digestedZone;
 
- private Predicate<String> overheard = source -> false;
+  private Predicate<String> overheard = source -> false;
 
   /** Creates a session with a relay whose heap is no limit. */
   public RelaySession(long session, Zone zone, List<Metric> metrics) {
@@ -258,7 +258,11 @@ public final class RelaySession {
   }
 
   /** Takes a test of whether one of the zone's standby relays may hear a source. */
-  public void noteOverheard(Predicate<String> sources) { overheard = sources; }
+  public void noteOverheard(Predicate<String> sources) {
+    overheard = sources;
+  }
 
-  boolean mayStandbyHear(String source) { return overheard.test(source); }
+  boolean mayStandbyHear(String source) {
+    return overheard.test(source);
+  }
 }

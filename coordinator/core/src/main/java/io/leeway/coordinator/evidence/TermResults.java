@@ -252,7 +252,8 @@ final class TermResults {
     }
     List<Range> ranges = new ArrayList<>();
     for (int place = 0; place < sources.size(); place++) {
-      List<UndescribedRun> runs = undescribed.runsBehind(zone.member(sources.get(place)).id(), term.term());
+      List<UndescribedRun> runs =
+          undescribed.runsBehind(zone.member(sources.get(place)).id(), term.term());
       ranges.add(
           runs.isEmpty() ? assumed.apply(place) : assumed.apply(place).hull(rangeOf(term, runs)));
     }

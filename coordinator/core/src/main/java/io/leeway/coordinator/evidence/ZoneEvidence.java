@@ -160,7 +160,9 @@ public final class ZoneEvidence {
   /** Returns those of the {@link #silent} sources that a standby relay may hear. */
   BitSet overheard() {
     BitSet overheard = new BitSet();
-    silent().stream().filter(source -> relaySession.mayStandbyHear(zone.member(source).id())).forEach(overheard::set);
+    silent().stream()
+        .filter(source -> relaySession.mayStandbyHear(zone.member(source).id()))
+        .forEach(overheard::set);
     return overheard;
   }
 

@@ -227,11 +227,15 @@ public final class UndescribedMembers {
         && unnamed.stream()
             .anyMatch(
                 some ->
-                    expression.terms().stream().anyMatch(term -> maySelect(term.selector(), roster, some.zone(), some.labels())));
+                    expression.terms().stream()
+                        .anyMatch(
+                            term ->
+                                maySelect(term.selector(), roster, some.zone(), some.labels())));
   }
 
   /** Returns whether a selector may pick a run of which only its zone and some labels are known. */
- public static boolean maySelect(Selector selector, Roster roster, int zone, Pins labels) { return labels.allowsMemberOf(selector)
+  public static boolean maySelect(Selector selector, Roster roster, int zone, Pins labels) {
+    return labels.allowsMemberOf(selector)
         && selector.matchers().stream()
             .noneMatch(matcher -> namesOnlyIdsBeyond(roster, zone, matcher));
   }
@@ -263,11 +267,16 @@ public final class UndescribedMembers {
   }
 
   /**
-   * Returns the runs that a source's record stands for in a term, and does not describe. An agent that was
-   * refused the record's key is another server, which counts only by its own labels.
+   * Returns the runs that a source's record stands for in a term, and does not describe. An agent
+   * that was refused the record's key is another server, which counts only by its own labels.
    */
   public List<UndescribedRun> runsBehind(String id, Term term) {
-    return runsOf(id, one -> one.home() != null && (one.run().state() != RunState.TOKEN_REFUSED || one.run().member().isMemberOf(term)));
+    return runsOf(
+        id,
+        one ->
+            one.home() != null
+                && (one.run().state() != RunState.TOKEN_REFUSED
+                    || one.run().member().isMemberOf(term)));
   }
 
   /** Returns whether the record of any of some sources of the roster stands for a run. */

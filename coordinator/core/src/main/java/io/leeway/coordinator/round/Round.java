@@ -61,7 +61,7 @@ final class Round {
   private final QueryEvaluator evaluator;
   private final ZoneTimeouts zoneTimeouts = new ZoneTimeouts();
   private final Set<RelaySession> polled = new HashSet<>();
-  
+
   private LocalAggregator own;
   private final AnswerTimes times;
   private boolean begun;
@@ -100,7 +100,9 @@ final class Round {
   }
 
   /** Takes the last beat before this instant, which has the same members. */
-  void shareMembersOf(Round beat) { evaluator.follow(beat.evaluator); }
+  void shareMembersOf(Round beat) {
+    evaluator.follow(beat.evaluator);
+  }
 
   long instantUs() {
     return instantUs;
@@ -129,7 +131,11 @@ final class Round {
         && beat.evaluator.hasBacklog();
   }
 
-  Map<Integer, Partial.Covered> descriptionsByZone() { Map<Integer, Partial.Covered> byZone = new LinkedHashMap<>(); merger.descriptions().forEach(covered -> byZone.put(covered.zone(), covered)); return byZone; }
+  Map<Integer, Partial.Covered> descriptionsByZone() {
+    Map<Integer, Partial.Covered> byZone = new LinkedHashMap<>();
+    merger.descriptions().forEach(covered -> byZone.put(covered.zone(), covered));
+    return byZone;
+  }
 
   boolean hasHeard(Zone zone) {
     return merger.covers(zone.number());

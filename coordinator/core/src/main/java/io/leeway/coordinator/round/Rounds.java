@@ -326,7 +326,12 @@ public final class Rounds {
         if (round.isBeat() && earlier != null) {
           round.follow(earlier);
         }
-        Round beat = rounds.get(timetable().beatAtOrBefore(instantUs)); if (round.isBeat()) { registry.keepOnly(rounds.values().stream().map(Round::roster).toList()); } else if (beat != null) { round.shareMembersOf(beat); }
+        Round beat = rounds.get(timetable().beatAtOrBefore(instantUs));
+        if (round.isBeat()) {
+          registry.keepOnly(rounds.values().stream().map(Round::roster).toList());
+        } else if (beat != null) {
+          round.shareMembersOf(beat);
+        }
       }
     }
     return round;

@@ -14,12 +14,17 @@ import java.util.Map;
 public record SilentSources(long beatUs, Roster roster, Map<Integer, Partial.Covered> byZone) {
   /** Whether any coordinator had a digest of the zone. */
   public boolean wasHeard(Zone zone) {
-    return byZone.containsKey(zone.number()); }
+    return byZone.containsKey(zone.number());
+  }
 
-  /** Returns the positions of the sources that none of a zone's relays hears, if the zone was heard. */
+  /**
+   * Returns the positions of the sources that none of a zone's relays hears, if the zone was heard.
+   */
   public BitSet goneFrom(Zone zone) {
     Partial.Covered covered = byZone.get(zone.number());
-    if (covered == null) { return new BitSet(); }
+    if (covered == null) {
+      return new BitSet();
+    }
     BitSet gone = silentIn(zone);
     gone.andNot(covered.overheard());
     return gone;
@@ -31,7 +36,8 @@ public record SilentSources(long beatUs, Roster roster, Map<Integer, Partial.Cov
    */
   public BitSet silentIn(Zone zone) {
     BitSet everyone = zone.occupied();
-    Partial.Covered covered = byZone.get(zone.number()); everyone.and(covered == null ? everyone : covered.silent());
+    Partial.Covered covered = byZone.get(zone.number());
+    everyone.and(covered == null ? everyone : covered.silent());
     zone.maintenance().keySet().forEach(id -> everyone.clear(zone.positionOf(id)));
     return everyone;
   }

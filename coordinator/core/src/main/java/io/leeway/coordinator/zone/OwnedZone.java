@@ -262,7 +262,8 @@ public final class OwnedZone {
   Claims read(RelaySession session, Digest digest, long nowUs) {
     require(digestBudget.tryTake(nowUs), "the zone's digests take too much work");
     long stepsBefore = session.steps();
-    Claims claims = session.apply(digest); session.noteOverheard(source -> mayStandbyHear(source, nowUs));
+    Claims claims = session.apply(digest);
+    session.noteOverheard(source -> mayStandbyHear(source, nowUs));
     digestBudget.take(session.steps() - stepsBefore, nowUs);
     // No other relay can do better for a zone of twins, and each change would renew the doubt.
     boolean areAllTwins =

@@ -41,7 +41,9 @@ final class Usable implements Invariant {
         claim);
     if (value.actOn() != null) {
       checkMayBeActedOn(claim);
-    } else if (value.reason() != Reason.CATALOG_UNCONFIRMED && claim.namesAllMissing() && !mayLackAMemberThatItNeeds(claim)) {
+    } else if (value.reason() != Reason.CATALOG_UNCONFIRMED
+        && claim.namesAllMissing()
+        && !mayLackAMemberThatItNeeds(claim)) {
       boolean sharp = value.withinBound() || meets(value.reported(), CLEARLY, claim);
       require(
           !sharp || !claim.matching().allMatch(moment -> isTolerated(moment, claim)),

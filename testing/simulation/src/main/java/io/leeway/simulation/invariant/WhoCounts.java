@@ -16,7 +16,6 @@ import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.FleetModel;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
-import io.leeway.simulation.world.CoordinatorHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,7 +27,6 @@ import java.util.stream.Stream;
 final class WhoCounts {
   private final FleetModel fleet;
   private final CatalogHistory history;
-  
 
   WhoCounts(Truth truth) {
     this.fleet = truth.fleet();
@@ -88,7 +86,6 @@ final class WhoCounts {
                           run ->
                               missing.contains(run.id()) && lacksGroupOf(run, answer, expression)))
           .filter(runs -> !missingEverywhere.contains(runs.get(0).id()))
-          
           .filter(runs -> !isInMaintenance(runs.get(0), roster, instantUs))
           .filter(
               runs ->

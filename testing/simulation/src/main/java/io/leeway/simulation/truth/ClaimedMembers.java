@@ -81,7 +81,8 @@ public final class ClaimedMembers {
         answer.groups().stream()
             .map(group -> new Answer.Group(group.labels(), change.apply(group.result())))
             .toList(),
-        answer.unlisted(), answer.unheardZones());
+        answer.unlisted(),
+        answer.unheardZones());
   }
 
   /** Returns the id that a server's agent has, given the name that the invariants know it by. */

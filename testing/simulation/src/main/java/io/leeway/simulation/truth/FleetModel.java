@@ -5,16 +5,13 @@ import static io.leeway.simulation.truth.Biography.NEVER;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
-import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.membership.RunState;
-import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
@@ -269,7 +266,6 @@ public final class FleetModel implements Wiretap {
                 greeting ->
                     (wasServing(greeting.getKey(), greeting.getValue())
                             && !silentZones.contains(greeting.getKey().host().zone())
-                            
                             && disturbances.wereHostsHealthy(greeting.getValue(), timeline.nowUs()))
                         || (run.run.endedUs() == NEVER
                             && evidentZones.contains(greeting.getKey().host().zone())

@@ -1,18 +1,18 @@
 package io.leeway.simulation.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.leeway.coordinator.answer.AlertState;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay has heard a new server, and the zone's list comes late. */
@@ -87,7 +87,9 @@ class LateListTest {
   void aQueryOfAnotherPlaceStaysBoundedWithoutPins(String selector) {
     scene.put("q", "sum(load{" + selector + "}) within 1%");
 
-    assertThat(answersAsItJoins("q", 5_000_000)).extracting(Answer::status).containsOnly(Status.BOUNDED);
+    assertThat(answersAsItJoins("q", 5_000_000))
+        .extracting(Answer::status)
+        .containsOnly(Status.BOUNDED);
   }
 
   private List<Answer> answersAsItJoins(String query, long delayUs) {

@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay that takes over, restarts or resumes changes nothing about who counts. */
 class ReturningRelayTest {
@@ -70,15 +69,19 @@ class ReturningRelayTest {
     scene.run(8 * BEAT_US);
 
     for (int outage = 0; outage < 7; outage++) {
-      Runnable mend = scene.world.network().impair((from, to) -> from == relay || to == relay, Conditions.CUT);
+      Runnable mend =
+          scene.world.network().impair((from, to) -> from == relay || to == relay, Conditions.CUT);
       scene.run(5 * BEAT_US + BEAT_US / 7);
       mend.run();
 
-      assertThat(answersTo("b", scene.run(8 * BEAT_US))).isNotEmpty().noneMatch(answer -> answer.status() == Status.BOUNDED);
+      assertThat(answersTo("b", scene.run(8 * BEAT_US)))
+          .isNotEmpty()
+          .noneMatch(answer -> answer.status() == Status.BOUNDED);
     }
   }
 
-  @Test void hellosThatWaitedInAPausedStandbyUndoNoRelabellingOrRetirement() {
+  @Test
+  void hellosThatWaitedInAPausedStandbyUndoNoRelabellingOrRetirement() {
     Runnable resume = relayOfB(false).pause();
     scene.run(6 * BEAT_US);
     scene.startRun("gone", "b", 1);

@@ -84,7 +84,8 @@ class UncheckedRangeTest {
 
   @Test
   void aDeadServerKeepsItsLimitInAQueryThatDoesNotSelectItsClaimant() {
-    scene.put("all", "sum(load{site!='elsewhere'}) within 1%"); scene.startWithLimit("b3", "b", 200, 100);
+    scene.put("all", "sum(load{site!='elsewhere'}) within 1%");
+    scene.startWithLimit("b3", "b", 200, 100);
     scene.run(4 * BEAT_US);
     scene.source("b3").kill();
     var labels = new TreeMap<>(Map.of("site", "elsewhere"));

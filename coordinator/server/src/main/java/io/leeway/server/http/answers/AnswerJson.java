@@ -27,7 +27,8 @@ public record AnswerJson(
     long expiresUs,
     @JsonUnwrapped ResultJson result,
     @JsonInclude(Include.NON_EMPTY) List<GroupJson> groups,
-    @JsonInclude(Include.NON_DEFAULT) boolean groupsCut, @JsonInclude(Include.NON_EMPTY) List<String> unheardZones) {
+    @JsonInclude(Include.NON_DEFAULT) boolean groupsCut,
+    @JsonInclude(Include.NON_EMPTY) List<String> unheardZones) {
 
   record MissingReasonJson(Reason reason, int missing, List<String> missingSources) {
     private static final int MAX_NAMES = 10;
@@ -131,7 +132,8 @@ public record AnswerJson(
                     new GroupJson(
                         group.labels(), group.result().status(), ResultJson.of(group.result())))
             .toList(),
-        isCut(answer), answer.unheardZones().stream().limit(MissingMembers.MAX_NAMES).toList());
+        isCut(answer),
+        answer.unheardZones().stream().limit(MissingMembers.MAX_NAMES).toList());
   }
 
   /** Whether its list is full and lacks series, even if its one reason is a missing member's. */
