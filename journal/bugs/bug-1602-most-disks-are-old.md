@@ -7,4 +7,7 @@ Shown on real processes by an independent test of the catalog.
 **Cause.** Every disk that had the write has lost it. With the coordinators restarted too, each file and process is as it would be had the write never been made.
 So no rule can tell the two apart, short of a record outside the cluster. A coordinator that kept running notices, and exits.
 
+**What is left to try.** Coordinators and relays keep nothing on disk, so they are witnesses only while they run, and a relay knows no index of the log. A coordinator that notices could save a backup of its copy before it exits,
+or each could keep its last index in a file. Either needs a folder for coordinators, and neither has been tried. The same goes for the rest of bugs 1601 and 1603.
+
 **Test.** `MembershipTest.membersNoticeThatMostFoldersAreOld` is expected to fail.
