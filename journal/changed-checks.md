@@ -93,3 +93,12 @@ Each of these was reviewed independently, unless it says otherwise. Ports to new
 
 [The check of that work](check-of-the-million-and-rules.md#changed-tests-and-oracles) lists its changed tests, of which three are weaker than they were.
 Afterwards, `ApplyCommandTest`'s refused query became a subquery with a step, since one without a step now runs. Nobody else has read that change.
+
+## With the agent's record of lost time
+
+Each of these was reviewed independently.
+
+| check | change | verdict |
+| --- | --- | --- |
+| `ChronyMonitorTest.aHostWithChronyUsesItUnlessItIsToldOtherwise` | It went with the default that it tested, for `ArchitectureTest.chronydIsBelievedOnlyWhereASettingNamesIt`. | Weaker, since a default of `chrony` would have passed. `ConfigFileTest` and `ConfigOptionTest` now hold the defaults. |
+| `RememberedWindowsTest.afterACrashARateGoesOnButAPeakThatMayHaveBeenLostIsUnknown` | It is renamed to a restart, with the same assertions. `CheckpointFileTest` has a rate after a crash. | As strict for a restart, but only the generated test had a peak after a crash. `afterACrashNeitherARateNorAPeakGoesOnAndBothComeBackExact` has both. |

@@ -6,6 +6,6 @@ Found by a review.
 
 **How it showed.** Against Prometheus 2, 81 of 3,500 answers of partial windows differed, where the two versions are known to differ.
 
-**Cause.** Debian has Prometheus 2.42, and no build of version 3 was to be had.
+**Cause.** Debian has Prometheus 2.42 and conda-forge offered 2.34, so no build of version 3 was to be had. `ExtrapolatedSteps` has been read a second time beside a recent `extrapolatedRate`, and takes its steps in the same order.
 
-**Test.** None can show it. `PromqlFuzzTest` compares with Prometheus 2, and avoids that case.
+**Test.** `PromqlFuzzTest.theComparisonIsWithTheVersionThatTheManualFollows` is expected to fail. It shows only the gap, and no wrong answer. The other tests there compare with Prometheus 2, and avoid that case.

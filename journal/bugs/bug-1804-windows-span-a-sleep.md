@@ -10,6 +10,8 @@ Found by an independent test of membership and clocks.
 
 **Fix.** `ClockSlips` compares that clock with each time that a relay tells. A result whose window spans too large a slip is not reported. The check is made as a report is read, so it covers programs and nodes alike, and results that were worked out before the agent knew. Rates that are gauges, and values with a maximum age, obey it too. Watching the wall clock would have missed a paused machine, and would have emptied windows at harmless steps.
 
-**Test.** `ReportedSeriesTest.aRateIsUnknownWhileItsWindowSpansASleepOrAPause` and `aSlewMakesARateUnknownAndLeavesPresentValues`.
+**Why it is partly open.** A pause that is shorter than a round trip's doubt, or a drift of under 200 ppm, leaves no trace. Only widening every rate on every server could cover those. Above that, an agent sees the slip but not whose it is: coordinators may differ by their declared errors, and a healthy time service corrects either side by milliseconds. To make a window unknown for that would empty a healthy fleet's rates. Widening a rate by the slip that was seen would cover this part, and has not been built. A slip is learnt after results have been worked out, so the programs and the nodes would both have to work them out again.
 
-**Cost.** Rates are unknown during a slew of over 0.1%. A step of the cluster's time makes rates unknown everywhere, in windows of up to a thousand times the step. An agent whose clock has ever slipped reads its reports by the slower path. Smaller slips still pass.
+**Test.** `ReportedSeriesTest.aRateIsUnknownWhileItsWindowSpansASleepOrAPause` and `aSlewMakesARateUnknownAndLeavesPresentValues`. `aRateHoldsTheTruthAfterAVeryShortPause` is expected to fail.
+
+**Cost.** Rates are unknown during a slew of over 0.1%. An agent whose clock has ever slipped reads its reports by the slower path. Smaller slips still pass.

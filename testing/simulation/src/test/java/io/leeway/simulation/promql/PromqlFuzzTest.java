@@ -1,5 +1,7 @@
 package io.leeway.simulation.promql;
 
+import static org.junit.jupiter.api.Assumptions.abort;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -108,6 +110,16 @@ class PromqlFuzzTest {
     assertThat(failures.size()).as(this::shortestFailures).isZero();
     assertThat(outcomes.getOrDefault(Outcome.VALUES_COMPARED, 0)).isGreaterThan(answers / 2);
     assertThat(outcomes.getOrDefault(Outcome.NOT_BOUNDED, 0)).isLessThan(answers / 5);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1690: the only Prometheus that the tests have is of version 2")
+  void theComparisonIsWithTheVersionThatTheManualFollows(@TempDir Path folder) throws IOException, InterruptedException {
+    assumeTrue(Prometheus.isInstalled(), "needs prometheus and promtool on the PATH");
+    try (Prometheus prometheus = new Prometheus(List.of(RandomFleet.of(FIRST_SEED)), folder)) {
+      assertThat(prometheus.isVersion2()).isFalse();
+    }
+    abort("windows cannot yet be compared with Prometheus 3, which has no sample at their start");
   }
 
   private void follow(RandomFleet fleet, Prometheus prometheus, boolean arePartial) {
