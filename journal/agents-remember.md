@@ -50,3 +50,19 @@ Taking a page's usual lines from their bytes cut parsing from 3.9 ms to 2.2 in t
   To do so only where a checkpoint shows an earlier run would have left an empty disk wrong. The price is that a new server is missing for one window even from queries of metrics that it lacks. We have not measured that in a fleet.
 
 Partial windows for a new server are not built. An agent cannot tell a new id from a lost history, so its relay would have to tell it.
+
+## What the record of lost time costs
+
+One daemon with `state_dir` read a page of 2,000 counters each second, for 19 rates and a maximum over a minute, and a count. Each commit ran once, on a busy machine.
+
+| | before the fixes of 1801 to 1822 (149041e4) | after them |
+| --- | --- | --- |
+| share of a core, over a minute | 1.27% | 1.27% |
+| resident memory, after a few minutes | 76 MB | 77 MB |
+| missing after a crash: count, rate, maximum | 3, 61, 61 s | 3, 61, 61 s |
+| missing after a clean restart | 2, 2, 62 s | 2, 2, 62 s |
+
+A crash now costs a whole window, however long that is. Before, a rate went on if the last checkpoint was under a fifth of its window old, so this run's short window shows no difference.
+
+OpenTelemetry's JavaScript SDK sent a counter, a gauge and a histogram in protobuf, and was killed and restarted once. No bounded answer was wrong.
+A page over HTTPS was read with its own `ca_file`, and was down with another. `[host]` has not been run on real bonds or bridges.

@@ -1,10 +1,9 @@
 package io.leeway.simulation.promql;
 
-import static org.junit.jupiter.api.Assumptions.abort;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Puts random queries to a simulated cluster and to a real Prometheus, over the same series, and
@@ -114,7 +114,8 @@ class PromqlFuzzTest {
 
   @Test
   @ExpectedToFail("Bug 1690: the only Prometheus that the tests have is of version 2")
-  void theComparisonIsWithTheVersionThatTheManualFollows(@TempDir Path folder) throws IOException, InterruptedException {
+  void theComparisonIsWithTheVersionThatTheManualFollows(@TempDir Path folder)
+      throws IOException, InterruptedException {
     assumeTrue(Prometheus.isInstalled(), "needs prometheus and promtool on the PATH");
     try (Prometheus prometheus = new Prometheus(List.of(RandomFleet.of(FIRST_SEED)), folder)) {
       assertThat(prometheus.isVersion2()).isFalse();
