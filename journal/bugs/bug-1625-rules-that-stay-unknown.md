@@ -1,9 +1,13 @@
 # Bug 1625: some rules that fire in Prometheus stay unknown
 
-**Open.** `max(m) > 5` with a series at +Inf, most exact ties of rates, and `up == 0` of a server that died before the last failover raise only `LeewayAlertUnknown`. Route that alert, write `clamp_max(m, 1e18)`, and page on `leeway_source_up == 0` too.
+**Partly open.** Most exact ties of rates, `up == 0` of a server that died before the last failover, and an aggregate whose result is -Inf (or +Inf, for a `min`) raise only `LeewayAlertUnknown`. Route that alert, `clamp` such series, and page on `leeway_source_up == 0` too.
 
 Found by a review of the documents.
 
-**Cause.** An agent reports an infinity as any value, because the ends of the number line carry NaN. Rates are intervals, so a tie overlaps. A new relay session knows no server's targets.
+**Cause.** An agent reported every infinity as any value, because an end of the number line carries NaN. Rates are intervals, so a tie overlaps. A new relay session vouches for no server's targets.
 
-**Test.** `QueryScriptsTest.anInfiniteSeriesFiresAnAlert`, which is expected to fail. No fix was tried.
+**Fix.** An infinity at the end that carries no NaN is reported as beyond 2^990, so `max(m) > 5` and `sum(m) > 5` fire. The other cases were not tried.
+
+**Tests.** `QueryScriptsTest.anInfiniteSeriesFiresAnAlert`. `aSumAtMinusInfinityFiresAnAlert` is expected to fail.
+
+**Cost.** None is known. Older agents still report any value.

@@ -24,4 +24,6 @@ a coordinator sees only its own zones' readings, and the term's home sees only t
 The third attempt does that, for sums and means of gauges. A summary says how much of its width is sharp, if that is a quarter or more (`TermSummary.sharpWidth`, four bytes in protocol version 6). A query whose bound that width already breaks
 asks for no probe, and a looser query of the same term still does (`FutileProbesTest`). With 6,000 sources for 60 s, reports fell from 5.81% to 5.53%, and the bounded share from 65.5% to 65.3%. Those runs include [bug 210's 15 ms](bug-210-slewed-and-paused-clocks.md#a-lag-of-under-15-ms), which had raised reports by as much.
 
-**Still open.** A formula is still probed in vain (`aRatioThatOneReadingKeepsTooWideIsNotProbed`, expected to fail), and so can a max or a min be. The replay of 60,000 sources has not been repeated.
+The same holds of arithmetic, roots and logarithms of sums.
+
+**Still open.** A max, a min and other functions are still probed in vain (`aMaxThatOneReadingKeepsTooWideIsNotProbed`, expected to fail). The replay of 60,000 sources has not been repeated.

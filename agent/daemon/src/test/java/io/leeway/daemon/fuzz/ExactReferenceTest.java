@@ -3,6 +3,9 @@ package io.leeway.daemon.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.LabelJoin;
+import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.daemon.FakeEndpoint;
 import io.leeway.daemon.fuzz.MessyInput.Series;
@@ -257,12 +260,14 @@ class ExactReferenceTest {
   /** Describes how the reading is wrong, or returns the empty string if it is right. */
   private static String difference(
       ServerExpression expression, ExpressionReading reading, ExactEvaluator reference) {
-    // A label of the server's is left out of every key, or is in that of each series that has it.
+    // A server's label is in no key if nothing alters it, and must be there if only some series have it.
     Map<String, String> implied = new HashMap<>(ExactEvaluator.SERVER);
-    implied.entrySet().removeIf(label -> reading.values().stream().anyMatch(it -> has(it, label)));
+    implied.entrySet().removeIf(label -> mayAlter(expression, label.getKey()) && reading.values().stream().anyMatch(it -> has(it, label)));
     Map<List<String>, Real> exact = new HashMap<>();
     try {
-      for (Series series : reference.evaluate(expression)) {
+      List<Series> results = reference.evaluate(expression);
+      implied.entrySet().removeIf(label -> !label.getKey().equals("instance") && results.stream().anyMatch(series -> !series.labels().containsKey(label.getKey())));
+      for (Series series : results) {
         if (exact.put(keyOf(expression, series.labels(), implied), series.value()) != null) {
           throw new NoValue("two results have equal labels");
         }
@@ -285,7 +290,15 @@ class ExactReferenceTest {
     }
     return truth.isFinite()
         ? !truth.isBelow(Real.of(value.lo())) && !Real.of(value.hi()).isBelow(truth)
-        : Double.isInfinite(value.lo()) && Double.isInfinite(value.hi());
+        : (truth.numerator().signum() > 0 || Double.isInfinite(value.lo())) && (truth.numerator().signum() < 0 || Double.isInfinite(value.hi()));
+  }
+
+  private static boolean mayAlter(ServerExpression part, String label) {
+    return (part instanceof Aggregation sum && !sum.by().keeps(label))
+        || (part instanceof LabelReplace replace && replace.target().equals(label))
+        || (part instanceof LabelJoin join && join.target().equals(label))
+        || (part instanceof Binary both && !both.left().isScalar() && !both.right().isScalar())
+        || part.operands().stream().anyMatch(inner -> mayAlter(inner, label));
   }
 
   private static boolean has(KeyedValue value, Map.Entry<String, String> label) {

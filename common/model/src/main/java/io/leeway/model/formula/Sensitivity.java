@@ -86,7 +86,7 @@ public final class Sensitivity {
         .noneMatch(part -> part instanceof Formula.Relabel relabel && !relabel.pattern().isEmpty());
   }
 
-  /** Returns whether a formula only adds, subtracts, multiplies and divides terms and numbers. */
+  /** Returns whether a formula has only terms, numbers, {@code + - * /}, roots and logarithms. */
   public static boolean isSmooth(Formula formula) {
     return formula
         .parts()
@@ -94,6 +94,7 @@ public final class Sensitivity {
             part ->
                 part instanceof Formula.Leaf
                     || part instanceof Formula.Fixed
+ || (part instanceof MathFunction function && function.isSmooth())
                     || (part instanceof Arithmetic arithmetic
                         && SMOOTH.contains(arithmetic.operator())));
   }

@@ -17,6 +17,10 @@ public enum ReportedNaN {
   private static final double LARGEST_ADDED = 0x1p990;
 
   private static final Range SENT = new Range(Double.NEGATIVE_INFINITY, -0x1p1023);
+
+  /** An infinity at the end that carries no NaN. */
+  private static final Range INFINITE = new Range(LARGEST_ADDED, Double.POSITIVE_INFINITY);
+
   private static final Range RECEIVED = new Range(Double.NEGATIVE_INFINITY, -0x1p1022);
 
   /** Returns where the NaNs of an expression's result are put. */
@@ -30,6 +34,8 @@ public enum ReportedNaN {
   public Range encode(Range value) {
     if (Double.isNaN(value.lo())) {
       return downwards(SENT);
+    } else if (downwards(value).lo() == Double.POSITIVE_INFINITY) {
+      return downwards(INFINITE);
     }
     return isSentAsItIs(value.lo(), value.hi()) ? value : Range.ALL;
   }

@@ -2,6 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.leeway.model.query.Matcher;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDeciders;
@@ -691,7 +692,7 @@ public final class Certifier {
         evaluation = evaluation.map(Result::blamingWindows);
       }
       for (int index = 0; index < terms.size(); index++) {
-        if (hasOnlyRelabelled(terms.get(index))) {
+        if (hasOnlyRelabelled(terms.get(index)) || hasOnlyUnlabelled(expression.terms().get(index), terms.get(index))) {
           evaluation = evaluation.withoutDataOf(index);
         }
       }
@@ -715,6 +716,17 @@ public final class Certifier {
 
     private static Map<Term, Pick> picksOf(Group group, Query asked) {
       return group.isSharing() ? asked.expression().picks() : Map.of();
+    }
+
+    /** Such servers are members of a gauge's term only because they may have series in it. */
+    private static boolean hasOnlyUnlabelled(Term term, TermResult result) {
+      if (!result.isBlank() || term.metricOfMembers() == null) {
+        return false;
+      }
+      List<Matcher> tests = term.selector().matchers().stream().map(Matcher::asWritten).toList();
+      return result.missingMembers().parts().stream()
+          .flatMap(part -> part.sources().stream().mapToObj(part.zone()::member))
+          .noneMatch(member -> tests.stream().allMatch(member::passes));
     }
 
     /** Such servers widen a term, but are not yet its members. */

@@ -2,6 +2,7 @@ package io.leeway.coordinator.terms;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.model.formula.MathFunction;
 import io.leeway.coordinator.answer.AlertDeciders;
 import io.leeway.coordinator.answer.Operand;
 import io.leeway.coordinator.answer.TermResult;
@@ -112,7 +113,7 @@ public final class LiveGroup implements Certifier.Group {
   }
 
   /**
-   * Returns whether it only adds, subtracts, multiplies and divides numbers and sums without keys.
+   * Returns whether it is a {@linkplain Sensitivity#isSmooth smooth} formula of sums without keys.
    */
   public boolean isArithmeticOfSums() {
     return terms.stream()
@@ -142,7 +143,7 @@ public final class LiveGroup implements Certifier.Group {
       whole += slope * (sum == null ? Double.NaN : sum.width());
     }
     return Double.isFinite(sharp / whole)
-        ? sharp / whole * (results.size() == 1 ? 1 : FIRST_ORDER)
+        ? sharp / whole * (results.size() == 1 && expression.parts().stream().noneMatch(MathFunction.class::isInstance) ? 1 : FIRST_ORDER)
         : 0;
   }
 

@@ -35,11 +35,18 @@ class FutileProbesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 606: only arithmetic of sums is known to be beyond probes")
   void aFunctionThatOneReadingKeepsTooWideIsNotProbed() {
     cluster.put("root", "sqrt(sum(load)) within 2%");
     cluster.run(8 * BEAT_US);
     assertIsNotProbedAfterAJump("root");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 606: only formulas of sums are known to be beyond probes")
+  void aMaxThatOneReadingKeepsTooWideIsNotProbed() {
+    cluster.put("most", "max(load) within 2%");
+    cluster.run(8 * BEAT_US);
+    assertIsNotProbedAfterAJump("most");
   }
 
   @Test

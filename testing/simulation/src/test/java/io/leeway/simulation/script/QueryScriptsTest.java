@@ -204,7 +204,20 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1625: an infinite series is reported as any value")
+  @ExpectedToFail("Bug 1625: an infinity at the end that carries NaN is reported as any value")
+  void aSumAtMinusInfinityFiresAnAlert() {
+    run(
+        "minus infinity",
+        """
+        page a lag=-Infinity
+        source a site=ams
+        query early sum(lag) < 5
+        beat 5
+        expect early: firing
+        """);
+  }
+
+  @Test
   void anInfiniteSeriesFiresAnAlert() {
     run(
         "infinite series",
@@ -212,8 +225,19 @@ class QueryScriptsTest {
         page a lag=Infinity
         source a site=ams
         query late max(lag) > 5
+        query total sum(lag) > 5
+        query low min(-lag) < 5
+        query undefined max(lag) - sum(lag) >= 0
         beat 5
         expect late: firing
+        expect total: firing
+        expect low: firing
+        expect undefined: unknown
+        page b lag=NaN
+        source b site=ams
+        beat 5
+        expect late: firing
+        expect total: unknown
         """);
   }
 

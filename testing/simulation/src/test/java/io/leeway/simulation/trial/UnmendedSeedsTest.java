@@ -29,7 +29,6 @@ class UnmendedSeedsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1663: a ratio does not list a group that has no divisor")
   void aRatioListsEveryGroup() {
     assertPasses(4_131_006, ClusterSize.SMALL, Inputs.GAUGES, Hardship.RULES);
   }
@@ -41,7 +40,6 @@ class UnmendedSeedsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2033: a silent server without a label counts as a sum's data")
   void aRatioWithoutANumeratorIsUndecided() {
     assertPasses(
         5_044,
