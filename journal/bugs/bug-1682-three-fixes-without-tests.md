@@ -1,7 +1,9 @@
-# Bug 1682: three fixes have no test
+# Bug 1682: three fixes had no test
 
-**Open.** Three fixes are guarded only by seeds of the simulation: members miscounted beside a twin and in a mean, a false `no_series`, and a false `warming_up`.
+**Partly open.** The fix of members that were miscounted beside a twin is guarded only by a seed of the simulation.
 
-Found by a review of the documents and the journal. [sweeping-seeds](../sweeping-seeds.md) has what is known of it.
+Found by a review of the documents and the journal. [sweeping-seeds](../sweeping-seeds.md) has the fixes.
 
-**Test.** None can be marked, since the fixes hold: seeds 4005034, 4020125 and 4060449 of `./leeway simulate` passed at 149041e4.
+**Tests.** `CountsAndReasonsTest` has the members of a mean and the false `no_series`. `LocalAggregatorTest.aTermThatANewSessionHasYetToTallyIsNotWarmingUp` has the false `warming_up`. Each fails with its fix taken out.
+
+**Failed attempts.** Five scenarios with a twin, in the same zone or another, with a key or without, all passed with that fix taken out. They were not kept. No test can be marked, since the fix holds.

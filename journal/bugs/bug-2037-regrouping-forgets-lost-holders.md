@@ -6,8 +6,8 @@ Found by an independent test of the fix of bug 1743.
 
 **Cause.** The query then has new groups of members, whose `Holders` did not see the counts fall.
 
-**Fix.** They ask for the [relay's records](bug-2030-holders-that-were-never-seen.md) of the servers that were already missing.
+**Fix.** They ask for the [relay's records](bug-2030-holders-that-were-never-seen.md) of the servers that were already missing. That alone failed on real processes once the relay had restarted, so a group that begins to share series also keeps the losses that it had counted.
 
-**Test.** `QueryScriptsTest.aToleranceIsOfTheHoldersAfterARegrouping`.
+**Tests.** `QueryScriptsTest.aToleranceIsOfTheHoldersAfterARegrouping` and `RegroupedHoldersTest`.
 
 **Cost.** That of bug 2030.

@@ -3,14 +3,14 @@ package io.leeway.daemon.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
-import io.leeway.protocol.expression.Binary;
-import io.leeway.protocol.expression.LabelJoin;
-import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.daemon.FakeEndpoint;
 import io.leeway.daemon.fuzz.MessyInput.Series;
 import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.LabelJoin;
+import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -260,13 +260,25 @@ class ExactReferenceTest {
   /** Describes how the reading is wrong, or returns the empty string if it is right. */
   private static String difference(
       ServerExpression expression, ExpressionReading reading, ExactEvaluator reference) {
-    // A server's label is in no key if nothing alters it, and must be there if only some series have it.
+    // A server's label is in no key if nothing alters it, and must be there if only some series
+    // have it.
     Map<String, String> implied = new HashMap<>(ExactEvaluator.SERVER);
-    implied.entrySet().removeIf(label -> mayAlter(expression, label.getKey()) && reading.values().stream().anyMatch(it -> has(it, label)));
+    implied
+        .entrySet()
+        .removeIf(
+            label ->
+                mayAlter(expression, label.getKey())
+                    && reading.values().stream().anyMatch(it -> has(it, label)));
     Map<List<String>, Real> exact = new HashMap<>();
     try {
       List<Series> results = reference.evaluate(expression);
-      implied.entrySet().removeIf(label -> !label.getKey().equals("instance") && results.stream().anyMatch(series -> !series.labels().containsKey(label.getKey())));
+      implied
+          .entrySet()
+          .removeIf(
+              label ->
+                  !label.getKey().equals("instance")
+                      && results.stream()
+                          .anyMatch(series -> !series.labels().containsKey(label.getKey())));
       for (Series series : results) {
         if (exact.put(keyOf(expression, series.labels(), implied), series.value()) != null) {
           throw new NoValue("two results have equal labels");
@@ -290,7 +302,8 @@ class ExactReferenceTest {
     }
     return truth.isFinite()
         ? !truth.isBelow(Real.of(value.lo())) && !Real.of(value.hi()).isBelow(truth)
-        : (truth.numerator().signum() > 0 || Double.isInfinite(value.lo())) && (truth.numerator().signum() < 0 || Double.isInfinite(value.hi()));
+        : (truth.numerator().signum() > 0 || Double.isInfinite(value.lo()))
+            && (truth.numerator().signum() < 0 || Double.isInfinite(value.hi()));
   }
 
   private static boolean mayAlter(ServerExpression part, String label) {

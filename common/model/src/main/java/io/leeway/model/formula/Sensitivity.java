@@ -94,7 +94,7 @@ public final class Sensitivity {
             part ->
                 part instanceof Formula.Leaf
                     || part instanceof Formula.Fixed
- || (part instanceof MathFunction function && function.isSmooth())
+                    || (part instanceof MathFunction function && function.isSmooth())
                     || (part instanceof Arithmetic arithmetic
                         && SMOOTH.contains(arithmetic.operator())));
   }

@@ -3,7 +3,6 @@ package io.leeway.coordinator.answer;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.stream.IntStream;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Join;
 import io.leeway.model.formula.Labels;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,7 +148,8 @@ final class FormulaResult {
     List<Labels> listed = new ArrayList<>(overReported.size());
     for (int place = 0; place < overReported.size(); place++) {
       Sample sample = overReported.sample(place);
-      if (sample.presence() != Truth.FALSE || (query.alert() != null && (sample.range() != null || lacksDivisor(sample)))) {
+      if (sample.presence() != Truth.FALSE
+          || (query.alert() != null && (sample.range() != null || lacksDivisor(sample)))) {
         listed.add(overReported.labels(place));
       }
     }
@@ -156,11 +157,16 @@ final class FormulaResult {
     return listed;
   }
 
-  /** A group of gauges whose divisor has no members has no value, even if agents make the groups. */
+  /**
+   * A group of gauges whose divisor has no members has no value, even if agents make the groups.
+   */
   private boolean lacksDivisor(Sample sample) {
     return sample.isNaN()
         && IntStream.range(0, operands.size())
-            .anyMatch(term -> operands.get(term).members() == 0 && expression.terms().get(term).metricOfMembers() != null);
+            .anyMatch(
+                term ->
+                    operands.get(term).members() == 0
+                        && expression.terms().get(term).metricOfMembers() != null);
   }
 
   /**
@@ -214,7 +220,9 @@ final class FormulaResult {
       return new Value(labels, result, condition);
     }
     // A condition can be decided without a value, as "a / b > 1 and b > 0" is where b is zero.
-    boolean needsValue = (expression.isOfGauges() || (reported != null && lacksDivisor(reported))) && alert.threshold() != null;
+    boolean needsValue =
+        (expression.isOfGauges() || (reported != null && lacksDivisor(reported)))
+            && alert.threshold() != null;
     boolean isDecidable = reported == null ? mayBeEmpty() : !needsValue;
     if (!isDecidable || condition.overTolerated() == Truth.UNKNOWN) {
       return new Value(labels, result, null);

@@ -2,7 +2,6 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.leeway.model.query.Matcher;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDeciders;
@@ -20,6 +19,7 @@ import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
@@ -692,7 +692,8 @@ public final class Certifier {
         evaluation = evaluation.map(Result::blamingWindows);
       }
       for (int index = 0; index < terms.size(); index++) {
-        if (hasOnlyRelabelled(terms.get(index)) || hasOnlyUnlabelled(expression.terms().get(index), terms.get(index))) {
+        if (hasOnlyRelabelled(terms.get(index))
+            || hasOnlyUnlabelled(expression.terms().get(index), terms.get(index))) {
           evaluation = evaluation.withoutDataOf(index);
         }
       }

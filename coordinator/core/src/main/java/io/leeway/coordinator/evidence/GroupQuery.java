@@ -21,8 +21,8 @@ public final class GroupQuery {
   private int widest = -1;
   private @Nullable RestingHolders resting;
   private final Unjudged unjudged = new Unjudged();
-  private Holders ownHolders = new Holders();
-  private Holders holdersWithLoans = new Holders();
+  private Holders ownHolders = new Holders(null);
+  private Holders holdersWithLoans = new Holders(ownHolders);
 
   /**
    * Returns the query as it is asked of the group that owns this. Throws if the group has other
@@ -45,8 +45,8 @@ public final class GroupQuery {
             query.alert() != null
                 && expression.parts().stream().anyMatch(Formula.Absent.class::isInstance);
         resting = testsAbsence ? new RestingHolders() : null;
-        ownHolders = new Holders();
-        holdersWithLoans = new Holders();
+        ownHolders = new Holders(null);
+        holdersWithLoans = new Holders(ownHolders);
       }
       whole = query;
       asked = narrowed;

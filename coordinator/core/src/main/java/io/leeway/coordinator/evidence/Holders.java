@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a query's tolerance to the servers that hold its series, in one group of members. Every
@@ -68,7 +69,7 @@ final class Holders {
       Servers resting,
       Servers rested,
       boolean wasHeld) {
-    static Seen first(TermResult result, Held held, Servers resting) {
+    static Seen first(TermResult result, Held held, Servers resting, LostSeries lost) {
       Servers missing = Servers.of(result.missingMembers(), any -> true);
       return new Seen(
           result.instantUs(),
@@ -76,7 +77,7 @@ final class Holders {
           result.missingMembers(),
           missing,
           held,
-          LostSeries.NONE,
+          lost.suspects().without(missing).isEmpty() ? lost : LostSeries.NONE,
           missing,
           resting,
           resting,
@@ -119,6 +120,13 @@ final class Holders {
   private final Map<Integer, Seen> byTerm = new HashMap<>(0);
   private final Map<Integer, RecordedSeries> recordsByTerm = new HashMap<>(0);
 
+  private final @Nullable Holders withoutLoans;
+
+  /** Takes those of the same group before it shared series with others, whose losses it keeps. */
+  Holders(@Nullable Holders withoutLoans) {
+    this.withoutLoans = withoutLoans;
+  }
+
   /** Takes the results of the query's terms. It remembers only the latest that await nobody. */
   Lack observe(Query query, List<TermResult> results, Sources sources) {
     if (query.tolerance().isNone()
@@ -143,7 +151,10 @@ final class Holders {
   private Seen follow(Expression expression, int index, TermResult result, Servers resting) {
     Held held = heldIn(expression, index, result);
     Seen last = byTerm.get(index);
-    Seen next = last == null ? Seen.first(result, held, resting) : last.then(result, held, resting);
+    Seen next =
+        last == null
+            ? Seen.first(result, held, resting, lostBefore(index))
+            : last.then(result, held, resting);
     if (result.isSettled() && (last == null || last.instantUs() <= result.instantUs())) {
       byTerm.put(index, next);
       RecordedSeries records = recordsByTerm.get(index);
@@ -152,6 +163,11 @@ final class Holders {
       }
     }
     return next;
+  }
+
+  private LostSeries lostBefore(int index) {
+    Seen earlier = withoutLoans == null ? null : withoutLoans.byTerm.get(index);
+    return earlier == null ? LostSeries.NONE : earlier.lost();
   }
 
   /** Relays are asked only about the servers on which it depends whether the tolerance holds. */

@@ -2,13 +2,13 @@ package io.leeway.coordinator.terms;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.model.formula.MathFunction;
 import io.leeway.coordinator.answer.AlertDeciders;
 import io.leeway.coordinator.answer.Operand;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.evidence.GroupQuery;
 import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.MathFunction;
 import io.leeway.model.formula.Sensitivity;
 import io.leeway.model.formula.Vector;
 import io.leeway.model.keyed.Combination;
@@ -143,7 +143,12 @@ public final class LiveGroup implements Certifier.Group {
       whole += slope * (sum == null ? Double.NaN : sum.width());
     }
     return Double.isFinite(sharp / whole)
-        ? sharp / whole * (results.size() == 1 && expression.parts().stream().noneMatch(MathFunction.class::isInstance) ? 1 : FIRST_ORDER)
+        ? sharp
+            / whole
+            * (results.size() == 1
+                    && expression.parts().stream().noneMatch(MathFunction.class::isInstance)
+                ? 1
+                : FIRST_ORDER)
         : 0;
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.leeway.coordinator.Fixtures;
 import io.leeway.coordinator.ScriptedRelay;
+import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.LocalEvidence;
@@ -69,6 +70,19 @@ class LocalAggregatorTest {
 
     assertThat(missedTheFirst.evidence(0)).isNull();
     assertThat(valueOf(sum)).isEqualTo(Range.exactly(100));
+  }
+
+  @Test
+  void aTermThatANewSessionHasYetToTallyIsNotWarmingUp() {
+    own.add(
+        relay.session.apply(
+            coveringNothing(relay.digest(BEAT_US, true, relay.everyone(), List.of()))),
+        0);
+    own.amend(registry.terms(), 0);
+
+    assertThat(own.summaryOf(sum).absences())
+        .extracting(Absence::reason)
+        .containsExactly(Reason.ZONE_SILENT);
   }
 
   @Test
