@@ -99,3 +99,5 @@ An independent test paused a far agent's machine for 0.1 s just after its start,
 **Test.** `ArchitectureTest.chronydIsBelievedOnlyWhereASettingNamesIt`. It replaces the case of `ChronyMonitorTest` that demanded the old default.
 
 **Cost.** A distant site that sets nothing has [older and wider answers](../far-clocks.md) again.
+
+**Test of what is left.** `SmallLagTest.aShortPauseOfAFarDeclaredClockGivesNoLaterValue` is expected to fail: after a pause of 40 ms behind a round trip of 120 ms, a maximum of 109 is bounded at 300.

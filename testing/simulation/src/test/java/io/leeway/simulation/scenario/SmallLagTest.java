@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,6 +53,38 @@ class SmallLagTest {
     scene.world.coordinators().get(0).coordinatorApi().refresh("sharp");
 
     assertThat(answersTo("sharp", scene.run(BEAT_US / 4)))
+        .extracting(Answer::status)
+        .containsOnly(Status.BOUNDED);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 210: no round trip refutes an error that is shorter than itself")
+ void aShortPauseOfAFarDeclaredClockGivesNoLaterValue() {
+    Host server = scene.startWithDeclaredClock("new", "a");
+    scene.world.network().impair((from, to) -> from == server || to == server, Conditions.delayed(60_000, 0));
+    scene.put("sharp", "sum(load{id='new'}) within 1");
+    scene.run(8 * BEAT_US);
+    scene.runPastBeat(0);
+
+    jumpAfterAPause(List.of(server), 40_000);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1501: an agent is as unsure of the time as the round trips that tell it")
+void aFarAgentWithoutAClockIsSureOfTheTimeTo12Ms() { assertABeatIsBoundedDespiteAJumpAfter(12_000); }
+
+@Test
+void aFarAgentWithoutAClockIsSureOfTheTimeTo50Ms() { assertABeatIsBoundedDespiteAJumpAfter(50_000); }
+
+private void assertABeatIsBoundedDespiteAJumpAfter(long afterUs) {
+    scene.impairUplink("a", Conditions.delayed(15_000, 0));
+    startSharpSource();
+    scene.run(100 * BEAT_US);
+    scene.runPastBeat(afterUs);
+    scene.set("new", 300);
+
+    assertThat(answersTo("sharp", scene.run(BEAT_US / 2)))
+        .filteredOn(answer -> answer.timestampUs() % BEAT_US == 0)
         .extracting(Answer::status)
         .containsOnly(Status.BOUNDED);
   }

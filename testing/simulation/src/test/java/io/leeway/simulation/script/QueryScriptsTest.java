@@ -183,6 +183,24 @@ class QueryScriptsTest {
   }
 
   @Test
+  void anAlertBesideAnotherSitesAbsentClearsWhenItsSiteIsRetired() {
+    run(
+        "retired beside absent",
+        """
+        page a temp=200
+        source a site=ams
+        page b temp=1
+        source b site=fra
+        query high sum(temp{site="ams"}) > 100 or absent(temp{site="fra"})
+        beat 5
+        expect high: firing
+        retire a
+        beat 6
+        expect high: gone clear
+        """);
+  }
+
+  @Test
   void aToleranceIsOfTheHoldersAfterARestart() {
     run(
         "holders after a restart",
