@@ -1,15 +1,16 @@
 package io.leeway.simulation.scenario;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.leeway.simulation.world.SimulatedLog;
-import io.leeway.coordinator.answer.Reason;
-import org.junit.jupiter.api.Test;
-import io.leeway.coordinator.answer.Status;
-import io.leeway.coordinator.answer.Answer;
-import io.leeway.simulation.world.Conditions;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.SimulatedLog;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first few answers after a change of a server or a relay. */
 class FirstAnswersAfterAChangeTest {
@@ -17,7 +18,7 @@ class FirstAnswersAfterAChangeTest {
 
   @Test
   @ExpectedToFail("Bug 1661: a twin is taken for a restart until the first agent is heard again")
- void noneIsBoundedOnceATwinHasGreeted() {
+  void noneIsBoundedOnceATwinHasGreeted() {
     for (int phase = 0; phase < 8; phase++) {
       scene.runPastBeat(phase * BEAT_US / 8);
       long launchedUs = scene.nowUs();
@@ -38,7 +39,8 @@ class FirstAnswersAfterAChangeTest {
     scene.startRun("b3", "b", 1);
     scene.put("q", "sum(load{run='r3'}) within 1");
     scene.run(5 * BEAT_US);
-    Runnable endStall = scene.world.log().impair((host, way) -> way == SimulatedLog.Way.WRITING, Conditions.CUT);
+    Runnable endStall =
+        scene.world.log().impair((host, way) -> way == SimulatedLog.Way.WRITING, Conditions.CUT);
     for (int run = 2; run <= 3; run++) {
       scene.runPastBeat(BEAT_US / 2);
       scene.scrap("b3");
@@ -48,7 +50,8 @@ class FirstAnswersAfterAChangeTest {
     scene.world.timeline().after(2 * BEAT_US, endStall);
 
     assertThat(answersTo("q", scene.run(15 * BEAT_US)))
-        .filteredOn(answer -> answer.timestampUs() > relabelledUs && answer.status() == Status.BOUNDED)
+        .filteredOn(
+            answer -> answer.timestampUs() > relabelledUs && answer.status() == Status.BOUNDED)
         .extracting(Answer::members)
         .containsOnly(2);
   }
@@ -60,7 +63,11 @@ class FirstAnswersAfterAChangeTest {
     scene.run(8 * BEAT_US);
     for (int phase = 0; phase < 8; phase++) {
       scene.runPastBeat(phase * BEAT_US / 8);
-      var active = scene.world.relaysOf("b").stream().filter(host -> host.relay().state().active()).findAny().orElseThrow();
+      var active =
+          scene.world.relaysOf("b").stream()
+              .filter(host -> host.relay().state().active())
+              .findAny()
+              .orElseThrow();
       active.kill();
 
       assertThat(answersTo("q", scene.run(6 * BEAT_US)))

@@ -1,28 +1,34 @@
 package io.leeway.simulation.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.SplittableRandom;
-import java.util.SortedMap;
-import io.leeway.simulation.world.Conditions;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
-import io.leeway.coordinator.answer.Answer;
-import io.leeway.protocol.join.StatedMetrics;
-import io.leeway.protocol.join.Verdict;
-import io.leeway.model.roster.Member;
-import io.leeway.catalog.state.FleetChange;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.roster.Member;
+import io.leeway.protocol.join.StatedMetrics;
+import io.leeway.protocol.join.Verdict;
+import io.leeway.simulation.world.Conditions;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Servers enrol, are refused, share ids or run unheard. Sums are judged by the test's own ledger of
  * what runs, and by nothing that the cluster says of its members.
  */
 class RandomArrivalsTest {
-  private enum Arrival { ENROLS, IS_REFUSED, CLAIMS_AN_ID, RUNS_UNHEARD }
+  private enum Arrival {
+    ENROLS,
+    IS_REFUSED,
+    CLAIMS_AN_ID,
+    RUNS_UNHEARD
+  }
 
   private final ScenarioCluster scene = new ScenarioCluster();
 
@@ -30,8 +36,8 @@ class RandomArrivalsTest {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void noSumLeavesOutAServerThatRuns(int seed) {
     // The cluster's own truth knows of no keyless claimant, so no query may select it beside b1.
-List.of("all", "b").forEach(query -> scene.put(query, "max(load{site='a'}) within 1"));
-SplittableRandom random = new SplittableRandom(seed);
+    List.of("all", "b").forEach(query -> scene.put(query, "max(load{site='a'}) within 1"));
+    SplittableRandom random = new SplittableRandom(seed);
     for (int pool = 0; pool < 6; pool++) {
       scene.startRun("first" + pool, "a", pool, 100);
       scene.put("pool", "sum(load{run='r%d'}) within 1".formatted(pool));
@@ -47,7 +53,8 @@ SplittableRandom random = new SplittableRandom(seed);
           .filteredOn(answer -> answer.timestampUs() > arrivedUs)
           .isNotEmpty()
           .extracting(Answer::range)
-          .allMatch(range -> range != null && range.lo() <= sum && sum <= range.hi(), "holds " + sum);
+          .allMatch(
+              range -> range != null && range.lo() <= sum && sum <= range.hi(), "holds " + sum);
       mend.run();
     }
   }
@@ -71,7 +78,12 @@ SplittableRandom random = new SplittableRandom(seed);
 
   private void askForAKey(String id, SortedMap<String, String> labels, Verdict verdict) {
     var metrics = new StatedMetrics(List.of("load"), false);
-    Runnable ask = () -> scene.world.relaysOf("b").forEach(host -> host.relay().onKeyRequest(id, labels, metrics, verdict));
+    Runnable ask =
+        () ->
+            scene
+                .world
+                .relaysOf("b")
+                .forEach(host -> host.relay().onKeyRequest(id, labels, metrics, verdict));
     ask.run();
     scene.world.timeline().every(BEAT_US / 4, ask);
   }

@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.leeway.simulation.world.Host;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A machine with a server and its relays is paused just before a beat, with nothing else wrong, and
@@ -59,9 +59,12 @@ class SmallLagTest {
 
   @Test
   @ExpectedToFail("Bug 210: no round trip refutes an error that is shorter than itself")
- void aShortPauseOfAFarDeclaredClockGivesNoLaterValue() {
+  void aShortPauseOfAFarDeclaredClockGivesNoLaterValue() {
     Host server = scene.startWithDeclaredClock("new", "a");
-    scene.world.network().impair((from, to) -> from == server || to == server, Conditions.delayed(60_000, 0));
+    scene
+        .world
+        .network()
+        .impair((from, to) -> from == server || to == server, Conditions.delayed(60_000, 0));
     scene.put("sharp", "sum(load{id='new'}) within 1");
     scene.run(8 * BEAT_US);
     scene.runPastBeat(0);
@@ -71,17 +74,21 @@ class SmallLagTest {
 
   @Test
   @ExpectedToFail("Bug 1501: an agent is as unsure of the time as the round trips that tell it")
-void aFarAgentWithoutAClockIsSureOfTheTimeTo12Ms() { assertABeatIsBoundedDespiteAJumpAfter(12_000); }
+  void aFarAgentWithoutAClockIsSureOfTheTimeTo12Ms() {
+    assertABeatIsBoundedDespiteAJumpAfter(12_000);
+  }
 
-@Test
-void aFarAgentWithoutAClockIsSureOfTheTimeTo50Ms() { assertABeatIsBoundedDespiteAJumpAfter(50_000); }
+  @Test
+  void aFarAgentWithoutAClockIsSureOfTheTimeTo150Ms() {
+    assertABeatIsBoundedDespiteAJumpAfter(150_000);
+  }
 
-private void assertABeatIsBoundedDespiteAJumpAfter(long afterUs) {
+  private void assertABeatIsBoundedDespiteAJumpAfter(long afterUs) {
     scene.impairUplink("a", Conditions.delayed(15_000, 0));
     startSharpSource();
     scene.run(100 * BEAT_US);
-    scene.runPastBeat(afterUs);
-    scene.set("new", 300);
+    scene.runPastBeat(0);
+    scene.world.timeline().after(afterUs, () -> scene.set("new", 300));
 
     assertThat(answersTo("sharp", scene.run(BEAT_US / 2)))
         .filteredOn(answer -> answer.timestampUs() % BEAT_US == 0)

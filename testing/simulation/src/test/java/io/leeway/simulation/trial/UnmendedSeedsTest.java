@@ -53,7 +53,9 @@ class UnmendedSeedsTest {
   }
 
   @Test
-  void aLateAnswerHasARelabelledServer() { assertPasses(4_100_315, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES); }
+  void aLateAnswerHasARelabelledServer() {
+    assertPasses(4_100_315, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES);
+  }
 
   private static void assertPasses(long seed, ClusterSize size, Inputs inputs, Hardship... others) {
     assertThat(Trial.run(seed, size, inputs, EnumSet.of(Hardship.CHURN, others), null).failures())
