@@ -2,12 +2,12 @@
 
 Found by an independent record of clients under faults.
 
-**How it showed.** The coordinators died just after Alertmanager had taken an end. The page came back 6 to 8 s later, for 0.5 s.
+**How it showed.** The coordinators died just after Alertmanager had taken an end. The page came back 6 to 8 s later, for 0.5 s. In another recorded run, 36 pages came back for 1 s soon after one coordinator had been killed. That was not traced, but fits this cause.
 
 **Cause.** The catalog recorded a post before its missed starts were sent. So an unsettled post did not show that the page had been started.
 
-**Fix.** Missed starts go first. A coordinator starts no page from before its own start whose end has been posted.
+**Fix.** Missed starts go first. A coordinator starts no page from before its own start whose end has been posted. With one Alertmanager, it starts no such page at all. With several, the post may have been to another, so the start is still sent.
 
-**Test.** `MirrorTest.aCoordinatorThatHasRestartedStartsNoPageWhoseEndMayHaveArrived`.
+**Test.** `MirrorTest.aCoordinatorThatHasRestartedStartsNoPageWhoseEndMayHaveArrived` and `MirrorTest.aPageIsNotStartedWhileAnotherCoordinatorPostsItsEnd`.
 
 **Cost.** One confirmation of the catalog for each batch of missed starts.

@@ -68,6 +68,7 @@ final class Mirror {
 
   private final String receiver;
   private final String receiverOfRepeats;
+  private final boolean isOnlyReceiver;
   private final Map<String, String> clusterLabels;
   private final Supplier<String> consoleUrl;
   private final AlertMessages messages;
@@ -84,6 +85,7 @@ final class Mirror {
 
   Mirror(String receiver, AlertingOptions options, Supplier<String> consoleUrl) {
     this.receiver = receiver;
+    this.isOnlyReceiver = options.alertmanagers().size() <= 1;
     this.receiverOfRepeats = receiver + " again";
     this.clusterLabels = options.labels();
     this.consoleUrl = consoleUrl;
@@ -227,6 +229,7 @@ final class Mirror {
   List<AlertmanagerAlert> missedStarts(List<PageEnds.End> ends, AlertSnapshot snapshot) {
     return ends.stream()
         .filter(end -> !end.receivers().contains(receiver))
+        .filter(end -> !isOnlyReceiver || end.posts().isEmpty())
         .filter(
             end ->
                 (end.receivers().isEmpty() && end.posts().isEmpty())

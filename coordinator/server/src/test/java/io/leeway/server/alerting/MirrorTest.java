@@ -120,6 +120,17 @@ class MirrorTest {
   }
 
   @Test
+  void aPageIsNotStartedWhileAnotherCoordinatorPostsItsEnd() {
+    post(Fate.UNSENT);
+    second++;
+    end("am");
+    ends.get(0).receivers().clear();
+    ends.get(0).posts().put(1L, second * 1_000_000L);
+
+    assertThat(mirror.missedStarts(ends, snapshot())).isEmpty();
+  }
+
+  @Test
   void aCoordinatorThatHasRestartedStartsAPageWhoseEndNoAlertmanagerHasTaken() {
     end("am");
     ends.get(0).receivers().clear();
