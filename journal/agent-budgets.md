@@ -32,4 +32,4 @@ The test keeps 32 of them, to be quick. Sixty scrapes took about 15 s of a busy 
 That run was before the reserve. A review of the first version showed that it suspended the *largest* expression, which an attacker can arrange to be the victim's, and that it charged
 neither arithmetic nor the labels that `label_replace` makes. History is now charged as it grows, and not at its most, which also lets short windows hold more series.
 
-A token that keeps putting new hostile queries can still delay other new expressions. Only the coordinators know whose they are.
+A token that keeps putting new hostile queries could still delay other new expressions, until [bug 1642](bugs/bug-1642-token-crowds-out-others.md).

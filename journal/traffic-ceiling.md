@@ -29,4 +29,4 @@ With the smaller feedback of `6a1438a2` too, the replay (54 s, the last 14 measu
 With `--relay-clock-error 1ms` it cost 7.2%, and was **98.8%** bounded, against a target of 99. The other hard profiles were replayed only with 6,000 sources, where each cost less than white noise.
 The ceiling alone gave 10.6% and was 52% bounded. In those two runs zones kept changing owners. We suspect that feedback and partials overran the coordinators' links, and did not trace it.
 
-The quota is the zone's, so one token's queries can use up the probes of another's, if they keep nearly all its groups too wide.
+The quota was the zone's alone, so one token's queries could use up the probes of another's, until [bug 1642](bugs/bug-1642-token-crowds-out-others.md).

@@ -10,4 +10,4 @@ Found by an independent check of a record against the promises.
 
 **Test.** `AccessTest.aTokenThatRepeatsOneWriteLeavesTimeForOthersToMakeTheirs`.
 
-**Cost.** Such writes are slower. An admin whose round trip takes over a second can still be starved.
+**Cost.** Such writes are slower. An admin with a long round trip could still be starved, which is [bug 2113](bug-2113-writes-within-the-limit-starve.md).

@@ -599,8 +599,9 @@ public final class Relay implements StateMachine, Link.Listener {
       if (probe.requests().isEmpty()) {
         provable.onUnproved();
       }
-      if (probe.requests().isEmpty() || ceiling.allowsProbes()) {
-        collectors.onProbe(probe, this::sendDigest);
+      List<Probe.Request> admitted = ceiling.admit(probe.requests(), current.checker().layout());
+      if (probe.requests().isEmpty() || !admitted.isEmpty()) {
+        collectors.onProbe(new Probe(probe.instantUs(), admitted), this::sendDigest);
       }
     } else if (frame instanceof Recall asked) {
       uplink.send(current.checker().recall(asked));

@@ -1,5 +1,20 @@
 package io.leeway.relay;
 
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.BitSet;
+import java.util.ArrayList;
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.keyed.Question;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.Combination;
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Layout;
+import io.leeway.link.Probe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -58,5 +73,42 @@ class TrafficCeilingTest {
   private void send(int reports) {
     ceiling.onSent(reports);
     sent += 1 + reports;
+  }
+
+  @Test
+  void oneTokensProbesLeaveRoomForAnothersButNotForQuestions() {
+    List<Plan.Addition> subjects = new ArrayList<>();
+    Question sum =
+        new Question(EncodedExpression.of(SeriesSelector.of("load")), Combination.SUM, null);
+    for (int number = 0; number < GROUPS; number++) {
+      BitSet one = new BitSet();
+      one.set(number);
+      int token = number == 0 ? ExpressionOrder.TOKEN_OF_QUESTIONS : number < 10 ? 11 : 22;
+      subjects.add(new Plan.Addition(number, new Subject(sum, Positions.of(one)), token));
+    }
+    Layout layout = new Layout(200, 200);
+    layout.apply(new Plan(0, new BitSet(), subjects, 0, List.of(), null));
+
+    int ofQuestions = 0;
+    for (int beat = 0; beat < 200; beat++) {
+      run(1, GROUPS, 0, 0);
+      probe(layout, 10, GROUPS);
+      assertThat(probe(layout, 1, 10)).as("at beat %d", beat).isEqualTo(9);
+      ofQuestions += probe(layout, 0, 1);
+    }
+
+    assertThat(ofQuestions).isLessThan(20);
+    assertThat(sent / 200.0).isBetween(1.45 * GROUPS, 1.55 * GROUPS);
+  }
+
+  /** Returns how many of a range of subjects are answered. */
+  private int probe(Layout layout, int first, int end) {
+    List<Probe.Request> requests =
+        IntStream.range(first, end).mapToObj(n -> new Probe.Request(n, Listing.ALL)).toList();
+    int answered = ceiling.admit(requests, layout).size();
+    if (answered > 0) {
+      send(answered);
+    }
+    return answered;
   }
 }

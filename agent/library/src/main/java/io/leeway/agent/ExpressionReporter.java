@@ -100,7 +100,7 @@ final class ExpressionReporter {
       evaluateAll();
     } else if (!fresh.isEmpty()) {
       List<ServerExpression> expressions = expressionsOf(fresh);
-      gauges.atInstant().addExpressions(expressions);
+      gauges.atInstant().addExpressions(expressions, questionsOf(fresh));
       store.addExpressions(expressions, questionsOf(fresh));
       fresh.forEach(this::addLine);
     }
@@ -137,7 +137,7 @@ final class ExpressionReporter {
 
   private void evaluateAll() {
     List<ServerExpression> all = expressionsOf(byId.values());
-    gauges.atInstant().setExpressions(all);
+    gauges.atInstant().setExpressions(all, questionsOf(byId.values()));
     all.addAll(droppedWindows.windows());
     List<ServerExpression> questions = questionsOf(byId.values());
     for (ServerExpression window : droppedOfQuestions.windows()) {
@@ -156,6 +156,10 @@ final class ExpressionReporter {
     Decoded decoded = ordered.decoded();
     Reader reader = decoded.expression().map(this::readerOf).orElse(Reader.NOT_EVALUATED);
     int row = sheet.add(decoded.encoded().id(), ordered.token(), reader);
+    decoded.expression().ifPresent(expression -> {
+      store.charge(expression, ordered.token());
+      gauges.atInstant().charge(expression, ordered.token());
+    });
     if (decoded.expression().filter(Streaks::areKeptOf).isPresent()) {
       conditions.compute(
           decoded.encoded().id(),

@@ -47,14 +47,22 @@ final class GaugesAtInstant implements GaugeValues {
   }
 
   /** Takes all the source's expressions, and keeps those that it evaluates. */
-  void setExpressions(Collection<ServerExpression> expressions) {
-    store.setExpressions(expressions.stream().filter(this::evaluates).toList());
+  void setExpressions(Collection<ServerExpression> expressions, Collection<ServerExpression> questions) {
+    store.setExpressions(evaluatedAmong(expressions), evaluatedAmong(questions));
   }
 
-  void addExpressions(Collection<ServerExpression> expressions) {
+  void addExpressions(Collection<ServerExpression> expressions, Collection<ServerExpression> questions) {
     if (!gauges.isEmpty()) {
-      store.addExpressions(expressions.stream().filter(this::evaluates).toList());
+      store.addExpressions(evaluatedAmong(expressions), evaluatedAmong(questions));
     }
+  }
+
+  void charge(ServerExpression expression, int token) {
+    store.charge(expression, token);
+  }
+
+  private List<ServerExpression> evaluatedAmong(Collection<ServerExpression> some) {
+    return some.stream().filter(this::evaluates).toList();
   }
 
   /** Evaluates them all for an instant between two readings of the monotonic clock. */

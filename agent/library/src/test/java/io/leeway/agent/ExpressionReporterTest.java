@@ -1,5 +1,7 @@
 package io.leeway.agent;
 
+import java.util.stream.IntStream;
+import io.leeway.protocol.expression.LabelReplace;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,6 +77,29 @@ class ExpressionReporterTest {
   }
 
   @Test
+  void aTokensCostlyNewExpressionsKeepOutAnothersForOnlyAFewReports() {
+    limit.set(1);
+    sampleGaugeAndScrape("used", 1);
+    IntStream.range(0, 120).forEach(n -> order(matching(n, "(?:.*){150}z"), 22));
+    ServerExpression modest = matching(0, "(?:.*){10}z");
+    order(modest, 11);
+
+    assertThat(IntStream.range(0, 5).mapToObj(n -> report(modest))).endsWith("1.0");
+  }
+
+  @Test
+  void costlyQuestionsOfGaugesDoNotDelayAStandingExpression() {
+    limit.set(1);
+    sampleGaugeAndScrape("used", 1);
+    IntStream.range(0, 20)
+        .forEach(n -> order(matching(n, "(?:.*){150}z"), ExpressionOrder.TOKEN_OF_QUESTIONS));
+    ServerExpression modest = matching(0, "(?:.*){10}z");
+    order(modest, 11);
+
+    assertThat(report(modest)).isEqualTo("1.0");
+  }
+
+  @Test
   void aGaugeBesideItsOwnWindowHasItsValueOfTheInstant() {
     WindowCall lowest =
         WindowCall.of(WindowCall.Function.MIN_OVER_TIME, LIMIT, Duration.ofSeconds(2));
@@ -93,6 +118,7 @@ class ExpressionReporterTest {
     ServerExpression twice = max(Binary.of(Operator.ADD, LIMIT, LIMIT));
     order(twice);
     limit.set(1);
+    sampleGaugeAndScrape("used", 1);
     sampleGaugeAndScrape("limit", 5);
     limit.set(2);
     assertThat(report(twice)).isEqualTo("10.0");
@@ -166,13 +192,24 @@ class ExpressionReporterTest {
     }
   }
 
+  /** Returns an expression of the gauge that matches a long label once. */
+  private static ServerExpression matching(int number, String pattern) {
+    ServerExpression brief = new LabelReplace(LIMIT, "k", "a".repeat(100), "k", "");
+    ServerExpression labelled = new LabelReplace(brief, "k", "$1$1$1$1", "k", "(.*)");
+    return max(new LabelReplace(labelled, "k", "" + number, "k", pattern));
+  }
+
   private static ServerExpression max(ServerExpression operand) {
     return Aggregation.of(Aggregation.Function.MAX, operand);
   }
 
   private void order(ServerExpression expression) {
+    order(expression, 0);
+  }
+
+  private void order(ServerExpression expression, int token) {
     ExpressionOrder.Addition added =
-        new ExpressionOrder.Addition(EncodedExpression.of(expression), 0);
+        new ExpressionOrder.Addition(EncodedExpression.of(expression), token);
     reporter.obey(new ExpressionOrder("s1", 1, List.of(), List.of(added)));
   }
 

@@ -18,6 +18,9 @@ final class Demand {
   /** The number of the last request in which the evaluator found it. */
   long lastRequest;
 
+  /** The number of the token that it is charged to. */
+  volatile int token;
+
   Demand(ServerExpression expression, Clock clock) {
     this.expression = expression;
     this.hash = expression.hashCode();

@@ -72,6 +72,7 @@ final class Evaluator {
   private final Clock clock;
   private Labels server;
   private final WorkBudget budget;
+  private final WastedWork wasted;
   private final Graph graph;
   private final Lock lock = new ReentrantLock();
   private final List<Root> roots = new ArrayList<>();
@@ -97,6 +98,7 @@ final class Evaluator {
     this.clock = clock;
     this.server = server;
     this.budget = new WorkBudget(clock.monotonicUs());
+    this.wasted = new WastedWork(clock.monotonicUs());
     this.lost = new LostTime(Long.MIN_VALUE, clock.monotonicUs(), false);
     this.graph = new Graph(clock, server, budget);
   }
@@ -331,10 +333,25 @@ final class Evaluator {
       }
     }
     if (!due.isEmpty()) {
-      due.sort(Comparator.comparing(Root::isQuestion).thenComparingLong(Root::rank));
+      putInOrder(due);
       evaluate(due, feed, change);
       awake.forEach(block -> block.tryToCompile(lost, clock));
     }
+  }
+
+  private void putInOrder(List<Root> due) {
+    wasted.advance(clock.monotonicUs());
+    // Another thread may change a token, which must not happen during the sort.
+    Map<Root, Long> delays = new HashMap<>(0);
+    for (Root root : due) {
+      if (!root.hasHadAValue()) {
+        delays.put(root, wasted.stepsOf(root.demand().token));
+      }
+    }
+    due.sort(
+        Comparator.comparing(Root::isQuestion)
+            .thenComparingLong(root -> delays.getOrDefault(root, 0L))
+            .thenComparingLong(Root::rank));
   }
 
   private void evaluate(List<Root> due, Feed feed, Consumer<SelectorNode> change) {
@@ -355,6 +372,7 @@ final class Evaluator {
         }
         root.logResult(graph);
       } catch (WorkBudget.Overrun e) {
+        wasted.add(root.demand().token, budget.stepsTaken());
         // At half an equal share each, suspended expressions cannot keep the budget empty.
         long waitUs = budget.repaymentUs(2 * Math.max(FEWEST_SHARES, roots.size()));
         suspend(root, Unknown.TOO_MUCH_WORK, nowUs + waitUs, budget.isCutToAllowance());

@@ -283,6 +283,14 @@ public final class SeriesStore {
     evaluator.requestToo(added, demandsOf(questions));
   }
 
+  /** Says which token an expression is charged to, given the very object that was set or added. */
+  public void charge(ServerExpression expression, int token) {
+    Demand demand = demands.get(expression);
+    if (demand != null) {
+      demand.token = token;
+    }
+  }
+
   /** All that the expression can have been at an instant between two monotonic times. */
   public ExpressionReading read(ServerExpression expression, long fromUs, long untilUs) {
     return readerOf(expression).between(fromUs, untilUs);

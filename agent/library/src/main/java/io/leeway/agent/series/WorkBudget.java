@@ -121,4 +121,9 @@ final class WorkBudget {
   long repaymentUs(int parts) {
     return spent * parts * (isCutToAllowance ? ALLOWANCE_PARTS : 1) / STEPS_PER_US;
   }
+
+  /** Returns the steps that this turn has taken, short of the work that it was refused. */
+  long stepsTaken() {
+    return Math.min(spent, share);
+  }
 }

@@ -264,6 +264,7 @@ public final class Catalog {
     List<Edit> edits = isOfClient ? Edit.of(request.command(), this) : List.of();
     Outcome refusal = writeOrder.refusalOf(request.key(), edits);
     if (refusal != null && !deletesNothing(request.command())) {
+      writeOrder.recordRefusal(request.key(), edits, stampUs);
       return refusal;
     }
     revision++;
@@ -284,13 +285,23 @@ public final class Catalog {
     return outcome;
   }
 
-  /** Returns why a write that is yet to be submitted is sure to be stale, or null if it is not. */
+  /** Returns why a write that is yet to be submitted is sure to be stale, or null if it is not, or if the log has to hear of that. */
   public @Nullable Outcome certainRefusalOf(WriteKey key, Command command) {
     boolean canTell =
         key.check() == WriteKey.Check.STRICT
             && key.sequence() <= writeSequence()
             && !outcomes.containsKey(key.id());
-    return canTell ? writeOrder.refusalOf(key, Edit.of(command, this)) : null;
+    if (!canTell) {
+      return null;
+    }
+    List<Edit> edits = Edit.of(command, this);
+    return writeOrder.wouldCountRefusal(key, edits) ? null : writeOrder.refusalOf(key, edits);
+  }
+
+  /** Returns whether a write is to wait, because its token keeps making another's stale. */
+  public boolean mustPause(WriteKey key, Command command, long nowUs) {
+    return !outcomes.containsKey(key.id())
+        && writeOrder.mustPause(key, Edit.of(command, this), nowUs);
   }
 
   /** Such a write can undo nothing, so many clients may make it at once. */

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.catalog.state.Outcome.Kind;
@@ -55,6 +56,8 @@ final class WriteOrder {
   /** Hashes of the things whose last write deleted them, the oldest first. */
   private final LongLinkedOpenHashSet deleted = new LongLinkedOpenHashSet();
 
+  private final WriteTurns turns = new WriteTurns();
+
   private long sequence;
 
   /** The number of the last write of any thing. */
@@ -85,6 +88,32 @@ final class WriteOrder {
     };
   }
 
+  /** Counts a refusal in the log against the tokens whose writes made it stale. */
+  void recordRefusal(WriteKey key, List<Edit> edits, long stampUs) {
+    overtakenThings(key, edits).forEach(thing -> turns.onStale(thing, key.writer(), stampUs));
+  }
+
+  /** Returns whether a stale write must reach the log, so that it is counted. */
+  boolean wouldCountRefusal(WriteKey key, List<Edit> edits) {
+    return overtakenThings(key, edits).anyMatch(thing -> turns.wouldCount(thing, key.writer()));
+  }
+
+  boolean mustPause(WriteKey key, List<Edit> edits, long nowUs) {
+    return key.check() != Check.PART
+        && edits.stream().anyMatch(edit -> turns.mustPause(edit.thing(), key.writer(), nowUs));
+  }
+
+  private Stream<String> overtakenThings(WriteKey key, List<Edit> edits) {
+    Stream<String> written = edits.stream().map(Edit::thing);
+    Stream<String> checked =
+        switch (key.check()) {
+          case NONE, PLAIN -> Stream.empty();
+          case STRICT, PART -> written;
+          case PLANNED -> Stream.concat(written, Stream.of(Edit.PLAN));
+        };
+    return checked.filter(thing -> lastWriteOf(thing) > key.sequence());
+  }
+
   private boolean isOvertaken(WriteKey key, List<Edit> edits) {
     return key.sequence() > sequence
         || edits.stream().anyMatch(edit -> lastWriteOf(edit.thing()) > key.sequence());
@@ -112,6 +141,7 @@ final class WriteOrder {
     if (key.check() != Check.PART) {
       lastOfAny = ++sequence;
       edits.forEach(this::markWritten);
+      edits.forEach(edit -> turns.onWritten(edit.thing(), key.writer()));
     }
     edits.stream().filter(edit -> !edit.changesNothing()).forEach(edit -> log(key, edit, stampUs));
   }

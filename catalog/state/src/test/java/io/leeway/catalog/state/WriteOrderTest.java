@@ -249,4 +249,43 @@ class WriteOrderTest {
   private Kind apply(Request request) {
     return catalog.apply(request, NOW_US).kind();
   }
+
+  @Test
+  void aTokenThatKeepsMakingAnothersPlanStalePausesForEverLonger() {
+    Command begin = new Command.BeginWrite(Command.BeginWrite.Scope.PLAN);
+    apply(request(Check.STRICT, put("1%")));
+
+    for (long pauseUs : new long[] {0, 2_000_000, 4_000_000, 8_000_000}) {
+      Request planned = new Request(keyOf("admin", Check.PLANNED), new DeleteQuery("q"));
+      apply(new Request(keyOf("team", Check.STRICT), begin));
+      assertThat(apply(planned)).isEqualTo(Kind.STALE);
+      assertThat(apply(planned)).isEqualTo(Kind.STALE);
+
+      WriteKey next = keyOf("team", Check.STRICT);
+      assertThat(catalog.mustPause(next, begin, NOW_US + pauseUs - 1)).isEqualTo(pauseUs > 0);
+      assertThat(catalog.mustPause(next, begin, NOW_US + pauseUs)).isFalse();
+      assertThat(catalog.mustPause(next, put("2%"), NOW_US)).isFalse();
+      assertThat(catalog.mustPause(keyOf("third", Check.STRICT), begin, NOW_US)).isFalse();
+    }
+  }
+
+  @Test
+  void aPauseEndsOnceTheOtherTokenHasWritten() {
+    for (int count = 0; count < 2; count++) {
+      Request late = new Request(keyOf("admin", Check.STRICT), put("1%"));
+      apply(new Request(keyOf("team", Check.STRICT), put("2%")));
+      assertThat(catalog.certainRefusalOf(late.key(), late.command())).isNull();
+      apply(late);
+      assertThat(catalog.certainRefusalOf(late.key(), late.command())).isNotNull();
+    }
+    assertThat(catalog.mustPause(keyOf("team", Check.STRICT), put("2%"), NOW_US)).isTrue();
+
+    apply(new Request(keyOf("admin", Check.STRICT), put("1%")));
+
+    assertThat(catalog.mustPause(keyOf("team", Check.STRICT), put("2%"), NOW_US)).isFalse();
+  }
+
+  private WriteKey keyOf(String writer, Check check) {
+    return new WriteKey("key" + keys++, check, catalog.writeSequence(), writer);
+  }
 }

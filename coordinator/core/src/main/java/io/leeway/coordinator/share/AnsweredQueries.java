@@ -154,7 +154,6 @@ public final class AnsweredQueries {
     boolean isSmall =
         placement.coordinators().size() <= LARGEST_SMALL_CLUSTER
             && registry.queries().size() <= FEW_QUERIES;
-    registry.setShared(!isSmall);
     if (homes.isTurnDue() || (nowUs >= mayReviewAtUs && areHomesStale(roster))) {
       mayReviewAtUs = nowUs + SharingTimes.reviewGapUs(registry.queries().size());
       if (placementChanged) {

@@ -54,9 +54,8 @@ public final class TermRegistry {
   private long version;
   private long groupChanges;
   private final ZonePins pins = new ZonePins();
-  private boolean isShared;
 
-  /** Those that are too slow to answer here, and keep their terms for the peers' sake. */
+  /** Those that are too slow to answer here, and keep their terms for the peers' sake. Each coordinator measures for itself, so a peer may well have time for them. */
   private final Set<String> onlySummarised = new LinkedHashSet<>();
 
   public TermRegistry(QueryBudget budget, RosterScanner scanner) {
@@ -111,17 +110,6 @@ public final class TermRegistry {
   /** Whether a query is suspended for its time. */
   public boolean isTooSlow(LiveQuery query) {
     return budget.isTooSlow(query.standing().id());
-  }
-
-  /**
-   * Says whether the coordinators share the queries. Each then measures only those that it answers,
-   * so a query that is too slow here must still be summarised for the others.
-   */
-  public void setShared(boolean shared) {
-    if (shared != isShared) {
-      isShared = shared;
-      queries.values().stream().filter(this::isTooSlow).forEach(this::followBudget);
-    }
   }
 
   /** Rises with every change. */
@@ -273,7 +261,7 @@ public final class TermRegistry {
     StandingQuery standing = query.standing();
     boolean isServed = budget.serves(standing.id());
     onlySummarised.remove(standing.id());
-    if (!isServed && isShared && budget.maySummarise(standing.id())) {
+    if (!isServed && budget.maySummarise(standing.id())) {
       onlySummarised.add(standing.id());
     }
     if (!isServed && !onlySummarised.contains(standing.id())) {

@@ -350,7 +350,19 @@ public final class CoordinatorGateway {
   }
 
   private Future<Outcome> write(ApiRequest request, Command command, OptionalLong seen) {
-    return submit(WriteKeys.of(request, command, seen), command)
+    WriteKey key = WriteKeys.of(request, command, seen);
+    boolean isAdmin = request.owner().isEmpty();
+    return this.<Outcome>visit(
+            (api, reply) -> {
+              if (!isAdmin && api.catalog().mustPause(key, command, Clock.SYSTEM.wallUs())) {
+                reply.accept(
+                    Outcome.failed(
+                        Outcome.Kind.UNCERTAIN,
+                        "this token's writes have kept another from writing the same thing; retry after a pause"));
+              } else {
+                api.submit(key, command, reply);
+              }
+            })
         .map(CoordinatorGateway::requireDone);
   }
 

@@ -1,0 +1,42 @@
+package io.leeway.coordinator.terms;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.Fixtures;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.work.WorkMeter;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TermRegistryTest {
+  private final TermRegistry registry = Fixtures.registry();
+
+  @Test
+  void aQueryThatIsOverItsTokensTimeHereIsStillSummarisedForThePeersThatAnswerIt() {
+    LiveQuery newest = overfillOneTokensTime();
+
+    assertThat(registry.isTooSlow(newest)).isTrue();
+    assertThat(newest.groupsIn(Roster.EMPTY)).isEmpty();
+    assertThat(newest.terms()).hasSize(1).isSubsetOf(registry.terms());
+  }
+
+  /** Returns the token's newest query. */
+  private LiveQuery overfillOneTokensTime() {
+    registry.admit(Roster.EMPTY);
+    List<LiveQuery> queries = IntStream.range(0, 7).mapToObj(this::putCostly).toList();
+    registry.keepOnly(List.of(Roster.EMPTY));
+    return queries.get(queries.size() - 1);
+  }
+
+  private LiveQuery putCostly(int number) {
+    Query sum = Query.parse("sum(m%d) within 1".formatted(number));
+    LiveQuery query = registry.put(new StandingQuery("q" + number, sum, 1, number, "team"));
+    WorkMeter meter = WorkMeter.unlimited();
+    meter.charge(800_000);
+    registry.time().record(query.standing(), meter);
+    return query;
+  }
+}
