@@ -128,6 +128,7 @@ record CatalogChangeRouter(
       if (known != null && !known.standing().query().meansTheSameAs(query.query())) {
         latestAnswers.withdraw(query);
       }
+      latestAnswers.onPut(query);
       LiveQuery live = registry.put(query);
       registry.findMembers(live);
       rounds.onQueryChanged(live, clock.monotonicUs());

@@ -31,5 +31,8 @@ public interface AnswerListener {
   /** A read has been told that the query has no current answer. */
   default void onLapsed(String query) {}
 
+  /** Says which token a query is charged to, before its first answer and when that may change. */
+  default void onCharged(String query, String owner) {}
+
   void onDeleted(String query);
 }

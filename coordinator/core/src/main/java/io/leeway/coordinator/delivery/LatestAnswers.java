@@ -120,6 +120,10 @@ public final class LatestAnswers {
     answerListener.onDeleted(query);
   }
 
+  public void onPut(StandingQuery query) {
+    answerListener.onCharged(query.id(), query.owner());
+  }
+
   /** Whether the latest answer is for the query's present expression, and is available. */
   public boolean hasInterval(StandingQuery query) {
     Answer last = latest.get(query.id());

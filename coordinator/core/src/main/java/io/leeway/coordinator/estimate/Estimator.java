@@ -178,6 +178,11 @@ public final class Estimator implements AnswerListener {
   }
 
   @Override
+  public void onCharged(String query, String owner) {
+clients.onCharged(query, owner);
+  }
+
+  @Override
   public void onDeleted(String query) {
     forget(query);
     clients.onDeleted(query);

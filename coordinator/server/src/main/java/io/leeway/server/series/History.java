@@ -1,5 +1,6 @@
 package io.leeway.server.series;
 
+import static io.leeway.server.series.Ring.slot;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Answer;
@@ -20,9 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The most recent answers, in a fixed number of bytes. Any thread may call.
  *
- * <p>All tracks share one ring, in order of arrival, and each point links back to the one before it
- * on its track. So nothing is divided up or moved when queries come and go: the more there are, the
- * less far back they all reach.
+ * <p>The tracks of a token's queries share one ring, in order of arrival, and each point links back to the one before it on its track. So nothing is moved when queries come and go: the more a token has, the less far back they reach.
  */
 public final class History implements AnswerListener {
   /** Is shown a point, which says nothing from {@code endUs} on, and returns whether to go on. */
@@ -30,28 +29,25 @@ public final class History implements AnswerListener {
     boolean visit(Point point, long endUs);
   }
 
-  private final int capacity;
   private final RecentRankings rankings = new RecentRankings();
-  private final List<Page> pages = new ArrayList<>();
+  private final Rings rings;
   private final TrackIndex index;
+
+  /** By query, the token that it is charged to. */
+  private final Map<String, String> owners = new HashMap<>();
 
   /** By query, the time until which some of its tracks have been evicted. */
   private final Map<String, Long> incompleteUntilUs = new HashMap<>();
 
   private final UnlistedSpans unlisted = new UnlistedSpans();
 
-  /** Points are numbered as they come, and the ring holds the last of them. */
-  private long count;
-
-  /** The number of the oldest point that is held. */
-  private long oldest;
-
   private long newestUs;
 
   /** Takes the memory as it is needed. The index of tracks may take as much again. */
   public History(long maxBytes) {
     long pageCount = Math.max(1, maxBytes / (Page.POINTS * Page.BYTES_PER_POINT));
-    capacity = Math.toIntExact(pageCount * Page.POINTS);
+    int capacity = Math.toIntExact(pageCount * Page.POINTS);
+    rings = new Rings((int) pageCount, this::onDropped);
     index = new TrackIndex((long) capacity * Page.BYTES_PER_POINT, this::onEvicted);
   }
 
@@ -69,7 +65,13 @@ public final class History implements AnswerListener {
   public void onNotice(Notice notice) {}
 
   @Override
+  public synchronized void onCharged(String query, String owner) {
+    owners.put(query, owner);
+  }
+
+  @Override
   public synchronized void onDeleted(String query) {
+    owners.remove(query);
     rankings.remove(query);
     unlisted.remove(query);
     incompleteUntilUs.remove(query);
@@ -128,7 +130,7 @@ public final class History implements AnswerListener {
   }
 
   private void onEvicted(String query, Track track) {
-    Page page = page(track.newest);
+    Page page = track.newestPage();
     long untilUs =
         Math.min(page.endUs(slot(track.newest)), page.get(slot(track.newest)).expiresUs());
     incompleteUntilUs.merge(query, untilUs, Math::max);
@@ -146,9 +148,9 @@ public final class History implements AnswerListener {
       return;
     }
     long number = track.newest;
-    while (number >= oldest
-        && visitor.visit(page(number).get(slot(number)), page(number).endUs(slot(number)))) {
-      int distance = page(number).distancesBack[slot(number)];
+    while (track.ring.holds(number)
+        && visitor.visit(track.ring.page(number).get(slot(number)), track.ring.page(number).endUs(slot(number)))) {
+      int distance = track.ring.page(number).distancesBack[slot(number)];
       if (distance == 0) {
         return;
       }
@@ -188,9 +190,9 @@ public final class History implements AnswerListener {
   private void endPartsOf(Listed whole, long atUs) {
     for (List<Listed> parts : List.of(whole.leaders(), whole.groups())) {
       for (Listed part : parts) {
-        long newest = requireNonNull(part.track()).newest;
-        if (newest >= oldest) {
-          page(newest).end(slot(newest), atUs);
+        Track track = requireNonNull(part.track());
+        if (track.ring.holds(track.newest)) {
+          track.newestPage().end(slot(track.newest), atUs);
         }
         endPartsOf(part, atUs);
       }
@@ -221,25 +223,28 @@ public final class History implements AnswerListener {
     Track track = known != null && known.isIndexed() ? known : index.find(labels.get());
     // An answer for the same instant is a better one, and takes the earlier one's place.
     if (track == null || track.newestUs != point.timestampUs()) {
-      track = extend(track, labels);
+      track = extend(track, labels, point.timestampUs());
     }
     track.newestUs = point.timestampUs();
     track.deleted = false;
-    page(track.newest).set(slot(track.newest), point);
+    track.newestPage().set(slot(track.newest), point);
     return track;
   }
 
-  /** Gives the next place in the ring to a track. */
-  private Track extend(@Nullable Track known, Supplier<Map<String, String>> labels) {
-    if (count - oldest == capacity) {
-      dropOldest();
+  /** Gives a track the next place in its ring, for a point of this instant. */
+  private Track extend(@Nullable Track known, Supplier<Map<String, String>> labels, long atUs) {
+    Ring ring =
+        known != null
+            ? known.ring
+            : rings.of(owners.getOrDefault(Series.queryOf(labels.get()), ""));
+    if (ring.needsPage()) {
+      long horizonUs = rings.oldestUs();
+      incompleteUntilUs.values().removeIf(untilUs -> untilUs < horizonUs);
+      rings.supply(ring, atUs);
     }
-    long number = count++;
-    if (number < capacity && slot(number) == 0) {
-      pages.add(new Page());
-    }
-    Page page = page(number);
-    Track track = known != null && known.isIndexed() ? known : index.add(labels.get());
+    long number = ring.next();
+    Page page = ring.page(number);
+    Track track = known != null && known.isIndexed() ? known : index.add(labels.get(), ring);
     track.isRefreshed = track == known;
     page.tracks[slot(number)] = track;
     page.distancesBack[slot(number)] = track == known ? (int) (number - track.newest) : 0;
@@ -247,23 +252,9 @@ public final class History implements AnswerListener {
     return track;
   }
 
-  private void dropOldest() {
-    if (oldest % capacity == 0) {
-      long horizonUs = page(oldest).get(slot(oldest)).timestampUs();
-      incompleteUntilUs.values().removeIf(untilUs -> untilUs < horizonUs);
-    }
-    Track track = page(oldest).removeTrack(slot(oldest));
-    if (track.newest == oldest) {
+  private void onDropped(Track track, long number) {
+    if (track.newest == number) {
       index.remove(track);
     }
-    oldest++;
-  }
-
-  private Page page(long number) {
-    return pages.get((int) (number % capacity) / Page.POINTS);
-  }
-
-  private static int slot(long number) {
-    return (int) (number % Page.POINTS);
   }
 }

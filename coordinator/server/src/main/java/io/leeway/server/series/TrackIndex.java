@@ -23,6 +23,9 @@ final class TrackIndex {
 
   /** What the index knows of a track. */
   static final class Track {
+    /** It stays in the ring in which it began, even if its query changes hands. */
+    final Ring ring;
+
     long newest;
     long newestUs;
 
@@ -38,6 +41,14 @@ final class TrackIndex {
     private @Nullable TrackKey key;
 
     private @Nullable Share share;
+
+    Track(Ring ring) {
+      this.ring = ring;
+    }
+
+    Page newestPage() {
+      return ring.page(newest);
+    }
 
     boolean isIndexed() {
       return key != null;
@@ -121,14 +132,14 @@ final class TrackIndex {
   }
 
   /** Adds a track that it lacks, as its query's freshest. */
-  Track add(Map<String, String> labels) {
+  Track add(Map<String, String> labels, Ring ring) {
     TrackKey key = new TrackKey(labels);
     while (bytesLeft < bytesOf(key) && !bySize.isEmpty()) {
       Track stalest = stalestOf(bySize.last());
       onEvicted.accept(bySize.last().query, stalest);
       remove(stalest);
     }
-    Track track = new Track();
+    Track track = new Track(ring);
     track.key = key;
     Share share = byQuery.computeIfAbsent(Series.queryOf(key.labels()), Share::new);
     track.share = share;

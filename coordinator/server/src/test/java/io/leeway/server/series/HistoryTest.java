@@ -59,6 +59,60 @@ class HistoryTest {
   }
 
   @Test
+  void oneTokensManyQueriesDoNotShortenAnothersHistory() {
+    History shared = new History(8L * Page.POINTS * Page.BYTES_PER_POINT);
+    IntStream.range(0, 200).forEach(n -> shared.onCharged("q" + n, "greedy"));
+    shared.onCharged("bystander", "another");
+
+    for (int second = 1; second <= 1_000; second++) {
+      for (int n = 0; n < 200; n++) {
+        shared.onAnswers(List.of(answer("q" + n, second, Status.BOUNDED)));
+      }
+      if (second > 300) {
+        shared.onAnswers(List.of(answer("bystander", second, Status.BOUNDED)));
+      }
+    }
+
+    assertThat(shared.between(Series.trackOf("bystander"), 0, Long.MAX_VALUE, 1_000)).hasSize(700);
+    assertThat(shared.between(Series.trackOf("q0"), 0, Long.MAX_VALUE, 1_000))
+        .hasSize(7 * Page.POINTS / 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void pagesPassAmongTokensWithNoGapInAnyTrack(int secondsPerBeat) {
+    int pages = 12;
+    History shared = new History((long) pages * Page.POINTS * Page.BYTES_PER_POINT);
+    SplittableRandom random = new SplittableRandom(secondsPerBeat);
+    Map<String, List<Long>> given = new TreeMap<>();
+    int[] queries = new int[8];
+    for (int beat = 1; beat <= 3_000; beat++) {
+      if (beat % 50 == 1) {
+        queries[random.nextInt(queries.length)] = random.nextInt(3) * random.nextInt(50);
+      }
+      for (int token = 0; token < queries.length; token++) {
+        for (int n = 0; n < queries[token]; n++) {
+          Answer answer = answer(token + "-" + n, (long) beat * secondsPerBeat, Status.BOUNDED);
+          shared.onCharged(answer.query(), "token" + token);
+          shared.onAnswers(List.of(answer));
+          given.computeIfAbsent(answer.query(), id -> new ArrayList<>()).add(answer.timestampUs());
+        }
+      }
+    }
+
+    int held = 0;
+    for (Map.Entry<String, List<Long>> query : given.entrySet()) {
+      List<Long> all = query.getValue();
+      List<Point> points = shared.between(Series.trackOf(query.getKey()), 0, Long.MAX_VALUE, 9_999);
+      assertThat(points)
+          .map(Point::timestampUs)
+          .isEqualTo(all.subList(all.size() - points.size(), all.size()));
+      held += points.size();
+    }
+    assertThat(held).isBetween(pages / 2 * Page.POINTS, pages * Page.POINTS);
+  }
+
+  @Test
   void anUpgradeReplacesTheAnswerForItsInstant() {
     history.onAnswers(List.of(answer("q", 1, Status.WIDENED), answer("q", 1, Status.BOUNDED)));
     history.onAnswers(List.of(answer("q", 2, Status.WIDENED)));

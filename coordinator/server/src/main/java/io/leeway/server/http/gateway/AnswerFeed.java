@@ -75,6 +75,11 @@ public final class AnswerFeed implements AnswerListener {
   }
 
   @Override
+  public void onCharged(String query, String owner) {
+loop.execute(() -> followers.forEach(follower -> follower.onCharged(query, owner)));
+  }
+
+  @Override
   public void onDeleted(String query) {
     pass(1, follower -> follower.onDeleted(query));
   }

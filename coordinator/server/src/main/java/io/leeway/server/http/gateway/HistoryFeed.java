@@ -59,6 +59,11 @@ public final class HistoryFeed implements AnswerListener {
   public void onNotice(Notice notice) {}
 
   @Override
+  public void onCharged(String query, String owner) {
+historian.execute(() -> history.onCharged(query, owner));
+  }
+
+  @Override
   public void onDeleted(String query) {
     historian.execute(() -> history.onDeleted(query));
   }

@@ -52,6 +52,11 @@ public record QuestionsApart(AnswerListener standing, AnswerListener questions)
   }
 
   @Override
+  public void onCharged(String query, String owner) {
+listenerOf(query).onCharged(query, owner);
+  }
+
+  @Override
   public void onDeleted(String query) {
     listenerOf(query).onDeleted(query);
   }
