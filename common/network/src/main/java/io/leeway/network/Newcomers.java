@@ -1,5 +1,7 @@
 package io.leeway.network;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Limits a port's connections that have yet to finish their handshakes. Each holds about 40 kB
  * outside the heap, and can ask for work of the port's thread at a moment of its choosing. When
  * there are too many, the host that has the most loses its oldest. The newer half are spared, or
- * strangers at many addresses could make a victim of any host that dials a few at once.
+ * strangers at many addresses could make a victim of any host that dials a few at once. So are a few handshakes of each host that has shown a token before, however many strangers follow them.
  *
  * <p>It is a handler of the listening channel. Any thread may call.
  */
@@ -24,6 +26,14 @@ import org.jspecify.annotations.Nullable;
 public final class Newcomers extends ChannelInboundHandlerAdapter {
   /** Every relay of a large fleet can dial at once, with room to spare. */
   public static final int MOST = 2_000;
+
+  private static final int KNOWN_HOSTS_KEPT = 20_000;
+
+  /** A known host is a stranger again while it has more handshakes than this under way. */
+  private static final int MOST_OF_KNOWN_HOST = 100;
+
+  /** The least recently vouched for first. */
+  private final Set<InetAddress> knownHosts = new LinkedHashSet<>();
 
   /** Each connection's host, the oldest connection first. */
   private final Map<Channel, InetAddress> hosts = new LinkedHashMap<>();
@@ -50,6 +60,17 @@ public final class Newcomers extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Notes that a connection's host has shown a token. */
+  public synchronized void vouchFor(Channel channel) {
+    if (channel.remoteAddress() instanceof InetSocketAddress from) {
+      knownHosts.remove(from.getAddress());
+      knownHosts.add(from.getAddress());
+      if (knownHosts.size() > KNOWN_HOSTS_KEPT) {
+        knownHosts.remove(knownHosts.iterator().next());
+      }
+    }
+  }
+
   /** Returns the connection that must make room, if one must. */
   private synchronized @Nullable Channel add(Channel channel, InetSocketAddress from) {
     hosts.put(channel, from.getAddress());
@@ -61,10 +82,15 @@ public final class Newcomers extends ChannelInboundHandlerAdapter {
     Channel oldest =
         hosts.entrySet().stream()
             .limit(MOST / 2)
-            .max(Comparator.comparingInt(entry -> counts.getOrDefault(entry.getValue(), 0)))
+            .max(Comparator.comparingInt(entry -> blameOf(entry.getValue())))
             .orElseThrow()
             .getKey();
     forget(oldest);
     return oldest;
+  }
+
+  private int blameOf(InetAddress host) {
+    int count = counts.getOrDefault(host, 0);
+    return count <= MOST_OF_KNOWN_HOST && knownHosts.contains(host) ? 0 : count;
   }
 }

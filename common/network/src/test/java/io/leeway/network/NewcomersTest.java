@@ -1,5 +1,6 @@
 package io.leeway.network;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
@@ -41,6 +42,40 @@ class NewcomersTest {
 
     assertThat(slow.isOpen()).isTrue();
     assertThat(flood).filteredOn(Channel::isOpen).hasSize(Newcomers.MOST - 1);
+  }
+
+  @Test
+  void aKnownHostsSlowHandshakeOutlastsAFloodFromManyHosts() {
+    Channel earlier = acceptFrom(HONEST_HOST);
+    newcomers.forget(earlier);
+    newcomers.vouchFor(earlier);
+    Channel slow = acceptFrom(HONEST_HOST);
+
+    IntStream.range(0, 3 * Newcomers.MOST).forEach(this::acceptFrom);
+
+    assertThat(slow.isOpen()).isTrue();
+  }
+
+  @Test
+  void aKnownHostThatFloodsIsNotSpared() {
+    Channel slow = acceptFrom(HONEST_HOST);
+    newcomers.vouchFor(acceptFrom(1));
+
+    IntStream.range(0, 2 * Newcomers.MOST).forEach(n -> acceptFrom(1));
+
+    assertThat(slow.isOpen()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1643: nothing tells a host's first handshake from a stranger's",
+      withExceptions = AssertionError.class)
+  void aHostsFirstHandshakeOutlastsAFloodFromManyHosts() {
+    Channel slow = acceptFrom(HONEST_HOST);
+
+    IntStream.range(0, 2 * Newcomers.MOST).forEach(this::acceptFrom);
+
+    assertThat(slow.isOpen()).isTrue();
   }
 
   private Channel acceptFrom(int host) {

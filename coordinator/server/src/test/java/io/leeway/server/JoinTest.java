@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.leeway.server.Cluster.LOAD;
 import static io.leeway.server.Cluster.await;
 import static io.leeway.server.SecureCluster.ZONE;
@@ -75,6 +76,25 @@ class JoinTest {
       await(() -> check(config(cluster, "thief.key")), Verdict.WRONG_KEY::equals);
       writeToken(cluster, ID);
       startAndAwaitAnswer(cluster, 30).close();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1641: nothing tells the thief of a join token from its owner",
+      withExceptions = AssertionError.class)
+  void aStolenTokenEnrolsNoMadeUpServer() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load) within 1");
+
+      try (Agent madeUp = Agent.start(fetchAKeyAsAThief(cluster).build())) {
+        madeUp.gauge(LOAD.name()).set(90);
+        List<Answer> answers = new CopyOnWriteArrayList<>();
+        cluster.admin.watch(List.of("all"), answers::add);
+        await(() -> answers, seen -> seen.size() > 10 || seen.stream().anyMatch(JoinTest::countsAServer));
+
+        assertThat(answers).noneMatch(JoinTest::countsAServer);
+      }
     }
   }
 
@@ -285,6 +305,10 @@ class JoinTest {
             .keys();
     Files.writeString(dir.resolve("thief.key"), requireNonNull(fetched).text());
     return thief;
+  }
+
+  private static boolean countsAServer(Answer answer) {
+    return answer.members() == 1 && answer.bounded().isPresent();
   }
 
   private static boolean lacksItsMember(Answer answer) {

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.terms;
 
+import java.util.TreeMap;
+import io.leeway.model.roster.Member;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -21,6 +24,29 @@ class TermRegistryTest {
     assertThat(registry.isTooSlow(newest)).isTrue();
     assertThat(newest.groupsIn(Roster.EMPTY)).isEmpty();
     assertThat(newest.terms()).hasSize(1).isSubsetOf(registry.terms());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1642: one search of the roster is not divided among turns",
+      withExceptions = AssertionError.class)
+  void aNewQuerysSearchHoldsTheThreadNoLongerThanAnEvaluationMay() {
+    Roster roster = Roster.EMPTY;
+    for (int zone = 0; zone < 6; zone++) {
+      List<Member> members =
+          IntStream.range(10_000 * zone, 10_000 * (zone + 1))
+              .mapToObj(n -> new Member("web-%05d".formatted(n), new TreeMap<>()))
+              .toList();
+      roster = roster.withZone(zone + 1, zone, "z" + zone, members);
+    }
+    registry.admit(roster);
+    Query sum = Query.parse("sum(m{id=~'(web|api|cache)-[0-9]+(-canary)?'}) within 1");
+    long steps =
+        registry.scanner().stepsToSearch(sum.expression().terms().get(0).selector(), roster);
+
+    LiveQuery query = registry.put(new StandingQuery("q", sum, 1, 0, "team"));
+
+    assertThat(query.isSuspended() ? 0 : steps).isLessThan(1_000_000);
   }
 
   /** Returns the token's newest query. */

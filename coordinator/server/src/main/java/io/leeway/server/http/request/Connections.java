@@ -78,6 +78,7 @@ public final class Connections {
   /** Charges a connection to the owner of its latest request, if that needed a token. */
   void identify(HttpConnection connection, String owner) {
     if (!owner.equals(Authorizer.ANONYMOUS)) {
+      newcomers.vouchFor(nettyContextOf(connection).channel());
       change(connection, usage -> usage.client = owner);
     }
   }
