@@ -2,6 +2,14 @@
 
 **Open.** A stolen join token enrols up to 20,000 made-up servers, whose keys outlast it, and a server's key can join any query through an unpinned label. Make tokens brief, use `--id`, and pin labels before servers enrol.
 
-Found by a review of the documents and the journal. [SECURITY](../../SECURITY.md) has what is known of it.
+Found by a review of the documents and the journal. [SECURITY](../../SECURITY.md#what-a-stolen-join-token-allows) says what the thief can do.
 
-**Test.** It has no marked test yet. Nothing tells the thief of a token from its owner.
+**Test.** `JoinTest.aStolenTokenEnrolsNoMadeUpServer`.
+
+**Why no design mends it.** Take one run in which the owner starts a server with the token, and one in which a thief starts the same program with a copy. The cluster gets the same bytes in both, and must count the server in the first. Each part follows from that.
+
+- **The number.** An owner may start a whole zone with one token, so any lower limit leaves real servers out. A token made with `--id` is the limit of one.
+- **Keys that outlast the token.** A real server's key must, or it would go missing when its token expired. `revoke-zone` ends them all.
+- **An unpinned label.** Its server is the only witness of it, so a false one looks like a true change. A pin is the second witness.
+
+Only a fact from outside can tell the two runs apart. `--id` and pins are such facts, and only the operator has them.

@@ -34,7 +34,10 @@ An expression that a process of version 5 ordered is charged to no token until i
 and asks again once a third of the common room would stay free, or after five minutes. The common room stays with the servers that came first, but the equal shares serve the other tokens. `RelayMemoryTest.aTokensQueriesLeaveRoomForAnothersAmongARelaysReports` failed before.
 The other tokens still lose that server for the beats in which it is refused.
 
-**What is left.** A set that takes more than its part can still lose the excess to a server that it does not select (`SlowQueriesTest.aServersKeysCostNoQueryOfOthersThatTakeMostOfTheShare`). By the argument above that needs the catalog,
-since a coordinator that went by its own memory of who grew would suspend other queries than one that had restarted.
+**What is left.** A set that takes more than its part can still lose the excess to a server that it does not select (`SlowQueriesTest.aServersKeysCostNoQueryOfOthersThatTakeMostOfTheShare`).
 
-[SECURITY.md](../../SECURITY.md#what-is-not-defended) lists other ways, which cost time, traffic or history and have no tests: the rate of requests and handshakes with no token, one long search, the shared history, and a zone that is made to resend.
+**Why no design mends it.** Knowing who grew last does not help. Let the queries over server b take three quarters of the share, and then let those over server a grow from nothing to half of it. If a is the hostile one, b's queries must all stay.
+If b had inflated its keys beforehand, and a's alerts have now begun to fire, a's must all stay. The coordinators see the same history in both cases, and cannot serve both. The only rule under which no server affects another's queries is never to lend a set more than
+a fixed part. That suspends the test's query from the start, while a quarter of the share is idle, and serves no query that the present rule does not. A token for each set gives that isolation to whoever wants it.
+
+Bugs [1642](bug-1642-token-crowds-out-others.md) and [1643](bug-1643-strangers-flood-the-api.md) have other ways. One more, a zone that is made to resend, has no test.

@@ -15,4 +15,10 @@ The nests are expressions that every agent evaluates once, at the same beat. On 
 A costlier burst could silence a server that had a core of its own. That is [bug 1040](bug-1040-expressions-hold-up-reports.md), and is mended.
 
 **What is left.** On three cores the drill still had two beats with silent servers after these fixes, as it had before. Each agent may still spend a million steps on new expressions before a report, and 300 of them cannot do that on four cores in time (`ReportingThreadTest.threeHundredAgentsOnFourCoresMeetABurstWithinAReportsDeadline`).
-An agent cannot know how many others share its cores. An allowance that fitted 75 to a core would be under 200,000 steps, which is less than the 2,000 each that 128 cheap expressions are sure of, so honest queries would start later everywhere. That has not been tried.
+An agent cannot know how many others share its cores. An allowance that fitted 75 to a core would be under 200,000 steps, which is less than the 2,000 each that 128 cheap expressions are sure of, so honest queries would start later everywhere.
+
+**An attempt.** With an allowance of 200,000 steps that test passed, and three others failed. None of the 128 expressions of `aBurstOfCostlyExpressionsTakesLittleOfEachSampleAndIsEvaluatedInTheEnd` had a value after ten minutes,
+where all do now, and a modest one was kept out for over two minutes. So queries that work would have been unknown on every server, for the sake of those that share cores. It was not kept.
+
+**Why no design mends it.** An expression of gauges must be evaluated between the instant and the report's deadline. If it takes *s* steps, *n* agents on a core need *n* times *s*, so for any expression that is served there is an *n* that misses the deadline.
+Starting agents at different beats only raises that *n*. An agent could learn *n* only by being late, which is the symptom.

@@ -13,7 +13,8 @@ import java.util.Map;
  * bounds. Moves give way first, and then probes. See journal/traffic-ceiling.md.
  *
  * <p>The unit is the zone's quota: what it would send in a beat with no filters, which is one
- * report for each group. What is left for probes when digests take a whole quota belongs to the tokens in equal parts, so one token's probes cannot use up another's.
+ * report for each group. What is left for probes when digests take a whole quota belongs to the
+ * tokens in equal parts, so one token's probes cannot use up another's.
  */
 final class TrafficCeiling {
   /** A zone with few groups may still send 6% of what its sources would stream. */

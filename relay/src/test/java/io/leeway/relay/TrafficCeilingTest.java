@@ -1,22 +1,22 @@
 package io.leeway.relay;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.BitSet;
-import java.util.ArrayList;
-import io.leeway.protocol.keyed.EncodedExpression;
-import io.leeway.protocol.expression.SeriesSelector;
-import io.leeway.protocol.datagram.ExpressionOrder;
-import io.leeway.model.roster.Positions;
-import io.leeway.model.keyed.Question;
-import io.leeway.model.keyed.Listing;
-import io.leeway.model.keyed.Combination;
-import io.leeway.link.evidence.Subject;
-import io.leeway.link.evidence.Plan;
-import io.leeway.link.evidence.Layout;
-import io.leeway.link.Probe;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.link.Probe;
+import io.leeway.link.evidence.Layout;
+import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Subject;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.Question;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.keyed.EncodedExpression;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TrafficCeilingTest {

@@ -156,10 +156,13 @@ final class ExpressionReporter {
     Decoded decoded = ordered.decoded();
     Reader reader = decoded.expression().map(this::readerOf).orElse(Reader.NOT_EVALUATED);
     int row = sheet.add(decoded.encoded().id(), ordered.token(), reader);
-    decoded.expression().ifPresent(expression -> {
-      store.charge(expression, ordered.token());
-      gauges.atInstant().charge(expression, ordered.token());
-    });
+    decoded
+        .expression()
+        .ifPresent(
+            expression -> {
+              store.charge(expression, ordered.token());
+              gauges.atInstant().charge(expression, ordered.token());
+            });
     if (decoded.expression().filter(Streaks::areKeptOf).isPresent()) {
       conditions.compute(
           decoded.encoded().id(),

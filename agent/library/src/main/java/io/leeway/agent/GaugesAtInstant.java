@@ -47,11 +47,13 @@ final class GaugesAtInstant implements GaugeValues {
   }
 
   /** Takes all the source's expressions, and keeps those that it evaluates. */
-  void setExpressions(Collection<ServerExpression> expressions, Collection<ServerExpression> questions) {
+  void setExpressions(
+      Collection<ServerExpression> expressions, Collection<ServerExpression> questions) {
     store.setExpressions(evaluatedAmong(expressions), evaluatedAmong(questions));
   }
 
-  void addExpressions(Collection<ServerExpression> expressions, Collection<ServerExpression> questions) {
+  void addExpressions(
+      Collection<ServerExpression> expressions, Collection<ServerExpression> questions) {
     if (!gauges.isEmpty()) {
       store.addExpressions(evaluatedAmong(expressions), evaluatedAmong(questions));
     }

@@ -1,7 +1,5 @@
 package io.leeway.agent;
 
-import java.util.stream.IntStream;
-import io.leeway.protocol.expression.LabelReplace;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +13,7 @@ import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -26,6 +25,7 @@ import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.time.ManualClock;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ExpressionReporterTest {

@@ -1,7 +1,5 @@
 package io.leeway.network;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,14 +9,17 @@ import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Limits a port's connections that have yet to finish their handshakes. Each holds about 40 kB
  * outside the heap, and can ask for work of the port's thread at a moment of its choosing. When
  * there are too many, the host that has the most loses its oldest. The newer half are spared, or
- * strangers at many addresses could make a victim of any host that dials a few at once. So are a few handshakes of each host that has shown a token before, however many strangers follow them.
+ * strangers at many addresses could make a victim of any host that dials a few at once. So are a
+ * few handshakes of each host that has shown a token before, however many strangers follow them.
  *
  * <p>It is a handler of the listening channel. Any thread may call.
  */

@@ -1,6 +1,5 @@
 package io.leeway.server;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.leeway.server.Cluster.LOAD;
 import static io.leeway.server.Cluster.await;
 import static io.leeway.server.SecureCluster.ZONE;
@@ -34,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Join tokens and renewal, with real agents, a relay and a coordinator. */
 @ResourceLock(SecureCluster.LOCK)
@@ -91,7 +91,9 @@ class JoinTest {
         madeUp.gauge(LOAD.name()).set(90);
         List<Answer> answers = new CopyOnWriteArrayList<>();
         cluster.admin.watch(List.of("all"), answers::add);
-        await(() -> answers, seen -> seen.size() > 10 || seen.stream().anyMatch(JoinTest::countsAServer));
+        await(
+            () -> answers,
+            seen -> seen.size() > 10 || seen.stream().anyMatch(JoinTest::countsAServer));
 
         assertThat(answers).noneMatch(JoinTest::countsAServer);
       }

@@ -285,7 +285,10 @@ public final class Catalog {
     return outcome;
   }
 
-  /** Returns why a write that is yet to be submitted is sure to be stale, or null if it is not, or if the log has to hear of that. */
+  /**
+   * Returns why a write that is yet to be submitted is sure to be stale, or null if it is not, or
+   * if the log has to hear of that.
+   */
   public @Nullable Outcome certainRefusalOf(WriteKey key, Command command) {
     boolean canTell =
         key.check() == WriteKey.Check.STRICT

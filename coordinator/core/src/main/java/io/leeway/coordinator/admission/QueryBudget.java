@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * takes the queries from the cheapest to the costliest, and serves each that fits both its token's
  * limit and the capacity. The result depends on the queries, their steps, the rosters and the
  * capacity, so coordinators agree without exchanging anything. While they do not, a query that one
- * of them suspends has missing members at the others, and is not bounded. Measured steps do differ between them, so a query that is suspended only for those is {@linkplain #maySummarise still summarised}.
+ * of them suspends has missing members at the others, and is not bounded. Measured steps do differ
+ * between them, so a query that is suspended only for those is {@linkplain #maySummarise still
+ * summarised}.
  */
 public final class QueryBudget {
   private record Entry(StandingQuery standing, Cost cost) {

@@ -179,7 +179,7 @@ public final class Estimator implements AnswerListener {
 
   @Override
   public void onCharged(String query, String owner) {
-clients.onCharged(query, owner);
+    clients.onCharged(query, owner);
   }
 
   @Override

@@ -55,7 +55,10 @@ public final class TermRegistry {
   private long groupChanges;
   private final ZonePins pins = new ZonePins();
 
-  /** Those that are too slow to answer here, and keep their terms for the peers' sake. Each coordinator measures for itself, so a peer may well have time for them. */
+  /**
+   * Those that are too slow to answer here, and keep their terms for the peers' sake. Each
+   * coordinator measures for itself, so a peer may well have time for them.
+   */
   private final Set<String> onlySummarised = new LinkedHashSet<>();
 
   public TermRegistry(QueryBudget budget, RosterScanner scanner) {

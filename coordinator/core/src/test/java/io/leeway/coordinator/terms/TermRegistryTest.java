@@ -1,18 +1,18 @@
 package io.leeway.coordinator.terms;
 
-import java.util.TreeMap;
-import io.leeway.model.roster.Member;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.Fixtures;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TermRegistryTest {
   private final TermRegistry registry = Fixtures.registry();

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The most recent answers, in a fixed number of bytes. Any thread may call.
  *
- * <p>The tracks of a token's queries share one ring, in order of arrival, and each point links back to the one before it on its track. So nothing is moved when queries come and go: the more a token has, the less far back they reach.
+ * <p>The tracks of a token's queries share one ring, in order of arrival, and each point links back
+ * to the one before it on its track. So nothing is moved when queries come and go: the more a token
+ * has, the less far back they reach.
  */
 public final class History implements AnswerListener {
   /** Is shown a point, which says nothing from {@code endUs} on, and returns whether to go on. */
@@ -149,7 +151,9 @@ public final class History implements AnswerListener {
     }
     long number = track.newest;
     while (track.ring.holds(number)
-        && visitor.visit(track.ring.page(number).get(slot(number)), track.ring.page(number).endUs(slot(number)))) {
+        && visitor.visit(
+            track.ring.page(number).get(slot(number)),
+            track.ring.page(number).endUs(slot(number)))) {
       int distance = track.ring.page(number).distancesBack[slot(number)];
       if (distance == 0) {
         return;

@@ -10,7 +10,8 @@ import java.util.Map;
 import java.util.function.ObjLongConsumer;
 
 /**
- * Divides a fixed number of pages among the tokens' rings. Points that are over 15 minutes old go first, whoever has them. After those, the token that has most pages loses its oldest.
+ * Divides a fixed number of pages among the tokens' rings. Points that are over 15 minutes old go
+ * first, whoever has them. After those, the token that has most pages loses its oldest.
  */
 final class Rings {
   private static final long SHELTERED_US = 900_000_000;

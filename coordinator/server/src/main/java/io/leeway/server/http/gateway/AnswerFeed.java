@@ -76,7 +76,7 @@ public final class AnswerFeed implements AnswerListener {
 
   @Override
   public void onCharged(String query, String owner) {
-loop.execute(() -> followers.forEach(follower -> follower.onCharged(query, owner)));
+    loop.execute(() -> followers.forEach(follower -> follower.onCharged(query, owner)));
   }
 
   @Override

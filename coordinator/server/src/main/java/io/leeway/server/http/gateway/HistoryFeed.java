@@ -60,7 +60,7 @@ public final class HistoryFeed implements AnswerListener {
 
   @Override
   public void onCharged(String query, String owner) {
-historian.execute(() -> history.onCharged(query, owner));
+    historian.execute(() -> history.onCharged(query, owner));
   }
 
   @Override

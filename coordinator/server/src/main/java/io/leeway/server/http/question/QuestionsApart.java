@@ -53,7 +53,7 @@ public record QuestionsApart(AnswerListener standing, AnswerListener questions)
 
   @Override
   public void onCharged(String query, String owner) {
-listenerOf(query).onCharged(query, owner);
+    listenerOf(query).onCharged(query, owner);
   }
 
   @Override
