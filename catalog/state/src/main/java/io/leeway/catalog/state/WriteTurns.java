@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import io.leeway.protocol.time.CatalogTimes;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -11,7 +12,6 @@ import java.util.Map;
  * outcome of a command depends on it, and so it is in no snapshot.
  */
 final class WriteTurns {
-  private static final long FIRST_PAUSE_US = 2_000_000;
   private static final int MOST_DOUBLINGS = 5;
   private static final int THINGS_KEPT = 20_000;
 
@@ -66,6 +66,6 @@ final class WriteTurns {
         && turn.writer.equals(writer)
         && turn.overtakings >= 2
         && Math.abs(nowUs - turn.countedAtUs)
-            < FIRST_PAUSE_US << Math.min(MOST_DOUBLINGS, turn.overtakings - 2);
+            < CatalogTimes.FIRST_WRITE_PAUSE_US << Math.min(MOST_DOUBLINGS, turn.overtakings - 2);
   }
 }

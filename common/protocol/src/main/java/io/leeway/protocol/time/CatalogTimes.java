@@ -107,6 +107,9 @@ public final class CatalogTimes {
    */
   public static final long ROLLING_RESTART_US = 3_600_000_000L;
 
+  /** A token whose writes keep making another's stale pauses for this long at first. */
+  public static final long FIRST_WRITE_PAUSE_US = 2_000_000;
+
   private CatalogTimes() {}
 
   /**
