@@ -328,10 +328,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1663](bug-1663-checks-that-disagree.md) | Two answers disagree with the checks of the simulation. |
 | [1664](bug-1664-too-wide-under-jitter.md) | Three queries stayed too wide under 40 ms of jitter. |
 | [1665](bug-1665-questions-widen-queries.md) | Standing queries were widened while clients asked questions. |
+| [1666](bug-1666-late-pages-were-not-traced.md) | Pages that started late behind an outage had not been traced. |
 | [1667](bug-1667-member-vanished.md) | A member's process once vanished, and a coordinator once stopped following the catalog. |
 | [1668](bug-1668-zones-change-owners.md) | Zones kept changing owners on noisy data. |
 | [1669](bug-1669-two-unchecked-leftovers.md) | Two old faults have not been shown to be gone. |
 | [1680](bug-1680-no-test-cuts-power.md) | No test cut the power, so a missing sync would have passed. |
+| [1681](bug-1681-revived-page-was-not-tried.md) | The end of a revived page had not been tried on real processes. |
 | [1682](bug-1682-three-fixes-without-tests.md) | Three fixes have no test. |
 | [1683](bug-1683-no-whole-audit.md) | No whole audit has passed. |
 | [1684](bug-1684-no-real-chronyd.md) | No cluster has run on a real chronyd. |
@@ -558,3 +560,24 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2088](bug-2088-grouped-ranking-without-values.md) | A ranking in each group had no values. |
 | [2089](bug-2089-unlabelled-group-without-history.md) | A group with no labels had no past on the chart. |
 | [2100](bug-2100-selections-go-back.md) | A selection of `leeway_query_*` can go back a beat between coordinators. |
+| [2101](bug-2101-crash-restarts-an-ended-page.md) | After a crash, an ended page was started again. |
+| [2110](bug-2110-old-maintenance-excuses-an-alert.md) | After a restart, any old maintenance silenced `LeewayAlertUnknown`. |
+| [2111](bug-2111-end-closes-a-sibling.md) | One page's end resolved another that still fired. |
+| [2112](bug-2112-new-url-replays-pages.md) | A change of Alertmanager's URL paged every ended page again. |
+| [2113](bug-2113-writes-within-the-limit-starve.md) | A token within its limit still stopped an admin's `apply` and delete. |
+| [2114](bug-2114-selector-holds-the-history.md) | One token's selectors held up other tokens' polls. |
+| [2115](bug-2115-console-stays-on-a-cut-off-coordinator.md) | Behind a load balancer, the console stayed on a cut-off coordinator. |
+| [2116](bug-2116-poll-stays-on-a-cut-off-coordinator.md) | A kept-alive poll stayed on a cut-off coordinator. |
+| [2117](bug-2117-cut-off-share-of-the-scrape.md) | A cut-off coordinator kept its share of the scrape. |
+| [2118](bug-2118-empty-success-after-a-restart.md) | Just after a restart, a firing alert's state was an empty success. |
+| [2125](bug-2125-replaced-under-the-same-name.md) | A member that was replaced under the same name voted beside its successor. |
+| [2126](bug-2126-restore-took-back-newness-in-part.md) | After a restore, a restarted server still counted as new. |
+| [2127](bug-2127-changing-to-one-member-lost-writes.md) | The manual's steps from three members to one lost acknowledged writes. |
+| [2128](bug-2128-restore-assumed-range-of-expected.md) | After a restore, a server of the backup's inventory was assumed in range. |
+| [2129](bug-2129-copy-passed-in-an-empty-epoch.md) | A copy that had run apart erased the good folders during an epoch with no transaction. |
+| [2130](bug-2130-upgrade-dropped-open-pages.md) | The upgrade from 149041e4 dropped open pages. |
+| [2131](bug-2131-steps-to-move-a-member.md) | The manual's steps to move a member stopped the catalog. |
+| [2132](bug-2132-unsynced-record-was-built-upon.md) | A restarted member built on a record that it had never synced. |
+| [2180](bug-2180-reset-in-a-stalled-cache.md) | A reset while a cache had stalled gave a bounded rate that was far too low. |
+| [2190](bug-2190-cost-of-an-exception.md) | What an exception cost depended on where it was caught. |
+| [2200](bug-2200-questions-of-gauges-delay-queries.md) | Costly questions of gauges delayed a standing query on agents. |
