@@ -64,6 +64,23 @@ class ReportingThreadTest extends StoreFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Bug 1665: agents that share a core all begin new questions before the same report",
+      withExceptions = AssertionError.class)
+  void fortyAgentsOnOneCoreMeetABurstOfQuestionsWithinAReportsDeadline() {
+    String pattern = "(?:.*){10}z";
+    List<ServerExpression> questions = matches(80, pattern);
+    store.setExpressions(questions, questions);
+    AtomicLong stepsOfOne = new AtomicLong();
+    Regex.compile(pattern).groups(LONG_LABEL, stepsOfOne::addAndGet);
+
+    sampleGauges();
+
+    long known = questions.stream().map(this::read).filter("1.0"::equals).count();
+    assertThat(40 * known * stepsOfOne.get()).isLessThan(STEPS_BEFORE_THE_DEADLINE);
+  }
+
+  @Test
   void aCheapExpressionThatFollowsTheBurstHasAValueAtOnce() {
     List<ServerExpression> all = new ArrayList<>(matches(128, COSTLY_PATTERN));
     ServerExpression cheap = sum(new LabelReplace(X, "host", "$1", "instance", "(.*)"));
