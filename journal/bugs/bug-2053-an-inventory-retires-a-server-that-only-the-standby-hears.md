@@ -1,6 +1,6 @@
 # Bug 2053: an inventory retires a server that only the standby hears
 
-**Partly open.** `leeway inventory load --retire` can retire a running server that has lately lost its active relay and still reaches the standby, and answers are then bounded without it. Stop a server before it leaves the inventory, or load without `--retire` and use `leeway source retire`.
+**Partly open.** `leeway inventory load --retire` can retire a running server that lost its active relay within the last minute and could reach the standby, and answers are then bounded without it. Stop a server before it leaves the inventory, or load without `--retire` and use `leeway source retire`.
 
 Found by an independent test of the fixes of membership, with real processes. It is akin to bug 1833.
 
@@ -14,4 +14,4 @@ Found by an independent test of the fixes of membership, with real processes. It
 
 **Cost.** One more field for each zone in a partial. For a few seconds after a zone with a standby changes owners, a load leaves its servers to the next load.
 
-**What is left.** On real processes the first case still shows: a load retired the server, and five answers were bounded at 600. The likely cause is that one silent beat is enough for a load, while a standby takes several to hear of the server and say so. If so, a server of a zone with a standby should have been silent for that long first. No test shows this part.
+**What is left.** On real processes a load still retired the server after 12 s of silence. An agent notices that its relay is gone only when it next asks the time, up to a minute later, so no relay had heard it. The standby could ask the silent servers to answer. `MembershipTest.anInventoryDoesNotRetireAServerThatCouldReachTheStandby` is expected to fail.

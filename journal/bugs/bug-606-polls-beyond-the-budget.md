@@ -26,4 +26,6 @@ asks for no probe, and a looser query of the same term still does (`FutileProbes
 
 The same holds of arithmetic, roots and logarithms of sums.
 
-**Still open.** A max, a min and other functions are still probed in vain (`aMaxThatOneReadingKeepsTooWideIsNotProbed`, expected to fail). The replay of 60,000 sources has not been repeated.
+**Partly open.** A max, a min and some functions are still probed when a poor clock keeps them too wide. That wastes traffic, up to a ceiling. Declare a clock in each site, or use `clock_error = "chrony"`.
+
+`aMaxThatOneReadingKeepsTooWideIsNotProbed` is expected to fail. The replay of 60,000 sources has not been repeated.

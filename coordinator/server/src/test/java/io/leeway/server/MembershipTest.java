@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.agent.Agent;
+import io.leeway.agent.SourceConfig;
 import io.leeway.client.Answer;
 import io.leeway.client.FleetClient;
 import io.leeway.client.Inventory;
@@ -35,6 +36,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Maintenance, the inventory and sources without a metric, as a client sees them. */
 @Timeout(120)
@@ -240,6 +242,38 @@ class MembershipTest {
       cluster.agent("s3", (InetSocketAddress) gate.getLocalSocketAddress(), 30);
       await(() -> client.answer("all"), answer -> answer.members() == 3);
       retireBy(client, 1, ",\"s3\"");
+      await(client::status, status -> status.silentSources() == 2);
+
+      assertThat(retireBy(client, 1, "").retired()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 2053: an agent turns to the standby only when it next asks the time",
+      withExceptions = AssertionError.class)
+  void anInventoryDoesNotRetireAServerThatCouldReachTheStandby() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      DatagramSocket gate = cluster.own(new DatagramSocket(0, InetAddress.getLoopbackAddress()));
+      CoordinatorHost host = cluster.coordinator("c1");
+      LeewayClient client = cluster.client(host);
+      InetSocketAddress active = cluster.builtInRelay("ams", host).address();
+      cluster.agent("s1", active, 10);
+      await(client::status, status -> status.sources() == 1);
+      InetSocketAddress standby = cluster.relay("ams", "standby", host).address();
+      new Thread(() -> forwardUntilClosed(gate, active)).start();
+      SourceConfig.Builder config = SourceConfig.builder("s3").gauges(Cluster.LOAD.name());
+      cluster.own(
+          Agent.start(
+              config
+                  .relay((InetSocketAddress) gate.getLocalSocketAddress())
+                  .relay(standby)
+                  .build()));
+      await(client::status, status -> status.sources() == 2 && status.silentSources() == 0);
+      retireBy(client, 1, ",\"s3\"");
+      // A zone's new owner at first takes any server to be one that the standby hears.
+      Thread.sleep(7_000);
+      gate.close();
       await(client::status, status -> status.silentSources() == 2);
 
       assertThat(retireBy(client, 1, "").retired()).isZero();
