@@ -39,6 +39,7 @@ final class ListenerDispatcher {
   /** How long the listener has taken over answers in this turn. */
   private long busyUs;
 
+  private long returnedAtUs = Long.MIN_VALUE;
   private long readUntilUs = Long.MIN_VALUE;
 
   /** No shown answer expires before this. */
@@ -84,10 +85,17 @@ final class ListenerDispatcher {
     return busyUs < LONGEST_TURN_US && clock.nowUs() >= readUntilUs;
   }
 
+  /** Withdrawals wait their turn too, since newer answers may be in the stream. */
   private void withdrawExpired() {
     if (clock.nowUs() >= nextExpiryUs) {
       nextExpiryUs = Long.MAX_VALUE;
-      List.copyOf(shown.values()).forEach(this::showAnswer);
+      for (Held held : List.copyOf(shown.values())) {
+        if (clock.nowUs() >= held.goodUntilUs()) {
+          offerAnswer(held);
+        } else {
+          nextExpiryUs = Math.min(nextExpiryUs, held.goodUntilUs());
+        }
+      }
     }
   }
 
@@ -137,7 +145,9 @@ final class ListenerDispatcher {
     if (before == null || !before.answer().equals(now.answer())) {
       long beganAtUs = clock.nowUs();
       tell(() -> listener.onAnswer(now.answer()));
-      busyUs += clock.nowUs() - beganAtUs;
+      boolean wasIdle = beganAtUs > returnedAtUs + READING_US;
+      returnedAtUs = clock.nowUs();
+      busyUs = (wasIdle ? 0 : busyUs) + returnedAtUs - beganAtUs;
     }
   }
 

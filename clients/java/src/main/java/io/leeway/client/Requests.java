@@ -160,12 +160,10 @@ final class Requests {
   }
 
   /**
-   * A short request puts the coordinators that do not reply last, before a long one waits on them.
+   * A short request puts the coordinators that do not reply last, before a long one waits on them. Behind a load balancer, it leaves open a connection to one that replies.
    */
   private void findResponsiveCoordinator() {
-    if (coordinators.count() > 1) {
-      get("/v1/settings", JsonNode.class);
-    }
+    get("/v1/settings", JsonNode.class);
   }
 
   <T> T delete(String path, Class<T> type) {

@@ -38,6 +38,9 @@ final class FakeCoordinator implements AutoCloseable {
   /** As if stopped by a signal: connections are accepted, and nothing is said. */
   volatile boolean paused;
 
+  /** Acts as a load balancer that gives its first request to a paused coordinator. */
+  volatile boolean ignoresFirstRequest;
+
   /** How long what it says has been under way, as when a buffer fills. */
   volatile long lagUs;
 
@@ -135,7 +138,7 @@ final class FakeCoordinator implements AutoCloseable {
             exchange.getRequestURI().toString(),
             exchange.getRequestHeaders().getFirst("Idempotency-Key"),
             new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
-    if (paused) {
+    if (paused || (ignoresFirstRequest && requests.size() == 1)) {
       return;
     }
     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(slownessMs));

@@ -170,4 +170,13 @@ class RequestsTest {
 
     assertThat(second.requests).extracting(FakeCoordinator.Request::target).contains("/v1/backup");
   }
+
+  @Test
+  void anUploadMovesPastAPausedCoordinatorBehindALoadBalancer() {
+    first.ignoresFirstRequest = true;
+
+    LeewayClient.builder(List.of(first.address())).build().restore("{}");
+
+    assertThat(first.requests).extracting(FakeCoordinator.Request::target).containsOnlyOnce("/v1/backup");
+  }
 }

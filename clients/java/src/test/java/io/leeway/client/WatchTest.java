@@ -427,4 +427,22 @@ class WatchTest {
 
     assertThat(sawNewest.await(3, TimeUnit.SECONDS)).isTrue();
   }
+
+  @Test
+  void aSlowListenerOfManyQueriesIsNotToldThatRenewedAnswersHaveExpired() throws InterruptedException {
+    List<String> ids = IntStream.range(0, 20).mapToObj(number -> "q" + number).toList();
+    client.watch(
+        ids,
+        answer -> {
+          heard.add(answer.status().toString());
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(200));
+        });
+
+    while (heard.size() < 2 * ids.size()) {
+      ids.forEach(id -> first.send(event("answer", answer(id, "bounded", nowUs(), nowUs() + 2_000_000))));
+      Thread.sleep(300);
+    }
+
+    assertThat(heard).containsOnly("bounded");
+  }
 }

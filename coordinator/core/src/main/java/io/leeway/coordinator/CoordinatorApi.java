@@ -269,6 +269,11 @@ public final class CoordinatorApi {
     return query != null && sharing.answered().includes(query);
   }
 
+  /** Returns whether the others may have taken over its {@link #queriesAtHome}. */
+  public boolean mayHaveLostItsShare() {
+    return !catalog().placement().isActive(id) || health.mayBeEvicted(wallClock.read().monotonicUs());
+  }
+
   /** Returns the ids of the queries of which it is the home. Each query has one. */
   public Set<String> queriesAtHome() {
     return sharing.answered().atHome().stream()

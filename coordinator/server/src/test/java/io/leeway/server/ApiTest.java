@@ -47,7 +47,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The API of a healthy cluster: two coordinators, a relay, and agents that hold 10, 20 and 30. */
 @Timeout(90)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class ApiTest {
+class ApiTest implements ClusterMode {
   private Cluster cluster;
   private CoordinatorHost first;
   private CoordinatorHost second;
@@ -56,7 +56,7 @@ class ApiTest {
 
   @BeforeAll
   void start(@TempDir Path dir) throws Exception {
-    cluster = new Cluster(dir);
+    cluster = newCluster(dir);
     first = cluster.coordinator("c1");
     second = cluster.coordinator("c2");
     client = cluster.client(first, second);
@@ -297,16 +297,16 @@ class ApiTest {
     assertThat(client.listSources(new SourcePage.Filter(false, "lhr", 2)).total()).isZero();
     assertThat(client.listMetrics()).containsExactly(Cluster.LOAD);
     assertThat(client.getSettings()).isEqualTo(new Settings(2_000, 0, DEFAULT_ESTIMATE_BUDGET));
-    assertThat(client.status().coordinators()).hasSize(2);
+    assertThat(client.status().coordinators()).hasSize(2 + peers());
     assertThat(cluster.meter.total(Counter.COORDINATOR_REPORTS))
         .isGreaterThan(cluster.meter.total(Counter.COORDINATOR_MESSAGES));
   }
 
   @Test
   void theOwnerOfAZoneShowsItsPoolsFiltersAndTraffic() throws Exception {
-    boolean firstOwns = "c1".equals(http.get("/v1/status").json().at("/zones/0/owner").asText());
-    Http owner = new Http((firstOwns ? first : second).httpAddress());
-    Http other = new Http((firstOwns ? second : first).httpAddress());
+    var owning = client.status().coordinators().stream().filter(one -> one.zones() == 1).findAny().orElseThrow();
+    Http owner = new Http(URI.create("http://" + owning.http()));
+    Http other = new Http((owning.id().equals("c1") ? second : first).httpAddress());
     JsonNode sum =
         await(
             () -> owner.get("/v1/queries/total/filters").json(), seen -> seen.get("pools").has(0));
@@ -432,7 +432,7 @@ class ApiTest {
 
   @Test
   void aValueOutsideItsRangeCountsAndIsReportedToTheOperator(@TempDir Path dir) throws Exception {
-    try (Cluster own = new Cluster(dir)) {
+    try (Cluster own = newCluster(dir)) {
       CoordinatorHost only = own.coordinator("c1");
       LeewayClient operator = own.client(only);
       operator.putMetric(Cluster.LOAD);

@@ -81,6 +81,32 @@ class CutOffCoordinatorTest {
     }
   }
 
+  @Test
+  void oneWhoseShareNobodyCanTakeIsScrapedWithoutTheCatalog() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      Http one = new Http(host.httpAddress());
+      Http other = new Http(cluster.coordinator("c2").httpAddress());
+      cluster.client(host).putMetric(Cluster.LOAD);
+      cluster.client(host).putQuery("q", "sum(load) within 1");
+      for (Http http : List.of(one, other)) {
+        await(() -> http.get("/readyz").status(), status -> status == 200);
+      }
+      for (Http http : List.of(one, other)) {
+        await(() -> http.get("/v1/sources").status(), status -> status == 200);
+      }
+
+      cluster.catalog.close();
+      for (Http http : List.of(one, other)) {
+        await(() -> http.get("/readyz").status(), status -> status == 503);
+      }
+
+      String scrape = "/metrics/queries?share=own";
+      assertThat(one.get(scrape).text() + other.get(scrape).text())
+          .containsOnlyOnce("leeway_query_status{query=\"q\"}");
+    }
+  }
+
   /** Fails if the coordinator keeps the connection open. */
   private static String replyOnAConnectionThatEnds(CoordinatorHost host, String path)
       throws IOException {

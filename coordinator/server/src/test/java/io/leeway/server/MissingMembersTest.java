@@ -27,14 +27,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What real clients are told while servers, and then the catalog, are missing. */
 @Timeout(120)
-class MissingMembersTest {
+class MissingMembersTest implements ClusterMode {
   private static final int DEAD = 120;
 
   @TempDir Path dir;
 
   @Test
   void anAnswerIsUsableWithoutTheDeadAndStillSaysSomethingWithoutTheCatalog() throws Exception {
-    try (Cluster cluster = new Cluster(dir)) {
+    try (Cluster cluster = newCluster(dir)) {
       CoordinatorHost host = cluster.coordinator("c1");
       LeewayClient client = cluster.client(host);
       Http http = new Http(host.httpAddress());
@@ -80,7 +80,7 @@ class MissingMembersTest {
 
   @Test
   void aMissingMembersFailingInputIsNamedUntilItWorks() throws Exception {
-    try (Cluster cluster = new Cluster(dir)) {
+    try (Cluster cluster = newCluster(dir)) {
       CoordinatorHost host = cluster.coordinator("c1");
       LeewayClient client = cluster.client(host);
       Agent agent = cluster.agent("s1", cluster.relay("ams", host).address(), 500);

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a range of Prometheus's API says of the past, once the fleet has changed. */
 @Timeout(180)
-class PastRangesTest {
+class PastRangesTest implements ClusterMode {
   private final long startS = Instant.now().getEpochSecond();
   private Cluster cluster;
   private RelayHost relay;
@@ -29,7 +29,7 @@ class PastRangesTest {
 
   @BeforeEach
   void start(@TempDir Path dir) throws Exception {
-    cluster = new Cluster(dir);
+    cluster = newCluster(dir);
     CoordinatorHost host = cluster.coordinator("c1");
     relay = cluster.builtInRelay("ams", host);
     client = cluster.client(host);

@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** One-off questions, as users of the API, of a client and of Grafana ask them. */
 @Timeout(180)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class QuestionsTest {
+class QuestionsTest implements ClusterMode {
   private static final List<String> MANY_METRICS =
       IntStream.range(0, 700).mapToObj(i -> "a_metric_with_a_long_name_" + i).toList();
 
@@ -49,7 +49,7 @@ class QuestionsTest {
 
   @BeforeAll
   void start(@TempDir Path dir) throws Exception {
-    cluster = new Cluster(dir);
+    cluster = newCluster(dir);
     CoordinatorHost host = cluster.coordinator("c1");
     RelayHost relay = cluster.builtInRelay("ams", host);
     client = cluster.client(host);
@@ -220,6 +220,12 @@ class QuestionsTest {
 
     assertThat(reply.at("/data/result").size()).isLessThan(160);
     assertThat(reply.get("warnings").toString()).contains("too_many_groups", "dead");
+  }
+
+  @Test
+  void aMisspeltSeriesOfAnswersIsNoEmptySuccess() throws Exception {
+    assertThat(get("query", "query", "leeway_query_usable_high{query='busy'}").path("error").asText())
+        .contains("leeway_query_usable_high", "leeway_query_usable_hi,");
   }
 
   @Test

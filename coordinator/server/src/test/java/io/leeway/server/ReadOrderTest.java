@@ -16,12 +16,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A plain read is given nothing older than what another coordinator may already have given. */
 @Timeout(90)
-class ReadOrderTest {
+class ReadOrderTest implements ClusterMode {
   private static final String ANSWER = "/v1/queries/total/answer";
 
   @Test
   void aReadWaitsForTheLatestBeatOrForWhatItsClientHasSeen(@TempDir Path dir) throws Exception {
-    try (Cluster cluster = new Cluster(dir)) {
+    try (Cluster cluster = newCluster(dir)) {
       CoordinatorHost host = cluster.coordinator("c1");
       LeewayClient client = cluster.client(host);
       Http http = new Http(host.httpAddress());
@@ -46,7 +46,7 @@ class ReadOrderTest {
 
   @Test
   void aSelectionOfAnswersWaitsForThePresentBeat(@TempDir Path dir) throws Exception {
-    try (Cluster cluster = new Cluster(dir)) {
+    try (Cluster cluster = newCluster(dir)) {
       CoordinatorHost host = cluster.coordinator("c1");
       LeewayClient client = cluster.client(host);
       client.putMetric(Cluster.LOAD);
@@ -67,7 +67,7 @@ class ReadOrderTest {
 
   @Test
   void aReadFollowsAFreshAnswerThatItsCoordinatorNeverHeardOf(@TempDir Path dir) throws Exception {
-    try (Cluster cluster = new Cluster(dir)) {
+    try (Cluster cluster = newCluster(dir)) {
       CoordinatorHost host = cluster.coordinator("c1");
       LeewayClient client = cluster.client(host);
       client.putMetric(Cluster.LOAD);
@@ -85,7 +85,7 @@ class ReadOrderTest {
 
   @Test
   void aReadFollowsTheBeatsOfTheFormerLease(@TempDir Path dir) throws Exception {
-    try (Cluster cluster = new Cluster(dir)) {
+    try (Cluster cluster = newCluster(dir)) {
       CoordinatorHost host = cluster.coordinator("c1");
       LeewayClient client = cluster.client(host);
       client.putMetric(Cluster.LOAD);
@@ -106,5 +106,25 @@ class ReadOrderTest {
   private static long timestampOf(Http http, String path) throws Exception {
     Reply reply = await(() -> http.get(path), seen -> seen.status() != 503);
     return Http.JSON.readTree(reply.text()).path("timestamp_us").asLong();
+  }
+
+  @Test
+  void aReadThatMustWaitForTheNextBeatOutlastsALongOne(@TempDir Path dir) throws Exception {
+    try (Cluster cluster = newCluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      Http http = new Http(host.httpAddress());
+      cluster.client(host).putMetric(Cluster.LOAD);
+      String settings = "{\"lease_ms\":5000,\"retire_after_ms\":0}";
+      assertThat(http.send("PUT", "/v1/settings", settings).status()).isEqualTo(200);
+      cluster.client(host).putQuery("total", "sum(load) within 1");
+      await(() -> http.get(ANSWER), reply -> reply.status() == 200 && !reply.text().contains("no_current_answer"));
+
+      long seenUs = timestampOf(http, ANSWER);
+      for (int beat = 0; beat < 2; beat++) {
+        long nextUs = new Timetable(5_000_000).beatAfter(seenUs);
+        seenUs = http.get(ANSWER + "?after_us=" + nextUs).json().path("timestamp_us").asLong();
+        assertThat(seenUs).isGreaterThanOrEqualTo(nextUs);
+      }
+    }
   }
 }

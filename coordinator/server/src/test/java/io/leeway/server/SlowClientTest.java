@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
-class SlowClientTest {
+class SlowClientTest implements ClusterMode {
   /** With long ids, that is 120 kB an instant: a few instants fill the sockets' buffers. */
   private static final int QUERIES = 400;
 
@@ -25,7 +25,7 @@ class SlowClientTest {
 
   @Test
   void aClientThatStopsReadingSkipsToTheNewestAndDelaysNobody() throws Exception {
-    try (Cluster cluster = new Cluster(dir)) {
+    try (Cluster cluster = newCluster(dir)) {
       CoordinatorHost host = cluster.coordinator("c1");
       RelayHost relay = cluster.builtInRelay("ams", host);
       LeewayClient client = cluster.client(host);

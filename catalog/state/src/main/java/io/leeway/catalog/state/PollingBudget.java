@@ -112,11 +112,16 @@ final class PollingBudget {
     modestFirst.sort(
         comparing(one -> requireNonNull(costs.get(one.id())) > budget / oldestFirst.size()));
     long owners = oldestFirst.stream().map(StandingQuery::owner).distinct().count();
+    Map<String, Map<Selector, Integer>> claimedByOwner = new HashMap<>();
     Map<String, Long> spentByOwner = new HashMap<>();
     List<StandingQuery> ordered = new ArrayList<>();
     List<StandingQuery> beyondShare = new ArrayList<>();
     for (StandingQuery one : modestFirst) {
-      long spent = spentByOwner.merge(one.owner(), requireNonNull(costs.get(one.id())), Long::sum);
+      Map<Selector, Integer> claimed = claimedByOwner.computeIfAbsent(one.owner(), first -> new HashMap<>());
+      int extra = timetable.partsNoLongerThan(one.query().everyUs()) - 1;
+      long more = moreReports(selectorsOf(one.query()), extra, claimed, roster);
+      addInstants(one.query(), timetable, claimed);
+      long spent = spentByOwner.merge(one.owner(), more, Long::sum);
       (spent <= budget / owners ? ordered : beyondShare).add(one);
     }
     ordered.addAll(beyondShare);

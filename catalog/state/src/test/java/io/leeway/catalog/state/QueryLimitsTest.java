@@ -181,6 +181,19 @@ class QueryLimitsTest {
     assertThat(catalog.slowedQueries()).containsOnlyKeys("c");
   }
 
+  @Test
+  void aSelectorCountsOnceTowardsItsTokensShareOfPolling() {
+    for (String site : List.of("a", "b", "c")) {
+      apply(new PutQuery(site, Query.parse("sum(load{site='" + site + "'}) within 1 every 250ms"), "greedy"));
+    }
+    for (String aggregate : List.of("sum", "max", "min", "avg")) {
+      put(aggregate, aggregate + "(load{site='d'}) within 1 every 450ms");
+    }
+
+    assertThat(put("z", "sum(load{site=~'d|e'}) within 1 every 360ms").kind()).isEqualTo(Kind.DONE);
+    assertThat(catalog.slowedQueries()).containsOnlyKeys("c");
+  }
+
   private Outcome pollFast(String site) {
     return put(site, "sum(load{site='" + site + "'}) within 1 every 250ms");
   }

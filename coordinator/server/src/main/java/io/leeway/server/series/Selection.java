@@ -132,6 +132,7 @@ public final class Selection {
    * this throws {@link NoUsableInterval} instead if an end of one query's interval is asked for.
    */
   public List<Result> evaluateAt(History history, long instantUs) {
+    requireKnownName();
     if (instantUs < history.newestUs() - SETTLED_AFTER_US) {
       return evaluateUnchanging(history, instantUs);
     }
@@ -141,6 +142,15 @@ public final class Selection {
     // An answer that came in between would end some series, and its new ones would go unseen.
     synchronized (history) {
       return evaluateUnchanging(history, instantUs);
+    }
+  }
+
+  private void requireKnownName() {
+    String name = requiredValueOf(Series.NAME_LABEL);
+    List<String> known =
+        Stream.<MetricFamily>concat(Stream.of(Series.values()), Stream.of(RankSeries.values())).map(MetricFamily::metricName).toList();
+    if (name != null && !known.contains(name)) {
+      throw new IllegalArgumentException("answers have no series named %s; use one of %s".formatted(name, String.join(", ", known)));
     }
   }
 

@@ -46,7 +46,7 @@ public final class AnswerEndpoints {
     }
   }
 
-  private record Refresh(long instantUs, Snapshot latest) {}
+  private record Refresh(long instantUs, Timetable timetable, Snapshot latest) {}
 
   public AnswerEndpoints(CoordinatorGateway gateway, FreshReads freshReads, History history) {
     this.gateway = gateway;
@@ -202,7 +202,7 @@ public final class AnswerEndpoints {
           }
           // A beat's answer comes unasked, but this coordinator may have missed any other instant.
           return reading.timetable().isBeat(floorUs)
-              ? freshReads.next(id, floorUs)
+              ? freshReads.next(id, floorUs, reading.timetable())
               : fresh(id, floorUs);
         });
   }
@@ -225,14 +225,14 @@ public final class AnswerEndpoints {
               long floorUs = Math.max(afterUs, refresh.instantUs());
               return Snapshot.wasPublished(latest) && latest.timestampUs() >= floorUs
                   ? Future.succeededFuture(latest)
-                  : freshReads.next(id, floorUs);
+                  : freshReads.next(id, floorUs, refresh.timetable());
             });
   }
 
   /** With the budget for probes spent, the next beat's answer is as fresh, only later. */
   private static Refresh refresh(CoordinatorApi coordinatorApi, String id) {
     long instantUs = coordinatorApi.refresh(id).orElseGet(coordinatorApi::nowUs);
-    return new Refresh(instantUs, Snapshot.take(coordinatorApi, Set.of(id)));
+    return new Refresh(instantUs, coordinatorApi.catalog().settings().timetable(), Snapshot.take(coordinatorApi, Set.of(id)));
   }
 
   /** An unhealthy coordinator refuses the request, so that the client tries another. */

@@ -1,5 +1,6 @@
 package io.leeway.server.http.answers;
 
+import io.leeway.protocol.time.Timetable;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
@@ -14,8 +15,8 @@ import java.util.Map;
 
 /** The requests that wait for an answer which is yet to come. */
 public final class FreshReads implements AnswerListener {
-  /** Long enough for the next beat's answer, under the default lease. */
-  private static final long PATIENCE_MS = 3_000;
+  /** A read waits for a beat and so much longer. */
+  private static final long SLACK_MS = 1_200;
 
   private static final int MAX_WAITING = 10_000;
 
@@ -30,7 +31,7 @@ public final class FreshReads implements AnswerListener {
   }
 
   /** The query's next answer whose timestamp is no earlier than this. */
-  Future<Answer> next(String query, long notBeforeUs) {
+  Future<Answer> next(String query, long notBeforeUs, Timetable timetable) {
     if (waiting >= MAX_WAITING) {
       throw ApiException.unavailable("too many requests are waiting for fresh answers");
     }
@@ -39,7 +40,7 @@ public final class FreshReads implements AnswerListener {
     byQuery.computeIfAbsent(query, q -> new ArrayList<>()).add(read);
     long timer =
         vertx.setTimer(
-            PATIENCE_MS,
+timetable.beatUs() / 1_000 + SLACK_MS,
             id -> read.answer().tryFail(ApiException.unavailable("no fresh answer came in time")));
     return read.answer()
         .future()

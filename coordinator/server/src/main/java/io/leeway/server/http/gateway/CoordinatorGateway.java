@@ -220,8 +220,7 @@ public final class CoordinatorGateway {
 
   /** Returns the answers to the queries of which this coordinator is the home. */
   public Future<Snapshot> snapshotAtHome(ApiRequest request) {
-    // The others may have taken over the share of one that is cut off.
-    return ask(api -> Optional.ofNullable(api.fault()))
+    return ask(api -> Optional.ofNullable(api.mayHaveLostItsShare() ? api.fault() : null))
         .compose(
             fault ->
                 fault.isPresent()
