@@ -1,0 +1,3 @@
+package io.leeway.server;
+
+class SharedApiTest extends ApiTest implements ClusterMode.Shared {}

@@ -1,0 +1,3 @@
+package io.leeway.server;
+
+class SharedMissingMembersTest extends MissingMembersTest implements ClusterMode.Shared {}

@@ -1,0 +1,3 @@
+package io.leeway.server;
+
+class SharedPastRangesTest extends PastRangesTest implements ClusterMode.Shared {}

@@ -1,0 +1,3 @@
+package io.leeway.server;
+
+class SharedQuestionsTest extends QuestionsTest implements ClusterMode.Shared {}

@@ -1,0 +1,3 @@
+package io.leeway.server;
+
+class SharedReadOrderTest extends ReadOrderTest implements ClusterMode.Shared {}

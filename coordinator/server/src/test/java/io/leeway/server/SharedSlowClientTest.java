@@ -1,0 +1,3 @@
+package io.leeway.server;
+
+class SharedSlowClientTest extends SlowClientTest implements ClusterMode.Shared {}
