@@ -151,6 +151,7 @@ class ClientCommandsTest {
     String yaml = Files.writeString(dir.resolve("a.yml"), "- targets: ['a:9100']").toString();
     String json = Files.writeString(dir.resolve("b.json"), "[{\"targets\":[\"b\"]}]").toString();
     String cutOff = Files.writeString(dir.resolve("c.yml"), "- targets: ['c").toString();
+    coordinator.reply("GET /v1/settings", 200, "{}");
     coordinator.reply("PUT /v1/inventory?force=false", 200, "{\"sources\":2,\"warnings\":[]}");
 
     assertThat(coordinator.leeway("inventory", "load", yaml, cutOff).err()).contains("c.yml");

@@ -160,7 +160,8 @@ final class Requests {
   }
 
   /**
-   * A short request puts the coordinators that do not reply last, before a long one waits on them. Behind a load balancer, it leaves open a connection to one that replies.
+   * A short request puts the coordinators that do not reply last, before a long one waits on them.
+   * Behind a load balancer, it leaves open a connection to one that replies.
    */
   private void findResponsiveCoordinator() {
     get("/v1/settings", JsonNode.class);

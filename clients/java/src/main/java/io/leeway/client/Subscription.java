@@ -212,6 +212,10 @@ final class Subscription implements EventStream.Owner {
   /** An unhealthy coordinator is better than none: its answers say what is wrong. */
   private void consider(EventStream stream) {
     candidate = null;
+    if (isSilent()) {
+      // The doubt was right, so it must not delay the next.
+      nextDoubtUs = Math.min(nextDoubtUs, clock.nowUs());
+    }
     dropCurrentIfSilent();
     if (stream.healthy()) {
       failuresInARow = 0;

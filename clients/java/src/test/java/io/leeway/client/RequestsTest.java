@@ -177,6 +177,8 @@ class RequestsTest {
 
     LeewayClient.builder(List.of(first.address())).build().restore("{}");
 
-    assertThat(first.requests).extracting(FakeCoordinator.Request::target).containsOnlyOnce("/v1/backup");
+    assertThat(first.requests)
+        .extracting(FakeCoordinator.Request::target)
+        .containsOnlyOnce("/v1/backup");
   }
 }

@@ -429,7 +429,8 @@ class WatchTest {
   }
 
   @Test
-  void aSlowListenerOfManyQueriesIsNotToldThatRenewedAnswersHaveExpired() throws InterruptedException {
+  void aSlowListenerOfManyQueriesIsNotToldThatRenewedAnswersHaveExpired()
+      throws InterruptedException {
     List<String> ids = IntStream.range(0, 20).mapToObj(number -> "q" + number).toList();
     client.watch(
         ids,
@@ -439,10 +440,27 @@ class WatchTest {
         });
 
     while (heard.size() < 2 * ids.size()) {
-      ids.forEach(id -> first.send(event("answer", answer(id, "bounded", nowUs(), nowUs() + 2_000_000))));
+      ids.forEach(
+          id -> first.send(event("answer", answer(id, "bounded", nowUs(), nowUs() + 2_000_000))));
       Thread.sleep(300);
     }
 
     assertThat(heard).containsOnly("bounded");
+  }
+
+  @Test
+  void leavesEachOfManySilentCoordinatorsAtOnce() throws InterruptedException {
+    first.opening.add(answered("a", "bounded", 0));
+    client.watch(List.of("a"), listener);
+    expect("a bounded 0");
+
+    for (int move = 1; move <= 6; move++) {
+      FakeCoordinator next = move % 2 == 1 ? second : first;
+      next.opening.add(answered("a", "bounded", move));
+      first.paused = next != first;
+      second.paused = next != second;
+
+      assertThat(heard.poll(4, TimeUnit.SECONDS)).isEqualTo("a bounded " + move);
+    }
   }
 }

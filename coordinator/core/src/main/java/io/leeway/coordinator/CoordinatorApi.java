@@ -271,7 +271,8 @@ public final class CoordinatorApi {
 
   /** Returns whether the others may have taken over its {@link #queriesAtHome}. */
   public boolean mayHaveLostItsShare() {
-    return !catalog().placement().isActive(id) || health.mayBeEvicted(wallClock.read().monotonicUs());
+    return !catalog().placement().isActive(id)
+        || health.mayBeEvicted(wallClock.read().monotonicUs());
   }
 
   /** Returns the ids of the queries of which it is the home. Each query has one. */

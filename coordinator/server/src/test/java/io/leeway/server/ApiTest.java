@@ -304,7 +304,11 @@ class ApiTest implements ClusterMode {
 
   @Test
   void theOwnerOfAZoneShowsItsPoolsFiltersAndTraffic() throws Exception {
-    var owning = client.status().coordinators().stream().filter(one -> one.zones() == 1).findAny().orElseThrow();
+    var owning =
+        client.status().coordinators().stream()
+            .filter(one -> one.zones() == 1)
+            .findAny()
+            .orElseThrow();
     Http owner = new Http(URI.create("http://" + owning.http()));
     Http other = new Http((owning.id().equals("c1") ? second : first).httpAddress());
     JsonNode sum =

@@ -224,7 +224,8 @@ class QuestionsTest implements ClusterMode {
 
   @Test
   void aMisspeltSeriesOfAnswersIsNoEmptySuccess() throws Exception {
-    assertThat(get("query", "query", "leeway_query_usable_high{query='busy'}").path("error").asText())
+    assertThat(
+            get("query", "query", "leeway_query_usable_high{query='busy'}").path("error").asText())
         .contains("leeway_query_usable_high", "leeway_query_usable_hi,");
   }
 

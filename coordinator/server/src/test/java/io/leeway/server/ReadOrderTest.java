@@ -117,7 +117,9 @@ class ReadOrderTest implements ClusterMode {
       String settings = "{\"lease_ms\":5000,\"retire_after_ms\":0}";
       assertThat(http.send("PUT", "/v1/settings", settings).status()).isEqualTo(200);
       cluster.client(host).putQuery("total", "sum(load) within 1");
-      await(() -> http.get(ANSWER), reply -> reply.status() == 200 && !reply.text().contains("no_current_answer"));
+      await(
+          () -> http.get(ANSWER),
+          reply -> reply.status() == 200 && !reply.text().contains("no_current_answer"));
 
       long seenUs = timestampOf(http, ANSWER);
       for (int beat = 0; beat < 2; beat++) {

@@ -117,7 +117,8 @@ final class PollingBudget {
     List<StandingQuery> ordered = new ArrayList<>();
     List<StandingQuery> beyondShare = new ArrayList<>();
     for (StandingQuery one : modestFirst) {
-      Map<Selector, Integer> claimed = claimedByOwner.computeIfAbsent(one.owner(), first -> new HashMap<>());
+      Map<Selector, Integer> claimed =
+          claimedByOwner.computeIfAbsent(one.owner(), first -> new HashMap<>());
       int extra = timetable.partsNoLongerThan(one.query().everyUs()) - 1;
       long more = moreReports(selectorsOf(one.query()), extra, claimed, roster);
       addInstants(one.query(), timetable, claimed);

@@ -184,7 +184,9 @@ class QueryLimitsTest {
   @Test
   void aSelectorCountsOnceTowardsItsTokensShareOfPolling() {
     for (String site : List.of("a", "b", "c")) {
-      apply(new PutQuery(site, Query.parse("sum(load{site='" + site + "'}) within 1 every 250ms"), "greedy"));
+      apply(
+          new PutQuery(
+              site, Query.parse("sum(load{site='" + site + "'}) within 1 every 250ms"), "greedy"));
     }
     for (String aggregate : List.of("sum", "max", "min", "avg")) {
       put(aggregate, aggregate + "(load{site='d'}) within 1 every 450ms");

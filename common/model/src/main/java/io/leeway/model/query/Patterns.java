@@ -81,7 +81,10 @@ public final class Patterns {
     return compiled;
   }
 
-  /** The values, if it only lists some, as in {@code a|b\.c}. Such a list may be of any length, and in brackets, as Grafana writes it. */
+  /**
+   * The values, if it only lists some, as in {@code a|b\.c}. Such a list may be of any length, and
+   * in brackets, as Grafana writes it.
+   */
   private static @Nullable Set<String> asList(String written) {
     boolean isBracketed = written.startsWith("(") && written.endsWith(")");
     String pattern = isBracketed ? written.substring(1, written.length() - 1) : written;

@@ -42,9 +42,9 @@ class PatternsTest {
         "",
         "a|b",
         "a||é",
-"(a|a\\.b)",
-"(a)|(b)",
-"()",
+        "(a|a\\.b)",
+        "(a)|(b)",
+        "()",
         "a\\.b|a\\|b|a\\\\",
         "a.b",
         "\\d",
@@ -84,7 +84,9 @@ class PatternsTest {
     String list = IntStream.range(0, 2_000).mapToObj(number -> "s" + number).collect(joining("|"));
 
     assertThat(Patterns.compile(list).matches()).accepts("s0", "s1999").rejects("s2000", "");
-    assertThat(Patterns.compile("(" + list + ")").matches()).accepts("s0", "s1999").rejects("(s0", "");
+    assertThat(Patterns.compile("(" + list + ")").matches())
+        .accepts("s0", "s1999")
+        .rejects("(s0", "");
   }
 
   @Test

@@ -148,9 +148,13 @@ public final class Selection {
   private void requireKnownName() {
     String name = requiredValueOf(Series.NAME_LABEL);
     List<String> known =
-        Stream.<MetricFamily>concat(Stream.of(Series.values()), Stream.of(RankSeries.values())).map(MetricFamily::metricName).toList();
+        Stream.<MetricFamily>concat(Stream.of(Series.values()), Stream.of(RankSeries.values()))
+            .map(MetricFamily::metricName)
+            .toList();
     if (name != null && !known.contains(name)) {
-      throw new IllegalArgumentException("answers have no series named %s; use one of %s".formatted(name, String.join(", ", known)));
+      throw new IllegalArgumentException(
+          "answers have no series named %s; use one of %s"
+              .formatted(name, String.join(", ", known)));
     }
   }
 

@@ -232,7 +232,10 @@ public final class AnswerEndpoints {
   /** With the budget for probes spent, the next beat's answer is as fresh, only later. */
   private static Refresh refresh(CoordinatorApi coordinatorApi, String id) {
     long instantUs = coordinatorApi.refresh(id).orElseGet(coordinatorApi::nowUs);
-    return new Refresh(instantUs, coordinatorApi.catalog().settings().timetable(), Snapshot.take(coordinatorApi, Set.of(id)));
+    return new Refresh(
+        instantUs,
+        coordinatorApi.catalog().settings().timetable(),
+        Snapshot.take(coordinatorApi, Set.of(id)));
   }
 
   /** An unhealthy coordinator refuses the request, so that the client tries another. */

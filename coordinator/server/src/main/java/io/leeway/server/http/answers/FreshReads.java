@@ -1,9 +1,9 @@
 package io.leeway.server.http.answers;
 
-import io.leeway.protocol.time.Timetable;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.server.http.request.ApiException;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -40,7 +40,7 @@ public final class FreshReads implements AnswerListener {
     byQuery.computeIfAbsent(query, q -> new ArrayList<>()).add(read);
     long timer =
         vertx.setTimer(
-timetable.beatUs() / 1_000 + SLACK_MS,
+            timetable.beatUs() / 1_000 + SLACK_MS,
             id -> read.answer().tryFail(ApiException.unavailable("no fresh answer came in time")));
     return read.answer()
         .future()
