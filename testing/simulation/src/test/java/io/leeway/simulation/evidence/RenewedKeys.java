@@ -44,11 +44,14 @@ public final class RenewedKeys implements Runnable {
       new ResolvedTerm(
           KEYED, new MemberSetCache(KEYED.selector(), new RosterScanner(Progress.IGNORED)));
 
-  @Override
-  public void run() {
+  public RenewedKeys() {
     Subject subject = term.subjectOf(zone, Positions.of(zone.occupied()));
     session.record(
         new Plan(0, new BitSet(), List.of(new Plan.Addition(0, subject)), 0, List.of(), null));
+  }
+
+  @Override
+  public void run() {
     KeyedSummary first = KeyedSummary.of(KeyedValue.of(Key.of("first"), 7, 7));
     LocalEvidence evidence = new LocalEvidence(0, ROSTER);
     Claims held = claim(0, first);
@@ -74,7 +77,11 @@ public final class RenewedKeys implements Runnable {
     }
   }
 
-  private Claims claim(long instantUs, KeyedSummary values) {
+  long keyBytes() {
+    return session.centres().keys().footprint();
+  }
+
+  Claims claim(long instantUs, KeyedSummary values) {
     Updates updates = new Updates(new KeyTable());
     values.copyTo(updates.values(), 0);
     updates.add(0, Updates.Kind.WHOLE, List.of(), 0, Double.NaN, RowCodec.MOST_BITS);

@@ -27,7 +27,7 @@ class CoordinatorGatewayTest {
   private final Vertx vertx = Vertx.vertx();
   private final CoordinatorGateway gateway =
       new CoordinatorGateway(
-          idleCoordinator(), Runnable::run, vertx, Runnable::run, new ApiClock(Clock.SYSTEM));
+          LoneCoordinator.withoutALog().coordinatorApi(), Runnable::run, vertx, Runnable::run, new ApiClock(Clock.SYSTEM));
 
   @AfterEach
   void stop() {
@@ -49,34 +49,5 @@ class CoordinatorGatewayTest {
 
   private static String meetBug(CoordinatorApi api) {
     throw new IllegalArgumentException("a bug in " + api.id());
-  }
-
-  private static CoordinatorApi idleCoordinator() {
-    CoordinatorConfig config =
-        new CoordinatorConfig(
-            "a",
-            "a:1",
-            "a:2",
-            () -> OptionalLong.of(1),
-            ReportTimes.SPREAD_US,
-            Allocator.PRICED,
-            Answering.SHARE,
-            512L << 20,
-            List::of);
-    return new Coordinator(
-            config,
-            Clock.SYSTEM,
-            new SplittableRandom(1),
-            address -> deaf(Link.class),
-            deaf(CatalogLog.class),
-            deaf(AnswerListener.class),
-            (work, failure) -> {})
-        .coordinatorApi();
-  }
-
-  private static <T> T deaf(Class<T> type) {
-    return type.cast(
-        Proxy.newProxyInstance(
-            type.getClassLoader(), new Class<?>[] {type}, (proxy, method, args) -> null));
   }
 }
