@@ -551,7 +551,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
       return new AnswerTimes(
           relayManager.longestRoundTripUs(),
           peers.longestRoundTripUs(clock.monotonicUs()),
-          health.catalogRoundTripUs());
+          health.catalogRoundTripUs(),
+          peers.longestLostRoundTripUs(clock.monotonicUs()));
     }
 
     @Override

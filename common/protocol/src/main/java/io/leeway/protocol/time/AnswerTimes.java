@@ -15,8 +15,9 @@ import static io.leeway.protocol.time.Timetable.PREVIOUS_EXPIRY_US;
  * @param relayRoundTripUs to the farthest of its active relays
  * @param peerRoundTripUs to the farthest other coordinator
  * @param catalogRoundTripUs the least that a confirmation of the catalog takes
+ * @param lostPeerRoundTripUs to the farthest coordinator that has failed, whose clients may be here
  */
-public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long catalogRoundTripUs) {
+public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long catalogRoundTripUs, long lostPeerRoundTripUs) {
   /** After a pause, an alert's condition must hold for this long, or for all of a shorter "for". */
   public static final long UNBROKEN_WAIT_US = 10_000_000;
 
@@ -76,6 +77,12 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
     relayRoundTripUs = designedFor(relayRoundTripUs);
     peerRoundTripUs = designedFor(peerRoundTripUs);
     catalogRoundTripUs = designedFor(catalogRoundTripUs);
+    lostPeerRoundTripUs = designedFor(lostPeerRoundTripUs);
+  }
+
+  /** Creates the waits of a coordinator that has lost no peer. */
+  public AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long catalogRoundTripUs) {
+    this(relayRoundTripUs, peerRoundTripUs, catalogRoundTripUs, 0);
   }
 
   /** How long a partial waits for the first digest of a zone at this distance. */
@@ -132,10 +139,11 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
 
   /**
    * How long after a beat every query must be answered, for clients to hear before the previous
-   * answers expire. Clients are taken to be no farther than the farthest relay or peer.
+   * answers expire. Clients are taken to be no farther than the farthest relay or peer, lost or not.
    */
   public long deadlineUs() {
-    return LATEST_DEADLINE_US - Math.max(relayRoundTripUs, peerRoundTripUs) / 2;
+    long farthestPeerUs = Math.max(peerRoundTripUs, lostPeerRoundTripUs);
+    return LATEST_DEADLINE_US - Math.max(relayRoundTripUs, farthestPeerUs) / 2;
   }
 
   /** From a probe until its effect, and that of the other coordinators' probes, is seen. */

@@ -78,6 +78,11 @@ final class Peer {
     return LivenessTimes.of(roundTrip);
   }
 
+  /** Zero if it has never been reached. */
+  long measuredRoundTripUs() {
+    return roundTrip.samples() == 0 ? 0 : roundTrip.leastUs();
+  }
+
   /** It sends this coordinator one heartbeat in so many. */
   void setHeartbeatTurns(int turns) {
     heartbeatTurns = turns;

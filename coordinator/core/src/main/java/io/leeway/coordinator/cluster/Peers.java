@@ -49,6 +49,13 @@ public final class Peers {
   /** The poll before the latest. All that had arrived by then has been handed over since. */
   private long readUntilUs = Long.MIN_VALUE / 2;
 
+  /** The farthest peer that has left the catalog and not come back. */
+  private Departed departed = Departed.NONE;
+
+  private record Departed(String id, long roundTripUs) {
+    static final Departed NONE = new Departed("", 0);
+  }
+
   public Peers(String self, Link.Dialer dialer) {
     this.self = self;
     this.dialer = dialer;
@@ -59,6 +66,9 @@ public final class Peers {
     for (String id : List.copyOf(peers.keySet())) {
       CoordinatorEntry entry = placement.coordinator(id);
       if (entry == null || !entry.address().equals(peer(id).address())) {
+        if (peer(id).measuredRoundTripUs() > departed.roundTripUs()) {
+          departed = new Departed(id, peer(id).measuredRoundTripUs());
+        }
         peer(id).close();
         peers.remove(id);
         senders.values().removeIf(id::equals);
@@ -68,6 +78,9 @@ public final class Peers {
       if (!entry.id().equals(self)) {
         peers.computeIfAbsent(entry.id(), id -> new Peer(entry.address(), nowUs));
       }
+    }
+    if (peers.containsKey(departed.id())) {
+      departed = Departed.NONE;
     }
     peers.values().forEach(peer -> peer.setHeartbeatTurns(heartbeatTurns()));
   }
@@ -142,6 +155,14 @@ public final class Peers {
         .mapToLong(id -> timeouts(id).roundTripUs())
         .max()
         .orElse(0);
+  }
+
+  /** To the farthest coordinator that is out of touch or has left, as last measured, or zero. */
+  public long longestLostRoundTripUs(long nowUs) {
+    return peers.keySet().stream()
+        .filter(id -> !isInTouch(id, nowUs))
+        .mapToLong(id -> peer(id).measuredRoundTripUs())
+        .reduce(departed.roundTripUs(), Math::max);
   }
 
   State state(String id, long nowUs) {
