@@ -47,7 +47,7 @@ Only the chosen options were built. The others lost by argument.
 | An agent sends 20,000 valid hellos at once. | They drew orders without limit. | 2,000 datagrams a second are heard. |
 | A relay asks to enrol 400,000 members a frame, within its quota of bytes. | Each frame held the thread for 1.2 s. | A frame has 600, and takes 2 ms. |
 
-Three more were found by reading, and have no test of their cost: groups of sources or sets of labels whose hash codes collide, a batch of a million moves, and tallies
+Three more were found by reading, and [got their tests later](bugs/bug-1692-older-fixes-without-tests.md): groups of sources or sets of labels whose hash codes collide, a batch of a million moves, and tallies
 that are few in values but large in bytes.
 
 ## Wrong guesses

@@ -50,3 +50,15 @@ Of eight such jumps, six cost one beat at round trips of 300 or 340 ms, and none
 That first remedy is now built. A coordinator that has confirmed the catalog after a beat sends its peers the revision that it saw. One that has the same history and has read that far knows every change that was acknowledged before the beat, which is all that its own confirmation would show.
 It takes the loan only while it is healthy, so one that is cut off from the catalog still says so from the next beat on. It costs at most one frame a beat between each two coordinators. The test in `LostPacketsTest` passes.
 It does not help a coordinator that has yet to read a new entry. The audit has not been run on lossy links since.
+
+## The news of a silence
+
+A beat's deadline leaves clients the one-way delay of the farthest relay or peer. But it counted only peers that were in touch. When a far coordinator failed, the others' deadline moved from 950 ms to 1,100 ms,
+just as its clients came to them. If the failover was slow too, a silence in its zones reached a client 150 ms away 50 ms after the last answer had expired, with no packet lost.
+That was found by reading. The record of seed 18005 was not read again, so it is not proved to be what that run met.
+
+**Fix.** The deadline also allows for the farthest peer that is out of touch or has left the catalog, until that one returns. A peer that was never reached does not count. All five cases of `FarClientsTest` failed before.
+
+**Cost.** While a far coordinator is gone, beats wait no longer than they did with it, which is up to 200 ms less than before. If it was removed for good, that lasts until the others restart. Nothing changes in one region.
+
+A packet that is lost on the client's own connection can still make the news late, by any amount. The answer's expiry covers that: the client libraries withdraw it at the 3 s.

@@ -187,8 +187,10 @@ class Cluster:
         return "up to date, and" in self._said(member)
 
     def catalog_leader(self, among=MEMBERS):
-        roles = {m: self._said(m).rpartition("up to date, and ")[2] for m in among}
-        return next((m for m in among if roles[m].startswith("leading")), among[0])
+        return next(filter(self.leads, among), among[0])
+
+    def leads(self, member: str) -> bool:
+        return self._said(member).rpartition("up to date, and ")[2].startswith("leading")
 
     def _enter(self, host):
         return self.network.on(host)

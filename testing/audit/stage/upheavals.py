@@ -287,7 +287,22 @@ class GapInTheLog(Upheaval):
             if (leader := self.cluster.catalog_leader(running)) != wanted:
                 self.cluster.pause(leader)
                 time.sleep(3 + self._election_s)
-                self._rejoin(leader, self.cluster.resume)
+                self._resume_leader(leader, [m for m in running if m != leader])
+
+    def _resume_leader(self, leader: str, others: list[str]) -> None:
+        """It rejoins, or else the others have elected nobody and all come back to it."""
+        count = self.cluster.count_rejoinings
+        before = {member: count(member) for member in (leader, *others)}
+        self.cluster.resume(leader)
+
+        def follows_anew(member: str) -> bool:
+            return count(member) > before[member] and not self.cluster.leads(member)
+
+        wait_until(
+            lambda: count(leader) > before[leader] or all(map(follows_anew, others)),
+            f"{leader} to rejoin or be followed",
+        )
+        time.sleep(2)
 
     def _rejoin(self, member, action):
         before = self.cluster.count_rejoinings(member)

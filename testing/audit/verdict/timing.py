@@ -161,10 +161,14 @@ def is_whole(answer):
 
 
 def _lacks_only_claimants(record: Record, answer: dict[str, Any]) -> bool:
-    """Where too many are missing to name, the unnamed may be only as many as the claimants."""
-    lacking = [r for r in results_in(record, [answer]) if r.said["missing"]]
+    """Each group that is not whole must lack a claimant, and nobody else. Where too many are
+    missing to name, the unnamed may be only as many as the claimants."""
+    groups = results_in(record, [answer], "widened", "unavailable")
+    lacking = [r for r in groups if not is_whole({"data": r.said})]
     return bool(lacking) and all(
-        r.named <= r.claimants and r.said["missing"] <= len(r.claimants) and not r.is_unconfirmed
+        r.named <= r.claimants
+        and 0 < r.said["missing"] <= len(r.claimants)
+        and not r.is_unconfirmed
         for r in lacking
     )
 
