@@ -8,4 +8,4 @@ Found by a review of the documents and the journal. [changed-checks](../changed-
 
 **Restored.** `UnlabelledServerTest` has two coordinators, values in 255 queries and a report that is too large. `RelayLearnsTest` no longer demands bug 518.
 The bench fails for lag at any step. The audit gives 900 s to all parts but lossy upheavals, allows the declared range only to a claimant, and demands that bystanders lack only claimants.
-Its `doubt_recovers` subtracts the least cover of 1 ms and not 15, since no client sees a cover's length. So it can also fail for a cover that stays long. Neither the bench nor the audit was run with these changes as they were made.
+Its `doubt_recovers` subtracts the least cover of 1 ms and not 15, since no client sees a cover's length. So it can also fail for a cover that stays long. [A second reading and the first runs](../audit-with-restored-checks.md) of those in the audit and the bench have an entry of their own.

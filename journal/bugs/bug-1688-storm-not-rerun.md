@@ -1,7 +1,5 @@
-# Bug 1688: no storm in one region has checked the fix of a late silence
+# Bug 1688: no storm in one region had checked the fix of a late silence
 
-**Open.** A silence was once told late because a quantile waited for a probe. That is mended, but no storm of the audit in one region has run to its end since.
+Found by a review of the documents and the journal. A silence was once told late because a quantile waited for a probe, and no storm in one region had run to its end since [that was mended](../check-of-the-release.md).
 
-Found by a review of the documents and the journal. [check-of-the-release](../check-of-the-release.md) has what is known of it.
-
-**Test.** It is a gap in the evidence, which no small test can show. The run is `testing/audit/run --seed 17312 --only storm`.
+**Test.** `testing/audit/run --seed 22103 --only storm` [ran to its end](../audit-with-restored-checks.md), and told every silence in time. It failed only for bug 1501.

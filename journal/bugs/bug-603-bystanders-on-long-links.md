@@ -1,6 +1,6 @@
 # Bug 603: answers are widened with no fault on long, lossy links
 
-**Part of this is open.** Every answer is true.
+**Partly open.** Over lossy links of 300 ms or more, a far zone's evidence or a ranking's second probe now and then misses a beat's deadline, and that beat's answers are widened, but true. A failover can take over 5 s, and a client whose own connection loses a packet can hear of a silence only after its last answer has expired. Read from a near coordinator, with a client library, which withdraws what expires.
 
 **How it showed.** Over links of 400 ms, a ranking whose leaders keep changing was too wide at some beats. On lossy links the audit also found bystanders widened by a far coordinator's doubt, and once by servers that were called silent.
 
