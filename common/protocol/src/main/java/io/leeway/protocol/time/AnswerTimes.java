@@ -17,7 +17,11 @@ import static io.leeway.protocol.time.Timetable.PREVIOUS_EXPIRY_US;
  * @param catalogRoundTripUs the least that a confirmation of the catalog takes
  * @param lostPeerRoundTripUs to the farthest coordinator that has failed, whose clients may be here
  */
-public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long catalogRoundTripUs, long lostPeerRoundTripUs) {
+public record AnswerTimes(
+    long relayRoundTripUs,
+    long peerRoundTripUs,
+    long catalogRoundTripUs,
+    long lostPeerRoundTripUs) {
   /** After a pause, an alert's condition must hold for this long, or for all of a shorter "for". */
   public static final long UNBROKEN_WAIT_US = 10_000_000;
 
@@ -139,7 +143,8 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
 
   /**
    * How long after a beat every query must be answered, for clients to hear before the previous
-   * answers expire. Clients are taken to be no farther than the farthest relay or peer, lost or not.
+   * answers expire. Clients are taken to be no farther than the farthest relay or peer, lost or
+   * not.
    */
   public long deadlineUs() {
     long farthestPeerUs = Math.max(peerRoundTripUs, lostPeerRoundTripUs);

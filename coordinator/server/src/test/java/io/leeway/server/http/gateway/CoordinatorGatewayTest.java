@@ -3,22 +3,10 @@ package io.leeway.server.http.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.leeway.catalog.state.CatalogLog;
-import io.leeway.coordinator.Coordinator;
 import io.leeway.coordinator.CoordinatorApi;
-import io.leeway.coordinator.CoordinatorConfig;
-import io.leeway.coordinator.allocation.Allocator;
-import io.leeway.coordinator.answer.AnswerListener;
-import io.leeway.coordinator.share.Answering;
-import io.leeway.link.Link;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.time.ReportTimes;
 import io.leeway.server.http.request.ApiClock;
 import io.vertx.core.Vertx;
-import java.lang.reflect.Proxy;
-import java.util.List;
-import java.util.OptionalLong;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +15,11 @@ class CoordinatorGatewayTest {
   private final Vertx vertx = Vertx.vertx();
   private final CoordinatorGateway gateway =
       new CoordinatorGateway(
-          LoneCoordinator.withoutALog().coordinatorApi(), Runnable::run, vertx, Runnable::run, new ApiClock(Clock.SYSTEM));
+          LoneCoordinator.withoutALog().coordinatorApi(),
+          Runnable::run,
+          vertx,
+          Runnable::run,
+          new ApiClock(Clock.SYSTEM));
 
   @AfterEach
   void stop() {

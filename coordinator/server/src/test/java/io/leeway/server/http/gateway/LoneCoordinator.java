@@ -1,11 +1,7 @@
 package io.leeway.server.http.gateway;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.coordinator.Coordinator;
-import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -13,15 +9,11 @@ import io.leeway.coordinator.share.Answering;
 import io.leeway.link.Link;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ReportTimes;
-import io.leeway.server.http.request.ApiClock;
-import io.vertx.core.Vertx;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 
 /** Makes a coordinator that has no peer, relay or listener. */
 public final class LoneCoordinator {
@@ -44,18 +36,21 @@ public final class LoneCoordinator {
             512L << 20,
             List::of);
     return new Coordinator(
-            config,
-            Clock.SYSTEM,
-            new SplittableRandom(1),
-            address -> deaf(Link.class),
-            log,
-            deaf(AnswerListener.class),
-            (work, failure) -> {});
+        config,
+        Clock.SYSTEM,
+        new SplittableRandom(1),
+        address -> deaf(Link.class),
+        log,
+        deaf(AnswerListener.class),
+        (work, failure) -> {});
   }
 
   private static <T> T deaf(Class<T> type) {
     return type.cast(
         Proxy.newProxyInstance(
-            type.getClassLoader(), new Class<?>[] {type}, (proxy, method, args) -> method.getReturnType() == Stream.class ? Stream.empty() : null));
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, args) ->
+                method.getReturnType() == Stream.class ? Stream.empty() : null));
   }
 }
