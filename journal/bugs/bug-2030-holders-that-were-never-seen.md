@@ -14,4 +14,4 @@ Found by the author of the fix of bug 1743.
 
 **Tests.** `tolerance-of-recorded-holders.test` and `QueryScriptsTest.aToleranceIsOfTheHoldersAfterARestart`. `aToleranceIsOfHoldersThatDiedBeforeTheQuery` is expected to fail.
 
-**Cost.** While servers are missing, a query whose tolerance could depend on them is not usable at the first beat after a put or a restart of its coordinator, and for 5 s if no reply comes. Each such server is asked about once for each term, and a relay gives up to a sixteenth of its cells to older records. Processor time was not measured.
+**Cost.** While servers are missing, a query whose tolerance could depend on them is not usable at the first beat after a put or a restart of its coordinator, [longer if many ask](bug-2251-wait-for-a-turn-hides-holders.md), and for 5 s more if no reply comes. Each such server is asked about once for each term, and a relay gives up to a sixteenth of its cells to older records. Processor time was not measured.

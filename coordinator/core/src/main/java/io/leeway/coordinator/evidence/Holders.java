@@ -184,7 +184,8 @@ final class Holders {
       return seen.lost();
     }
     RecordedSeries records = recordsByTerm.computeIfAbsent(index, RecordedSeries::new);
-    records.fetch(uncounted.with(seen.lost().suspects()), seen.instantUs(), sources);
+    boolean areSmall = held.hasFewKeys() && !query.expression().terms().get(index).isOfHistogram();
+    records.fetch(uncounted, seen.lost().suspects(), areSmall, seen.instantUs(), sources);
     return records
         .correct(seen.lost(), seen.missingServers(), held)
         .plus(LostSeries.atWorst(records.awaitedAt(seen.instantUs()).within(uncounted), held));

@@ -28,6 +28,12 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
    * @param isCounted whether these are all, and not only those that a list shows
    */
   record Held(int servers, int cells, KeyedSummary groups, boolean isCounted) {
+    private static final int FEW_KEYS = 16;
+
+    boolean hasFewKeys() {
+      return isCounted && cells <= FEW_KEYS * servers;
+    }
+
     boolean hasGroups() {
       return groups.size() > 0;
     }

@@ -10,6 +10,7 @@ public interface PastValues {
   /**
    * Asks for one record, or returns false if its relay is too much in demand at this instant.
    *
+   * @param isSmall whether the record should have only a few series
    * @param onReply is given nothing if there is no record, and is not called if a frame is lost
    */
   boolean ask(
@@ -17,5 +18,6 @@ public interface PastValues {
       long instantUs,
       int zone,
       Recall.Item item,
+      boolean isSmall,
       Consumer<Optional<Recalled.LastValue>> onReply);
 }

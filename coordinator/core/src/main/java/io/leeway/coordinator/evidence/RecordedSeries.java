@@ -27,16 +27,15 @@ final class RecordedSeries {
   private static final class Absentee {
     final int zone;
     final int position;
-    final long wantedAtUs;
+    long awaitedUntilUs;
     long askAtUs = Long.MIN_VALUE;
     boolean isAnswered;
     @Nullable List<KeyedValue> given;
     @Nullable KeyedSummary series;
 
-    Absentee(int zone, int position, long wantedAtUs) {
+    Absentee(int zone, int position) {
       this.zone = zone;
       this.position = position;
-      this.wantedAtUs = wantedAtUs;
     }
 
     void onReply(Optional<Recalled.LastValue> last) {
@@ -62,8 +61,16 @@ final class RecordedSeries {
     byServer.values().removeIf(one -> !missing.contains(one.zone, one.position));
   }
 
-  /** Asks for the records of some missing members, and reads those that have come. */
-  void fetch(Servers wanted, long instantUs, Sources sources) {
+  /**
+   * Asks for the records of some missing members, and reads those that have come.
+   *
+   * @param suspects those that a count accuses. An earlier session's record may be older than that
+   *     count, so it cannot clear them
+   * @param areSmall whether each record should have only a few series
+   */
+  void fetch(
+      Servers uncounted, Servers suspects, boolean areSmall, long instantUs, Sources sources) {
+    Servers wanted = uncounted.with(suspects);
     Silence silence = sources.silence().get();
     for (Silence.Origin origin : silence.originsOf(term)) {
       for (MissingMembers.Part part : origin.missing().parts()) {
@@ -75,7 +82,7 @@ final class RecordedSeries {
           int position = part.sources().get(place);
           Absentee absentee =
               wanted.contains(zone, position)
-                  ? absenteeOf(part.id(place), zone, position, instantUs)
+                  ? absenteeOf(part.id(place), zone, position)
                   : null;
           if (absentee == null) {
             continue;
@@ -85,9 +92,13 @@ final class RecordedSeries {
             absentee.series = silence.seriesOf(term, origin, id, absentee.given);
             absentee.given = null;
           } else if (!absentee.isAnswered && instantUs >= absentee.askAtUs) {
-            Recall.Item item =
-                new Recall.Item(id, origin.question().apply(part.zone()).key()).inAnySession();
-            if (sources.relays().ask(sources.query(), instantUs, zone, item, absentee::onReply)) {
+            if (absentee.askAtUs == Long.MIN_VALUE) {
+              // The wait for a turn is no part of the wait for a reply.
+              absentee.awaitedUntilUs = instantUs + AnswerTimes.RECALL_US;
+            }
+            Recall.Item latest = new Recall.Item(id, origin.question().apply(part.zone()).key());
+            Recall.Item item = suspects.contains(zone, position) ? latest : latest.inAnySession();
+            if (sources.relays().ask(sources.query(), instantUs, zone, item, areSmall, absentee::onReply)) {
               absentee.askAtUs = instantUs + AnswerTimes.RECALL_US;
             }
           }
@@ -100,7 +111,7 @@ final class RecordedSeries {
   Servers awaitedAt(long instantUs) {
     Map<Integer, BitSet> awaited = new HashMap<>();
     for (Absentee absentee : byServer.values()) {
-      if (!absentee.isAnswered && instantUs < absentee.wantedAtUs + AnswerTimes.RECALL_US) {
+      if (!absentee.isAnswered && instantUs < absentee.awaitedUntilUs) {
         absentee.addTo(awaited);
       }
     }
@@ -145,10 +156,10 @@ final class RecordedSeries {
     return unexplained.plus(new LostSeries(new Servers(holders), cells, byKey));
   }
 
-  private @Nullable Absentee absenteeOf(String id, int zone, int position, long instantUs) {
+  private @Nullable Absentee absenteeOf(String id, int zone, int position) {
     Absentee known = byServer.get(id);
     if (known == null && byServer.size() < MOST_SERVERS) {
-      known = new Absentee(zone, position, instantUs);
+      known = new Absentee(zone, position);
       byServer.put(id, known);
     }
     return known;

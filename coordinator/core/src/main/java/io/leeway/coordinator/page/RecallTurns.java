@@ -11,15 +11,22 @@ final class RecallTurns {
   /** Each may have hundreds of series. */
   static final int ITEMS_PER_INSTANT = 256;
 
+  /** What an item of only a few series counts for. */
+  private static final double WEIGHT_OF_SMALL = 1.0 / 16;
+
   /** Those that have had a turn since the last instant at which there was room for all. */
   private final Set<String> served = new HashSet<>();
 
   private final Set<String> asking = new HashSet<>();
   private long instantUs = Long.MIN_VALUE;
-  private int items;
+  private double items;
   private boolean hasTurnedAway;
 
   boolean mayAsk(String query, long atUs) {
+    return mayAsk(query, atUs, /* isSmall= */ false);
+  }
+
+  boolean mayAsk(String query, long atUs, boolean isSmall) {
     if (atUs != instantUs) {
       instantUs = atUs;
       served.addAll(asking);
@@ -37,7 +44,9 @@ final class RecallTurns {
         hasTurnedAway = true;
       }
     }
-    items += asking.contains(query) ? 1 : 0;
+    if (asking.contains(query)) {
+      items += isSmall ? WEIGHT_OF_SMALL : 1;
+    }
     return asking.contains(query);
   }
 }

@@ -91,11 +91,12 @@ public final class Recalls implements PastValues {
       long instantUs,
       int zone,
       Recall.Item item,
+      boolean isSmall,
       Consumer<Optional<Recalled.LastValue>> onReply) {
     // These take turns of their own, so that they hold up the end of no page.
     if (!pastTurnsByZone
         .computeIfAbsent(zone, first -> new RecallTurns())
-        .mayAsk(query, instantUs)) {
+        .mayAsk(query, instantUs, isSmall)) {
       return false;
     }
     OfZone known = request(instantUs, zone, item);

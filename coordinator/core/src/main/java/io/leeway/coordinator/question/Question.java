@@ -3,12 +3,15 @@ package io.leeway.coordinator.question;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.QuestionTimes;
+import io.leeway.protocol.time.Timetable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One question of this coordinator's, and the clients that wait for its answer. */
@@ -52,10 +55,12 @@ final class Question {
   }
 
   /** Gives the waiting clients an answer, unless a better one is likely to follow soon. */
-  void offer(StandingQuery placed, Answer answer, long nowUs) {
+  void offer(StandingQuery placed, Answer answer, long nowUs, Timetable timetable) {
     if (!answer.equals(judged)) {
       judged = answer;
-      goodFromUs = goodFromUs(answer, answer.timestampUs() - placed.sinceUs());
+      long ageUs = answer.timestampUs() - placed.sinceUs();
+      goodFromUs =
+          mayAwaitRecords(answer, ageUs, timetable) ? Long.MAX_VALUE : goodFromUs(answer, ageUs);
     }
     if (nowUs >= goodFromUs) {
       finish(new QuestionResult.Answered(placed.query(), answer));
@@ -73,6 +78,17 @@ final class Question {
     while (!askers.isEmpty() && askers.element().giveUpAtUs() <= monotonicUs) {
       askers.remove().done().accept(new QuestionResult.Failed(obstacle));
     }
+  }
+
+  /** A tolerance takes a beat after the warm-up to learn which series the missing members had. */
+  private boolean mayAwaitRecords(Answer answer, long ageOfQuestionUs, Timetable timetable) {
+    return answer.missing() > 0
+        && answer.result().actOn() == null
+        && ageOfQuestionUs < 2 * QuestionTimes.WARM_UP_US + timetable.beatUs()
+        && Stream.concat(Stream.of(answer.result()), answer.groups().stream().map(Answer.Group::result))
+            .filter(result -> result.actOn() == null)
+            .map(Result::coverage)
+            .anyMatch(some -> query.tolerance().allows(some.missing().count(), some.members()));
   }
 
   /**

@@ -16,6 +16,7 @@ import io.leeway.model.query.Query;
 import io.leeway.protocol.seal.Sha256;
 import io.leeway.protocol.time.QuestionTimes;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -124,9 +125,10 @@ public final class Questions {
         question.isAwaited() ? replica.catalog().questions().get(question.id) : null;
     Answer answer = placed == null ? null : answers.current(placed, nowUs);
     // Another coordinator may already have answered the present beat.
-    long beatUs = replica.catalog().settings().timetable().beatAtOrBefore(nowUs);
+    Timetable timetable = replica.catalog().settings().timetable();
+    long beatUs = timetable.beatAtOrBefore(nowUs);
     if (placed != null && answer != null && answer.timestampUs() >= beatUs) {
-      question.offer(placed, answer, nowUs);
+      question.offer(placed, answer, nowUs, timetable);
     }
   }
 

@@ -1,0 +1,110 @@
+package io.leeway.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.question.QuestionResult;
+import io.leeway.model.query.Query;
+import io.leeway.simulation.world.RelayHost;
+import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How a tolerance fares when the relays' records are old, or take time to come. */
+class RecordedHoldersTest {
+  private final ExporterFleet fleet = new ExporterFleet(1);
+
+  @Test
+  void anEarlierSessionsRecordClearsNoHolderThatWasCountedAsLost() {
+    RelayHost first = fleet.world.addRelay("ams", OptionalLong.empty());
+    RelayHost second = fleet.world.addRelay("ams", OptionalLong.empty());
+    first.start();
+    List<SourceHost> servers =
+        IntStream.range(0, 3)
+            .mapToObj(n -> fleet.addServer("s" + n, "ams", its -> its.relay(second.address())))
+            .toList();
+    giveRequests(servers.get(0));
+    fleet.put("total", "sum(requests) within 1 tolerate 40% missing");
+    second.start();
+    fleet.runBeats(4);
+    Runnable resume = first.pause();
+    fleet.runBeats(8);
+    resume.run();
+    giveRequests(servers.get(1));
+    fleet.runBeats(8);
+    assertThat(fleet.latest("total").mayBeActedOn()).isTrue();
+
+    second.kill();
+    kill(servers.get(1));
+    fleet.runBeats(10);
+
+    assertThat(fleet.latest("total").missingSources()).containsExactly("s1");
+    assertThat(fleet.latest("total").mayBeActedOn()).isFalse();
+  }
+
+  @Test
+  void queriesAwaitTheirTurnsAtTheRelayAfterARestart() {
+    List<SourceHost> servers = addServers(130);
+    servers.subList(0, 3).forEach(this::giveRequests);
+    fleet.show(servers.get(129), "rare", "app", Map.of("db", 1.0));
+    fleet.put("rare", "sum(rare) within 1 tolerate 50% missing");
+    List<String> ids = IntStream.range(0, 400).mapToObj(n -> "q" + n).toList();
+    for (String id : ids) {
+      String text = "sum(requests) within 1%s tolerate 50%% missing".formatted(id.substring(1));
+      assertThat(fleet.submit(new Command.PutQuery(id, Query.parse(text)))).isTrue();
+    }
+    fleet.runBeats(6);
+    servers.subList(1, 61).forEach(this::kill);
+    fleet.runBeats(4);
+
+    fleet.world.coordinators().get(0).kill();
+    fleet.world.coordinators().get(0).start();
+    fleet.runBeats(5);
+
+    for (int beat = 0; beat < 8; beat++) {
+      fleet.runBeats(1);
+      assertThat(ids.stream().map(fleet::latest).filter(Answer::mayBeActedOn).count()).isZero();
+    }
+    assertThat(fleet.latest("rare").mayBeActedOn()).isTrue();
+  }
+
+  @Test
+  void aNewQuestionIsUsableBesideAnUnrelatedDeadServerWheneverItIsAsked() {
+    List<SourceHost> servers = addServers(4);
+    giveRequests(servers.get(0));
+    fleet.put("total", "sum(requests) within 1");
+    kill(servers.get(3));
+    fleet.runBeats(4);
+
+    for (int tenths = 0; tenths < 18; tenths++) {
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + tenths * 100_000L);
+      Query query =
+          Query.parseQuestion("sum(requests + %d) tolerate 30%% missing".formatted(tenths));
+      List<QuestionResult> results = new ArrayList<>();
+      fleet.world.coordinators().get(0).request(api -> api.ask(query, false, results::add));
+      fleet.runBeats(5);
+
+      assertThat(((QuestionResult.Answered) results.get(0)).answer().mayBeActedOn())
+          .as("%s", query)
+          .isTrue();
+    }
+  }
+
+  private List<SourceHost> addServers(int count) {
+    return IntStream.range(0, count).mapToObj(n -> fleet.addServer("s" + n, "ams")).toList();
+  }
+
+  private void giveRequests(SourceHost server) {
+    fleet.show(server, "requests", "app", Map.of("web", 100.0));
+  }
+
+  private void kill(SourceHost server) {
+    server.kill();
+    fleet.stopShowing(server);
+  }
+}
