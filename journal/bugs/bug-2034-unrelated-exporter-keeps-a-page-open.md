@@ -12,4 +12,4 @@ Found by an independent test of the fixes of bugs 1744 and 1749.
 
 **Tests.** `tolerance-of-an-unrelated-exporter.test`, `tolerance-of-recorded-holders.test` and `QueryScriptsTest.anUnrelatedExporterLeavesSeriesThatNeverExistedDecided`.
 
-**Cost.** A new reason and a flag, in version 11. If the only exporter of a metric has never answered and its config names no `metrics`, a tolerant aggregate is decided without it, as in Prometheus. `up == 0` fires, and an alert on each series is still unknown.
+**Cost.** A new reason and a flag, in version 11. If the only exporter of a metric has never answered and its config names no `metrics`, a tolerant aggregate that [does not name its job](bug-2253-rule-of-an-unread-job-is-clear.md) is decided without it, as in Prometheus. `up == 0` fires, and an alert on each series is still unknown.

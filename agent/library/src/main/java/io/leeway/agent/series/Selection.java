@@ -88,6 +88,13 @@ record Selection(
         .allMatch(matcher -> matcher.compile(steps -> {}).test(origin.get(matcher.label())));
   }
 
+  /** Says whether the selector requires a label that the feed adds, as it does {@code job}. */
+  boolean requiresLabelOf(FeedConfig feed) {
+    return selector.matchers().stream()
+        .filter(matcher -> !feed.labels().get(matcher.label()).isEmpty())
+        .anyMatch(matcher -> !matcher.compile(steps -> {}).test(""));
+  }
+
   /**
    * Returns the series that match, with all their labels. Returns null if a test of {@code bucket}
    * could mean either a histogram's edges or its own label of that name.

@@ -321,7 +321,8 @@ final class SelectorNode extends Node {
     return Arrays.stream(byFeed)
         .anyMatch(
             part ->
-                !part.feed().isUnreadFor(selection.metric())
+                (!part.feed().isUnreadFor(selection.metric())
+                        || selection.requiresLabelOf(part.feed().config()))
                     && (part.window().isRelevant()
                         || (part.feed().hasFailed() && part.feed().config().gainsMetricsUnread())));
   }

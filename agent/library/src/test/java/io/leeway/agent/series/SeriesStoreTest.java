@@ -40,6 +40,21 @@ class SeriesStoreTest extends StoreFixture {
   }
 
   @Test
+  void aSelectorThatNamesAnUnreadInputsJobExpectsItsSeriesThere() {
+    Feed db = store.addFeed(EXPORTER.withLabels(Labels.of("job", "db")));
+    List<ServerExpression> selectors =
+        List.of(
+            SeriesSelector.of("x", new LabelMatcher("job", LabelMatcher.Kind.EQUAL, "db")),
+            SeriesSelector.of("x", new LabelMatcher("job", LabelMatcher.Kind.MATCHES, "db|web")),
+            SeriesSelector.of("x", new LabelMatcher("job", LabelMatcher.Kind.NOT_EQUAL, "web")));
+    want(selectors.toArray(ServerExpression[]::new));
+    scrape();
+    db.fail();
+    assertThat(selectors.stream().map(this::read))
+        .containsExactly("INPUT_FAILED", "INPUT_FAILED", "INPUT_UNREAD");
+  }
+
+  @Test
   void anInputThatFailsOrHangsSpoilsOnlyTheMetricsThatItHad() {
     Feed other = store.addFeed(EXPORTER);
     want(X, Y);

@@ -81,9 +81,7 @@ final class RecordedSeries {
         for (int place = 0; place < part.sources().size(); place++) {
           int position = part.sources().get(place);
           Absentee absentee =
-              wanted.contains(zone, position)
-                  ? absenteeOf(part.id(place), zone, position)
-                  : null;
+              wanted.contains(zone, position) ? absenteeOf(part.id(place), zone, position) : null;
           if (absentee == null) {
             continue;
           }
@@ -98,7 +96,9 @@ final class RecordedSeries {
             }
             Recall.Item latest = new Recall.Item(id, origin.question().apply(part.zone()).key());
             Recall.Item item = suspects.contains(zone, position) ? latest : latest.inAnySession();
-            if (sources.relays().ask(sources.query(), instantUs, zone, item, areSmall, absentee::onReply)) {
+            if (sources
+                .relays()
+                .ask(sources.query(), instantUs, zone, item, areSmall, absentee::onReply)) {
               absentee.askAtUs = instantUs + AnswerTimes.RECALL_US;
             }
           }

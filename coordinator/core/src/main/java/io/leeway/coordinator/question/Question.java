@@ -85,7 +85,8 @@ final class Question {
     return answer.missing() > 0
         && answer.result().actOn() == null
         && ageOfQuestionUs < 2 * QuestionTimes.WARM_UP_US + timetable.beatUs()
-        && Stream.concat(Stream.of(answer.result()), answer.groups().stream().map(Answer.Group::result))
+        && Stream.concat(
+                Stream.of(answer.result()), answer.groups().stream().map(Answer.Group::result))
             .filter(result -> result.actOn() == null)
             .map(Result::coverage)
             .anyMatch(some -> query.tolerance().allows(some.missing().count(), some.members()));
