@@ -33,8 +33,7 @@ def _is_possible(r, members):
             return missing > 0 and all(map(r.may_be_unknown, named))
         case "zone_silent":
             by_zone = Counter(r.truth.labels[id]["site"] for id in members)
-            lacks_a_list = not missing and "unheard_zones" in r.answer["data"]
-            return lacks_a_list or missing >= min(by_zone.values(), default=1)
+            return missing >= min(by_zone.values(), default=1) if missing else r.lacks_a_list
         case "source_silent" | "duplicate_source":
             return missing > 0
         case "warming_up":

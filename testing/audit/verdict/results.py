@@ -6,7 +6,7 @@ from collections import Counter
 from dataclasses import dataclass, replace
 from functools import cached_property
 
-from .truth import BEAT_US, CLAIMANT, Truth, aggregate
+from .truth import BEAT_US, CLAIMANT, Truth, aggregate, passes
 
 # How long an agent or a relay that the run cuts off, or pauses, can keep to a lease that has gone.
 OLD_LEASE_US = 6_000_000
@@ -97,11 +97,19 @@ class Result:
         return ([id for id in members if id not in self.named] for members in self.rosters)
 
     @property
+    def lacks_a_list(self) -> bool:
+        """Whether it blames an unheard zone at a site that it selects."""
+        of_site = [matcher for matcher in self.where if matcher[0] == "site"]
+        zones = self.answer["data"].get("unheard_zones", ())
+        is_selected = any(all(passes({"site": zone}, *each) for each in of_site) for zone in zones)
+        return is_selected and self.said.get("reason") == "zone_silent"
+
+    @property
     def is_tolerated(self):
         tolerate, members = self.query.get("tolerate", {}), self.said["members"]
         most = max(tolerate.get("count", 0), tolerate.get("percent", 0) * members / 100)
-        if self.said.get("reason") == "zone_silent" and not any(tolerate.values()):
-            return False  # The zone has members, or may have new ones.
+        if self.lacks_a_list and not any(tolerate.values()):
+            return False
         return self.said["missing"] <= most
 
     def demand(self, members):

@@ -181,7 +181,7 @@ class Truth:
             claimant["id"]
             for claimant in self._claimants
             if claimant["began_us"] <= at_us < claimant["at_us"] + 2 * LEASE_US + BEAT_US
-            and all(_passes(claimant["labels"], *test) for test in where)
+            and all(passes(claimant["labels"], *test) for test in where)
         }
 
     @cache
@@ -189,12 +189,12 @@ class Truth:
         return [
             id
             for id, labels in self._guests.items()
-            if all(_passes(labels, *m) for m in where if m[0] in labels)
+            if all(passes(labels, *m) for m in where if m[0] in labels)
         ]
 
     @cache
     def _matching(self, where):
-        return [id for id, labels in self.labels.items() if all(_passes(labels, *m) for m in where)]
+        return [id for id, labels in self.labels.items() if all(passes(labels, *m) for m in where)]
 
     @cache
     def demand(self, id, metric, at_us):
@@ -246,7 +246,7 @@ class Truth:
         return any(sign * value >= sign * level for value in held)
 
 
-def _passes(labels, label, test, value):
+def passes(labels, label, test, value):
     held = labels.get(label, "")
     alike = re.fullmatch(value, held) if "~" in test else value == held
     return bool(alike) != test.startswith("!")

@@ -35,13 +35,13 @@ public record Pins(SortedMap<String, List<String>> byLabel) {
     return new Pins(shared);
   }
 
-  /** Returns the pins of some labels to the values that some members have, if there are any. */
+  /** Returns the pins of some labels to the values that some members have. */
   public static Pins toValuesOf(Collection<Member> members, List<String> labels) {
     SortedMap<String, List<String>> values = new TreeMap<>();
     for (String label : labels) {
       values.put(label, members.stream().map(member -> valueOf(label, member)).distinct().toList());
     }
-    return members.isEmpty() ? NONE : new Pins(values);
+    return new Pins(values);
   }
 
   /** Returns the pins that these and some others have in common. */

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -114,23 +116,26 @@ public record Answer(
   /**
    * Returns the same answer, of which a late zone may have more members. Only a query that
    * tolerates missing members may then be acted on, or be clear.
+   *
+   * @param mayGain whether the zone may have a member of the group with some labels
    */
-  public Answer withLateZone(Tolerance tolerance) {
-    UnaryOperator<Result> change = part -> part.withLateZone(!tolerance.isNone());
-    UnaryOperator<Group> ofGroup = group -> new Group(group.labels(), change.apply(group.result()));
+  public Answer withLateZone(Tolerance tolerance, Predicate<Map<String, String>> mayGain) {
+    BiFunction<Map<String, String>, Result, Result> change = (labels, part) -> part.coverage().isComplete() && mayGain.test(labels) ? part.withLateZone(!tolerance.isNone()) : part;
+    UnaryOperator<Group> ofGroup = group -> new Group(group.labels(), change.apply(group.labels(), group.result()));
+    List<Group> listed = groups.stream().map(ofGroup).toList();
     UnlistedAlerts rest =
         new UnlistedAlerts(
             unlisted.gone().stream().map(ofGroup).toList(),
             unlisted.others().stream()
-                .map(some -> new UnlistedAlerts.Others(some.labels(), change.apply(some.result())))
+                .map(some -> new UnlistedAlerts.Others(some.labels(), change.apply(some.labels(), some.result())))
                 .toList());
     return new Answer(
         query,
         revision,
         timestampUs,
         expiresUs,
-        change.apply(result),
-        groups.stream().map(ofGroup).toList(),
+        claimsAllMembers() || !listed.equals(groups) || !rest.equals(unlisted) ? result.withLateZone(!tolerance.isNone()) : result,
+        listed,
         rest,
         unheardZones);
   }

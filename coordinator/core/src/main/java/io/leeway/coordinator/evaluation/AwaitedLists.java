@@ -21,7 +21,7 @@ final class AwaitedLists {
   private final BitSet unserved = new BitSet();
   private final BitSet dark = new BitSet();
 
-  /** Members change only at a beat, so its lists will do for the instants until the next. */
+  /** A zone whose list of the last beat is overdue is not awaited anew between beats. */
   private PartialMerger ofBeat;
 
   private @Nullable UnheardZones lacking;
@@ -37,6 +37,7 @@ final class AwaitedLists {
 
   private boolean hasNews;
   private boolean isOverdue;
+  private boolean isBeatOverdue;
 
   AwaitedLists(PartialMerger merger) {
     this.merger = merger;
@@ -53,7 +54,6 @@ final class AwaitedLists {
     if (lacking == null) {
       BitSet zones = (BitSet) enrolledZones.clone();
       zones.andNot(merger.coveredZones());
-      zones.andNot(ofBeat.coveredZones());
       lacking = new UnheardZones(present, zones, unserved);
     }
     return lacking;
@@ -90,7 +90,11 @@ final class AwaitedLists {
   }
 
   /** Returns the queries that are to be looked at again. */
-  BitSet takeReleased(TimeFix now, long dueUs) {
+  BitSet takeReleased(TimeFix now, long beatDueUs, long dueUs) {
+    if (!isBeatOverdue && now.time().earliestUs() >= beatDueUs) {
+      isBeatOverdue = true;
+      onNews();
+    }
     if (!isOverdue && now.time().earliestUs() >= dueUs) {
       isOverdue = true;
       hasNews = true;
@@ -111,9 +115,9 @@ final class AwaitedLists {
     return released;
   }
 
-  /** Returns when the wait ends, on the monotonic clock. */
-  long endsAtUs(TimeFix now, long dueUs) {
-    return isOverdue || waiting.isEmpty() ? Long.MAX_VALUE : now.monotonicAfter(dueUs);
+  /** Returns when a wait may next end, on the monotonic clock. */
+  long endsAtUs(TimeFix now, long beatDueUs, long dueUs) {
+    return isOverdue || waiting.isEmpty() ? Long.MAX_VALUE : now.monotonicAfter(isBeatOverdue ? dueUs : beatDueUs);
   }
 
   private void moveTo(Roster present) {
@@ -133,6 +137,9 @@ final class AwaitedLists {
       zones.andNot(merger.coveredZones());
       zones.andNot(unserved);
       zones.andNot(dark);
+      if (isBeatOverdue) {
+ zones.and(ofBeat.coveredZones());
+ }
       unheard = zones;
     }
     return unheard;

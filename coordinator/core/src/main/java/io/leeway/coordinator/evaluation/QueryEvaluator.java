@@ -272,9 +272,10 @@ public final class QueryEvaluator {
       queue.addTooWide();
     }
 
-    long dueUs = context.catalog().settings().timetable().beatAtOrBefore(instantUs) + times.dueUs();
+    long dueUs = instantUs + times.dueUs();
+ long beatDueUs = context.catalog().settings().timetable().beatAtOrBefore(instantUs) + times.dueUs();
     lateReportsAtUs = now.monotonicAfter(instantUs + times.lateReportUs());
-    reconsider(lists.takeReleased(now, dueUs));
+    reconsider(lists.takeReleased(now, beatDueUs, dueUs));
     boolean mayAnswer =
         context.trustsClock()
             && now.time().latestUs() < certifier.expiresUs()
@@ -306,7 +307,7 @@ public final class QueryEvaluator {
     }
     hasBacklog = hasTurn && !queue.isEmpty();
     long nextUs = Math.min(narrowAgainAtUs, tuner.flush(nowUs));
-    return hasBacklog ? nowUs + 1 : Math.min(nextUs, lists.endsAtUs(now, dueUs));
+    return hasBacklog ? nowUs + 1 : Math.min(nextUs, lists.endsAtUs(now, beatDueUs, dueUs));
   }
 
   private void reconsider(LiveQuery query) {
@@ -461,6 +462,7 @@ public final class QueryEvaluator {
         awaitOrLackAList(query, draft.answer());
         return;
       }
+      draft = withLateGroups(query, draft, unheard);
       boolean bounded = draft.answer().status() == Status.BOUNDED;
       if (!draft.answer().mayBeActedOn() && draft.narrowable() && awaitsARetry(query, pacing)) {
         // The beat may close meanwhile, since the retry has a round of its own.
@@ -494,8 +496,19 @@ public final class QueryEvaluator {
     if (!deadline.isClosed()) {
       queue.markHeld(query.number());
     } else {
-      latestAnswers.offer(answer.withLateZone(query.standing().query().tolerance()));
+      latestAnswers.offer(answer.withLateZone(query.standing().query().tolerance(), labels -> true));
     }
+  }
+
+  /** The loss of one group's member is told at once, so the other groups cannot wait for a list. */
+  private AnswerBuilder.Draft withLateGroups(LiveQuery query, AnswerBuilder.Draft draft, UnheardZones unheard) {
+    Answer answer = draft.answer();
+    if (answer.groups().isEmpty() || !isConfirmed() || !unheard.isAnyLateFor(query, context.catalog())) {
+      return draft;
+    }
+    lackingLists.set(query.number());
+    Answer widened = answer.withLateZone(query.standing().query().tolerance(), unheard.lateGroupsOf(query, context.catalog()));
+    return new AnswerBuilder.Draft(widened, draft.settled(), draft.narrowable());
   }
 
   /** A term is probed ahead of its answers if all of them wait for something else. */

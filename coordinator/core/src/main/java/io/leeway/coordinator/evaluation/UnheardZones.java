@@ -11,6 +11,11 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Selector;
+import io.leeway.model.roster.Member;
 
 /** The zones whose lists of new servers an instant's answers lack, as things stand. */
 final class UnheardZones {
@@ -44,17 +49,33 @@ final class UnheardZones {
 
   /** Returns whether a zone is late that is in a place where a query may have members. */
   boolean isAnyLateFor(LiveQuery query, Catalog catalog) {
-    List<Term> terms = query.standing().query().expression().terms();
-    return !late.isEmpty()
-        && allowing(query, catalog, late).stream()
-            .anyMatch(zone -> terms.stream().anyMatch(term -> mayGainMemberOf(term, zone)));
+    return !late.isEmpty() && lateFor(query, catalog).findAny().isPresent();
   }
 
-  private boolean mayGainMemberOf(Term term, int zone) {
+  /** Returns the same test for one of a query's groups. The group of one server gains no other. */
+  Predicate<Map<String, String>> lateGroupsOf(LiveQuery query, Catalog catalog) {
+    List<Zone> zones = lateFor(query, catalog).mapToObj(roster.zones()::get).toList();
+    Map<String, Pins> pins = catalog.fleet().runs().pins();
+    return labels -> {
+      if (labels.keySet().stream().anyMatch(Member::isIdLabel)) {
+        return false;
+      }
+      Selector group = new Selector(labels.entrySet().stream().map(label -> new Matcher(label.getKey(), Matcher.Operator.EQUALS, label.getValue())).toList());
+      return zones.stream().anyMatch(zone -> mayGainMemberOf(group, zone.number()) && pins.getOrDefault(zone.name(), Pins.NONE).allowsMemberOf(group));
+    };
+  }
+
+  private IntStream lateFor(LiveQuery query, Catalog catalog) {
+    List<Term> terms = query.standing().query().expression().terms();
+    return allowing(query, catalog, late).stream()
+            .filter(zone -> terms.stream().anyMatch(term -> mayGainMemberOf(term.selector(), zone)));
+  }
+
+  private boolean mayGainMemberOf(Selector selector, int zone) {
     Pins place =
         places.computeIfAbsent(
             zone, first -> Pins.toValuesOf(roster.zones().get(zone).members(), LABELS_OF_PLACE));
-    return UndescribedMembers.maySelect(term.selector(), roster, zone, place);
+    return UndescribedMembers.maySelect(selector, roster, zone, place);
   }
 
   private static BitSet allowing(LiveQuery query, Catalog catalog, BitSet zones) {

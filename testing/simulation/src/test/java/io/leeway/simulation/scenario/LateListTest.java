@@ -4,6 +4,7 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
@@ -88,6 +89,61 @@ class LateListTest {
     scene.put("q", "sum(load{" + selector + "}) within 1%");
 
     assertThat(answersAsItJoins("q", 5_000_000))
+        .extracting(Answer::status)
+        .containsOnly(Status.BOUNDED);
+  }
+
+  @Test
+  void noAnswerBetweenBeatsIsBoundedWithoutIt() {
+    scene.startRun("a3", "a", 1);
+    scene.put("q", "sum(load{run='r1'}) within 1 every 450ms");
+    scene.run(4 * BEAT_US);
+    scene.runPastBeat(BEAT_US / 3);
+    scene.impairUplink("b", Conditions.delayed(250_000, 0));
+    long startUs = scene.nowUs();
+    scene.startRun("b3", "b", 1);
+
+    assertThat(answersTo("q", scene.run(2 * BEAT_US)))
+        .filteredOn(answer -> answer.timestampUs() > startUs)
+        .extracting(Answer::members)
+        .containsOnly(2);
+  }
+
+  @Test
+  void noGroupIsBoundedWithoutIt() {
+    scene.startRun("a3", "a", 1);
+    scene.startRun("b4", "b", 2);
+    scene.put("q", "sum by (run) (load{run=~'r1|r2'}) within 1");
+
+    assertThat(answersAsItJoins("q", 800_000))
+        .flatExtracting(Answer::groups)
+        .filteredOn(group -> group.labels().containsValue("r1") && group.result().members() == 1)
+        .extracting(group -> group.result().status())
+        .containsOnly(Status.WIDENED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"site", "id"})
+  void aGroupOfAnotherPlaceStaysBounded(String label) {
+    scene.put("q", "sum by (" + label + ") (load) within 1%");
+
+    assertThat(answersAsItJoins("q", 5_000_000))
+        .flatExtracting(Answer::groups)
+        .filteredOn(group -> group.labels().getOrDefault(label, "").startsWith("a"))
+        .extracting(group -> group.result().status())
+        .containsOnly(Status.BOUNDED);
+  }
+
+  @Test
+  void anEmptyZoneWidensNoQueryOfAnotherSite() {
+    scene.put("q", "sum(load{site='a'}) within 1%");
+    List<String> ofB = List.of("b1", "b2");
+    ofB.forEach(id -> scene.source(id).kill());
+    scene.submit(new Command.Retire(ofB));
+    scene.run(4 * BEAT_US);
+    scene.impairUplink("b", Conditions.delayed(5_000_000, 0));
+
+    assertThat(answersTo("q", scene.run(3 * BEAT_US)))
         .extracting(Answer::status)
         .containsOnly(Status.BOUNDED);
   }
