@@ -6,6 +6,6 @@ Found by a review of eased checks.
 
 **Cause.** Each instant waited anew for every zone's list, so a beat overtook the last instant before it.
 
-**Fix.** Members change only at a beat, so the wait ends when that beat's lists are due.
+**Fix.** A zone whose list of the last beat is overdue is not awaited anew. Ending the wait for all zones caused [bug 2260](bug-2260-fresh-answer-leaves-out-a-new-server.md).
 
 **Test.** `HostileRelayTest.norDoesOneOfAZoneWithoutPins`.

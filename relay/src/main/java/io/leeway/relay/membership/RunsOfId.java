@@ -150,9 +150,8 @@ final class RunsOfId {
       return run.obstacle;
     }
     // Another relay may have heard the recorded run after this one began. A living run is taken for
-    // a
-    // restart all the same, since it widens the same answers, and soon succeeds the other or meets
-    // it.
+    // a restart all the same, since it widens the same answers, and soon succeeds the other or
+    // meets it.
     boolean mayOverlapRecord =
         recorded != RunId.UNKNOWN
             && run.replaces != recorded

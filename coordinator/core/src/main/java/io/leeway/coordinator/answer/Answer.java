@@ -120,21 +120,31 @@ public record Answer(
    * @param mayGain whether the zone may have a member of the group with some labels
    */
   public Answer withLateZone(Tolerance tolerance, Predicate<Map<String, String>> mayGain) {
-    BiFunction<Map<String, String>, Result, Result> change = (labels, part) -> part.coverage().isComplete() && mayGain.test(labels) ? part.withLateZone(!tolerance.isNone()) : part;
-    UnaryOperator<Group> ofGroup = group -> new Group(group.labels(), change.apply(group.labels(), group.result()));
+    BiFunction<Map<String, String>, Result, Result> change =
+        (labels, part) ->
+            part.coverage().isComplete() && mayGain.test(labels)
+                ? part.withLateZone(!tolerance.isNone())
+                : part;
+    UnaryOperator<Group> ofGroup =
+        group -> new Group(group.labels(), change.apply(group.labels(), group.result()));
     List<Group> listed = groups.stream().map(ofGroup).toList();
     UnlistedAlerts rest =
         new UnlistedAlerts(
             unlisted.gone().stream().map(ofGroup).toList(),
             unlisted.others().stream()
-                .map(some -> new UnlistedAlerts.Others(some.labels(), change.apply(some.labels(), some.result())))
+                .map(
+                    some ->
+                        new UnlistedAlerts.Others(
+                            some.labels(), change.apply(some.labels(), some.result())))
                 .toList());
     return new Answer(
         query,
         revision,
         timestampUs,
         expiresUs,
-        claimsAllMembers() || !listed.equals(groups) || !rest.equals(unlisted) ? result.withLateZone(!tolerance.isNone()) : result,
+        claimsAllMembers() || !listed.equals(groups) || !rest.equals(unlisted)
+            ? result.withLateZone(!tolerance.isNone())
+            : result,
         listed,
         rest,
         unheardZones);

@@ -117,7 +117,9 @@ final class AwaitedLists {
 
   /** Returns when a wait may next end, on the monotonic clock. */
   long endsAtUs(TimeFix now, long beatDueUs, long dueUs) {
-    return isOverdue || waiting.isEmpty() ? Long.MAX_VALUE : now.monotonicAfter(isBeatOverdue ? dueUs : beatDueUs);
+    return isOverdue || waiting.isEmpty()
+        ? Long.MAX_VALUE
+        : now.monotonicAfter(isBeatOverdue ? dueUs : beatDueUs);
   }
 
   private void moveTo(Roster present) {
@@ -138,8 +140,8 @@ final class AwaitedLists {
       zones.andNot(unserved);
       zones.andNot(dark);
       if (isBeatOverdue) {
- zones.and(ofBeat.coveredZones());
- }
+        zones.and(ofBeat.coveredZones());
+      }
       unheard = zones;
     }
     return unheard;

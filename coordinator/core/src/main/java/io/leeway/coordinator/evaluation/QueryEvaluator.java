@@ -273,7 +273,8 @@ public final class QueryEvaluator {
     }
 
     long dueUs = instantUs + times.dueUs();
- long beatDueUs = context.catalog().settings().timetable().beatAtOrBefore(instantUs) + times.dueUs();
+    long beatDueUs =
+        context.catalog().settings().timetable().beatAtOrBefore(instantUs) + times.dueUs();
     lateReportsAtUs = now.monotonicAfter(instantUs + times.lateReportUs());
     reconsider(lists.takeReleased(now, beatDueUs, dueUs));
     boolean mayAnswer =
@@ -496,18 +497,24 @@ public final class QueryEvaluator {
     if (!deadline.isClosed()) {
       queue.markHeld(query.number());
     } else {
-      latestAnswers.offer(answer.withLateZone(query.standing().query().tolerance(), labels -> true));
+      latestAnswers.offer(
+          answer.withLateZone(query.standing().query().tolerance(), labels -> true));
     }
   }
 
   /** The loss of one group's member is told at once, so the other groups cannot wait for a list. */
-  private AnswerBuilder.Draft withLateGroups(LiveQuery query, AnswerBuilder.Draft draft, UnheardZones unheard) {
+  private AnswerBuilder.Draft withLateGroups(
+      LiveQuery query, AnswerBuilder.Draft draft, UnheardZones unheard) {
     Answer answer = draft.answer();
-    if (answer.groups().isEmpty() || !isConfirmed() || !unheard.isAnyLateFor(query, context.catalog())) {
+    if (answer.groups().isEmpty()
+        || !isConfirmed()
+        || !unheard.isAnyLateFor(query, context.catalog())) {
       return draft;
     }
     lackingLists.set(query.number());
-    Answer widened = answer.withLateZone(query.standing().query().tolerance(), unheard.lateGroupsOf(query, context.catalog()));
+    Answer widened =
+        answer.withLateZone(
+            query.standing().query().tolerance(), unheard.lateGroupsOf(query, context.catalog()));
     return new AnswerBuilder.Draft(widened, draft.settled(), draft.narrowable());
   }
 

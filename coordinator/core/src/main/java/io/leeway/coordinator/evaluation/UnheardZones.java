@@ -4,7 +4,10 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.model.membership.Pins;
+import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
@@ -13,9 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import io.leeway.model.query.Matcher;
-import io.leeway.model.query.Selector;
-import io.leeway.model.roster.Member;
 
 /** The zones whose lists of new servers an instant's answers lack, as things stand. */
 final class UnheardZones {
@@ -60,15 +60,25 @@ final class UnheardZones {
       if (labels.keySet().stream().anyMatch(Member::isIdLabel)) {
         return false;
       }
-      Selector group = new Selector(labels.entrySet().stream().map(label -> new Matcher(label.getKey(), Matcher.Operator.EQUALS, label.getValue())).toList());
-      return zones.stream().anyMatch(zone -> mayGainMemberOf(group, zone.number()) && pins.getOrDefault(zone.name(), Pins.NONE).allowsMemberOf(group));
+      Selector group =
+          new Selector(
+              labels.entrySet().stream()
+                  .map(
+                      label ->
+                          new Matcher(label.getKey(), Matcher.Operator.EQUALS, label.getValue()))
+                  .toList());
+      return zones.stream()
+          .anyMatch(
+              zone ->
+                  mayGainMemberOf(group, zone.number())
+                      && pins.getOrDefault(zone.name(), Pins.NONE).allowsMemberOf(group));
     };
   }
 
   private IntStream lateFor(LiveQuery query, Catalog catalog) {
     List<Term> terms = query.standing().query().expression().terms();
     return allowing(query, catalog, late).stream()
-            .filter(zone -> terms.stream().anyMatch(term -> mayGainMemberOf(term.selector(), zone)));
+        .filter(zone -> terms.stream().anyMatch(term -> mayGainMemberOf(term.selector(), zone)));
   }
 
   private boolean mayGainMemberOf(Selector selector, int zone) {

@@ -53,7 +53,9 @@ final class Usable implements Invariant {
   }
 
   private static boolean mayLackAMemberThatItNeeds(Claim claim) {
-    return claim.answer().reason() == Reason.ZONE_SILENT && !claim.answer().unheardZones().isEmpty() && claim.query().tolerance().isNone();
+    return claim.answer().reason() == Reason.ZONE_SILENT
+        && !claim.answer().unheardZones().isEmpty()
+        && claim.query().tolerance().isNone();
   }
 
   private void checkMayBeActedOn(Claim claim) {

@@ -91,7 +91,11 @@ class ArrivalsTest {
         .noneMatch(answer -> answer.status() == Status.BOUNDED && answer.members() < 10);
     List<Answer> both = new ArrayList<>(answersTo("all", told));
     both.addAll(answersTo("often", told));
-    both.removeIf(answer -> answer.status() != Status.BOUNDED && answer.members() < 10 && answer.unheardZones().contains("a"));
+    both.removeIf(
+        answer ->
+            answer.status() != Status.BOUNDED
+                && answer.members() < 10
+                && answer.unheardZones().contains("a"));
     assertMembersChangeOnlyAtBeats(both);
     assertCountedInTheEnd();
   }
