@@ -95,6 +95,9 @@ public final class ClockSlips {
     known = new TimeFix(now.monotonicUs(), now.time().intersect(expected));
     if (Math.abs(lostUs) > LEAST_US) {
       gain = lostUs < 0 ? new Gain(last, now.monotonicUs(), List.copyOf(slips)) : null;
+      // It may be larger by all the doubt about the time, which would later pass for another slip.
+      lostUs += Long.signum(lostUs) * now.time().widthUs();
+      known = now;
     }
     if (lostUs != 0) {
       add(new Slip(last.monotonicUs(), now.monotonicUs(), lostUs));
