@@ -9,6 +9,6 @@ later showed the rest, as a new slip.
 
 **Fix.** A large slip is recorded as the most that the reading allows.
 
-**Test.** Seed 2 with `--no-churn --hardship CHURN,RULES`, which `PlantedBugsTest` runs.
+**Test.** `UnmendedSeedsTest.aSlipOfTheClockEmptiesAWindowOnlyOnce`, which is only a seed.
 
 **Cost.** None.

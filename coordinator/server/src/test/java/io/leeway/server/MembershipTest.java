@@ -14,6 +14,7 @@ import io.leeway.client.Inventory;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.MaintenanceWindow;
 import io.leeway.client.Metric;
+import io.leeway.protocol.join.JoinServer;
 import io.leeway.relay.host.RelayHost;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -304,7 +306,9 @@ class MembershipTest {
         DatagramPacket packet = new DatagramPacket(new byte[2_048], 2_048);
         gate.receive(packet);
         SocketAddress from = packet.getSocketAddress();
-        agent = agent == null ? from : agent;
+        // An agent asks how it stands from sockets that it uses only once.
+        boolean isJoin = JoinServer.isRequest(ByteBuffer.wrap(packet.getData()));
+        agent = agent == null && !isJoin ? from : agent;
         if (from.equals(agent) || from.equals(relay)) {
           packet.setSocketAddress(from.equals(agent) ? relay : agent);
           gate.send(packet);

@@ -40,6 +40,17 @@ class UnmendedSeedsTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 2192: a rule on dead servers has no page for one")
+  void aDeadServerIsPaged() {
+    assertPasses(4, ClusterSize.SMALL, Inputs.GAUGES, Hardship.RULES);
+  }
+
+  @Test
+  void aSlipOfTheClockEmptiesAWindowOnlyOnce() {
+    assertPasses(2, ClusterSize.SMALL, Inputs.GAUGES, Hardship.RULES);
+  }
+
+  @Test
   void aRatioWithoutANumeratorIsUndecided() {
     assertPasses(
         5_044,
