@@ -171,7 +171,8 @@ class Answer(Result):
     """What is known of a query at `timestamp_us`.
 
     A query with `by` has `groups` and no interval of its own. It is bounded only if all of them
-    are, and as an alert it is firing if any of them is.
+    are, and as an alert it is firing if any of them is. `unheard_zones` names up to 100 zones that
+    were not heard, and may have new members that it lacks.
     """
 
     query: str
@@ -180,6 +181,7 @@ class Answer(Result):
     expires_us: int
     groups: tuple[Group, ...] = ()
     filling_until_us: int | None = None
+    unheard_zones: tuple[str, ...] = ()
 
     def expired(self) -> Answer:
         return replace(
@@ -209,6 +211,7 @@ class Answer(Result):
             expires_us=body.get("expires_us", 0),
             groups=tuple(Group(labels=each["labels"], **_estimate_in(each)) for each in groups),
             filling_until_us=body.get("filling_until_us"),
+            unheard_zones=tuple(body.get("unheard_zones", ())),
             **_estimate_in(body),
         )
 

@@ -63,3 +63,9 @@ class MissingMembers(unittest.TestCase):
         for body in (rest, rest | {"act_on": "reported"}, rest):
             latest.admit(Held(Answer.from_json(body), float("inf")))
         self.assertEqual(latest.current("q").answer.usable, Interval(7, 8))
+
+
+class UnheardZonesTest(unittest.TestCase):
+    def test_an_answer_names_them(self):
+        body = {"query": "q", "revision": 1, "status": "widened", "unheard_zones": ["z1"]}
+        self.assertEqual(Answer.from_json(body).unheard_zones, ("z1",))
