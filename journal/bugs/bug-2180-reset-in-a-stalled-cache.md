@@ -6,7 +6,7 @@ Found by an independent test of the agent's inputs, as a lead.
 
 **Cause.** A reset loses the rise since the sample before. Failed reads may hide only a fifth of the window, but every read of a stalled cache succeeds.
 
-**Fix.** The step is unknown if it has a reset, is over a fifth of the window, and is over twice as long as the series' step before. So a cache that is always slow is treated as an input with a long interval is.
+**Fix.** The step is unknown if it has a reset, is over a fifth of the window, and is over twice as long as the series' shortest step. So a cache that is always slow is treated as an input with a long interval is.
 
 **Test.** `ExporterHealthTest.aCacheThatStallsGivesNoRateThatLacksTheRiseBeforeAReset`.
 

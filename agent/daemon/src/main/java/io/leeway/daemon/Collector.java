@@ -68,6 +68,9 @@ final class Collector {
   static Collector start(
       Input input, Supplier<Agent> agent, Sampling sampling, StallDetector stalls) {
     Collector collector = new Collector(input, agent, sampling, stalls);
+    if (input.timeout().isPresent()) {
+      stalls.watchReadsOf(collector.timeoutUs);
+    }
     collector.thread.setDaemon(true);
     collector.thread.start();
     return collector;
@@ -102,7 +105,7 @@ final class Collector {
   private void collect() throws InterruptedException {
     long beganAtUs = stalls.tick();
     InputSample sample = takeSample();
-    if (input.timeout().isPresent() && stalls.hasStalledSince(beganAtUs)) {
+    if (input.timeout().isPresent() && stalls.hasStalledSince(beganAtUs, timeoutUs)) {
       // The agent was slow, and perhaps not the exporter, so the page is read again at once.
       return;
     }

@@ -10,7 +10,6 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.Streak;
 import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.Readings;
@@ -115,9 +114,9 @@ final class ExpressionReporter {
   }
 
   /** Takes what {@link ClockSlips#onTime} does. */
-  void onTime(TimeFix now, List<ClockStep> steps, long ownLeapUs) {
+  void onTime(TimeFix now, List<ClockStep> steps) {
     boolean hadNeverSlipped = store.slips().isEmpty();
-    if (store.slips().onTime(now, steps, ownLeapUs)) {
+    if (store.slips().onTime(now, steps)) {
       conditions.values().forEach(condition -> condition.streaks().interrupt());
       if (hadNeverSlipped) {
         evaluateAll();
@@ -182,12 +181,7 @@ final class ExpressionReporter {
    */
   private Reader readerOf(ServerExpression expression) {
     Reader reader = gauges.readerOf(expression);
-    return store.slips().isEmpty()
-        ? reader
-        : (fromUs, untilUs, into) ->
-            store.isWellTimed(expression, fromUs)
-                ? reader.read(fromUs, untilUs, into)
-                : Unknown.WINDOW_FILLING;
+    return store.slips().isEmpty() ? reader : store.allowingForSlips(expression, reader);
   }
 
   private static List<ServerExpression> questionsOf(Collection<Ordered> some) {

@@ -342,7 +342,7 @@ public final class Source implements StateMachine {
     reportedForUs = NEVER;
     TimeFix now = time.read();
     if (now != null) {
-      expressions.onTime(now, order.steps(), time.recentLeapUs());
+      expressions.onTime(now, order.steps());
       // Spread out, so that sources which started together do not all ask together.
       long delayUs =
           random.nextLong(ClockTimes.TIME_CHECK_US / 2, ClockTimes.TIME_CHECK_US * 3 / 2);

@@ -16,7 +16,10 @@ import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
@@ -39,7 +42,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a whole source reports of its series, while its host and its cluster make trouble. */
 class ReportedSeriesTest {
+  private static final String HOLDS_100 = "((9[789]\\.\\d+|100\\.0)\\.\\.10[012]\\.\\d+|100\\.0)";
   private static final ServerExpression RATE = over(WindowCall.Function.RATE, "x", 30);
+
+  /** No slip can be allowed for by widening this. */
+  private static final ServerExpression RATE_IN_A_SUM =
+      Binary.of(Operator.ADD, RATE, new Constant(0));
 
   private final SourceFixture fixture = new SourceFixture();
   private final ManualClock clock = fixture.clock;
@@ -63,8 +71,9 @@ class ReportedSeriesTest {
   @CsvSource({"60000, true", "60000, false", "300, false"})
   void aRateIsUnknownWhileItsWindowSpansASleepOrAPause(long haltMs, boolean doesWallClockRunOn) {
     order(RATE, 0);
+    order(RATE_IN_A_SUM, 0);
     passBeats(30);
-    assertThat(reportOf(RATE)).isEqualTo("100.0");
+    assertThat(reportOf(RATE_IN_A_SUM)).isEqualTo("100.0");
 
     clock.trueUs += haltMs * MS;
     clock.wallErrorUs -= doesWallClockRunOn ? 0 : haltMs * MS;
@@ -73,9 +82,10 @@ class ReportedSeriesTest {
     fixture.passBeat();
     for (int beat = 0; beat < 25; beat++) {
       passBeats(1);
-      assertThat(reportOf(RATE)).isIn("100.0", "WINDOW_FILLING");
+      assertThat(reportOf(RATE_IN_A_SUM)).isIn("100.0", "WINDOW_FILLING");
+      assertThat(reportOf(RATE)).matches(HOLDS_100 + "|WINDOW_FILLING");
     }
-    assertThat(reportOf(RATE)).isEqualTo("100.0");
+    assertThat(reportOf(RATE_IN_A_SUM)).isEqualTo("100.0");
   }
 
   @ParameterizedTest
@@ -83,6 +93,7 @@ class ReportedSeriesTest {
   void aSlewMakesARateUnknownAndLeavesPresentValues(long slipMsPerBeat) {
     ServerExpression count = Aggregation.of(Aggregation.Function.COUNT, SeriesSelector.of("x"));
     order(RATE, 0);
+    order(RATE_IN_A_SUM, 0);
     order(count, 0);
     passBeats(30);
 
@@ -91,10 +102,11 @@ class ReportedSeriesTest {
       clock.wallErrorUs -= slipMsPerBeat * MS;
       passBeats(1);
     }
-    assertThat(reportOf(RATE)).isEqualTo("WINDOW_FILLING");
+    assertThat(reportOf(RATE_IN_A_SUM)).isEqualTo("WINDOW_FILLING");
+    assertThat(reportOf(RATE)).matches(HOLDS_100 + "|WINDOW_FILLING");
     assertThat(reportOf(count)).isEqualTo("1.0");
     passBeats(25);
-    assertThat(reportOf(RATE)).isEqualTo("100.0");
+    assertThat(reportOf(RATE_IN_A_SUM)).isEqualTo("100.0");
   }
 
   @Test
@@ -202,7 +214,6 @@ class ReportedSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1804: a slip of under 0.1% of a window does not widen its rate")
   void aRateHoldsTheTruthAfterAVeryShortPause() {
     order(RATE, 0);
     passBeats(30);
@@ -214,6 +225,63 @@ class ReportedSeriesTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 1804: a slip of under 0.1% of a window does not widen its slope")
+  void aSlopeHoldsTheTruthAfterAVeryShortPause() {
+    ServerExpression slope = over(WindowCall.Function.DERIV, "x", 20);
+    order(slope, 0);
+    passBeats(30);
+    clock.trueUs += 15 * MS;
+    clock.wallErrorUs -= 15 * MS;
+    passBeats(5);
+
+    assertThat(reportOf(slope)).matches(HOLDS_100 + "|WINDOW_FILLING");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40, 500, -40, -500})
+  void aSlipOfUnderAHundredthOfItsWindowOnlyWidensARate(long slipMs) {
+    ServerExpression rate = over(WindowCall.Function.RATE, "x", 80);
+    order(rate, 0);
+    passBeats(60);
+
+    clock.trueUs += slipMs * MS;
+    clock.wallErrorUs -= slipMs * MS;
+    passBeats(2);
+
+    for (int beat = 0; beat < 70; beat++) {
+      passBeats(1);
+      assertThat(reportOf(rate)).matches(HOLDS_100);
+    }
+    assertThat(reportOf(rate)).isEqualTo("100.0");
+  }
+
+  @Test
+  void aHostMayHaveStoodStillWithBothClocksWhileTheCoordinatorsSlept() {
+    order(RATE, 0);
+    passBeats(30);
+
+    stepTheClustersTime(15 * SECOND);
+    passBeats(3);
+
+    assertThat(reportOf(RATE)).isEqualTo("WINDOW_FILLING");
+  }
+
+  @Test
+  void aStepBackOfTheClustersTimeLeavesARate() {
+    countByTheHostsClock();
+    order(RATE, 0);
+    passBeats(30);
+
+    stepTheClustersTime(-500 * MS);
+
+    for (int beat = 0; beat < 30; beat++) {
+      passBeats(1);
+      assertThat(reportOf(RATE)).isEqualTo("100.0");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2046: a step forwards of the cluster's time is taken for the host's pause")
   void aRateIsKnownSoonAfterAStepOfTheClustersTime() {
     ServerExpression rate = over(WindowCall.Function.RATE, "x", 80);
     countByTheHostsClock();

@@ -280,7 +280,7 @@ final class ExporterHealth implements InputNotes.Keeper {
         && family.series().stream().allMatch(labels -> isOfAnother(labels, part));
   }
 
-  static boolean isOfAnother(Labels series, Map<String, String> part) {
+  private static boolean isOfAnother(Labels series, Map<String, String> part) {
     return part.keySet().stream()
         .anyMatch(
             label -> !series.get(label).isEmpty() && !series.get(label).equals(part.get(label)));

@@ -24,6 +24,32 @@ final class PartHistory {
     }
   }
 
+  /** The parts that some series may be of, among those that have labels of the same names. */
+  private static final class Owners {
+    /** A series may lack some of the names. These are the values, by the names that it has. */
+    private final Map<List<String>, Set<List<String>>> values = new HashMap<>();
+
+    Owners(Set<Labels> series, Set<String> names) {
+      for (Labels one : series) {
+        List<String> own = names.stream().filter(name -> !one.get(name).isEmpty()).toList();
+        values
+            .computeIfAbsent(own, first -> new HashSet<>())
+            .add(own.stream().map(one::get).toList());
+      }
+    }
+
+    boolean mayInclude(Part part) {
+      return values.entrySet().stream()
+          .anyMatch(
+              it ->
+                  it.getValue()
+                      .contains(
+                          it.getKey().stream()
+                              .map(name -> part.labels.getOrDefault(name, ""))
+                              .toList()));
+    }
+  }
+
   private final Map<FailureFlag, Part> parts = new HashMap<>();
   private Map<String, List<Labels>> lastSeries = Map.of();
   private Set<String> listed = Set.of();
@@ -57,12 +83,14 @@ final class PartHistory {
     }
     Set<Labels> gone = new HashSet<>(before);
     now.forEach(gone::remove);
+    Map<Set<String>, Owners> byLabelNames = new HashMap<>();
     parts.forEach(
         (flag, part) -> {
           if (flag.sharesItsPrefixWith(metric)
               && !part.left.contains(metric)
-              && !gone.stream()
-                  .allMatch(labels -> ExporterHealth.isOfAnother(labels, part.labels))) {
+              && byLabelNames
+                  .computeIfAbsent(part.labels.keySet(), names -> new Owners(gone, names))
+                  .mayInclude(part)) {
             part.left.add(metric);
           }
         });

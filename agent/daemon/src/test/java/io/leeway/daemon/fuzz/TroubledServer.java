@@ -71,10 +71,12 @@ final class TroubledServer {
 
   /** Returns what the agent would report, or null if that is unknown. */
   @Nullable ExpressionReading reportOf(ServerExpression expression) {
-    ExpressionReading reading = agent.store.read(expression, agent.nowUs + 1, agent.nowUs + 1);
-    return reading.reason() == null && agent.store.isWellTimed(expression, agent.nowUs)
-        ? reading
-        : null;
+    ExpressionReading reading =
+        agent
+            .store
+            .allowingForSlips(expression, agent.store.readerOf(expression))
+            .between(agent.nowUs + 1, agent.nowUs + 1);
+    return reading.reason() == null ? reading : null;
   }
 
   private void read(int slowS) {
@@ -88,7 +90,7 @@ final class TroubledServer {
     agent
         .store
         .slips()
-        .onTime(new TimeFix(agent.nowUs, new TimeInterval(trueUs, trueUs)), List.of(), 0);
+        .onTime(new TimeFix(agent.nowUs, new TimeInterval(trueUs, trueUs)), List.of());
   }
 
   /** A page or a gauge that fails has no samples, but what is pushed meanwhile is lost. */

@@ -13,6 +13,8 @@ import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.WindowCall;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -498,6 +500,42 @@ class ExporterHealthTest {
     }
 
     assertThat(reader.series.read(rate)).isEqualTo(isReset ? "-Infinity..Infinity?" : "1000.0");
+  }
+
+  @Test
+  void aCacheThatStallsTwiceRunningGivesNoRateThatLacksTheRiseBeforeAReset() {
+    WindowCall rate =
+        WindowCall.of(WindowCall.Function.RATE, SeriesSelector.of("part"), Duration.ofSeconds(60));
+    reader.series.want(rate);
+    String line = "";
+    for (int second = 0; second < 115; second++) {
+      if (second <= 70 || second == 85 || second >= 110) {
+        line = "part " + 1_000 * (second % 110) + " " + reader.series.wallUs() / 1_000;
+      }
+      read(line);
+    }
+
+    assertThat(reader.series.read(rate)).isEqualTo("-Infinity..Infinity?");
+  }
+
+  @Test
+  void aDeployOfThousandsOfBackendsTakesLittleLongerToReadThanAnyPage() {
+    reader.series.want("lb_server_up", "lb_server_sent", "lb_server_fails");
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long[] tookNs = new long[6];
+    for (int page = 0; page < tookNs.length; page++) {
+      StringBuilder text = new StringBuilder();
+      for (String metric : List.of("up", "sent", "fails")) {
+        for (int i = 0; i < 4_000; i++) {
+          text.append("lb_server_%s{server='s%d-%d'} 1\n".formatted(metric, i, i % 2 * page / 5));
+        }
+      }
+      long beganNs = threads.getCurrentThreadCpuTime();
+      read(text.toString());
+      tookNs[page] = threads.getCurrentThreadCpuTime() - beganNs;
+    }
+
+    assertThat(tookNs[5]).isLessThan(20 * tookNs[4]);
   }
 
   private Reader readerExpecting(String... patterns) {

@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.ClockStep;
-import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.wire.WireReader;
@@ -63,9 +63,6 @@ public final class ClockSlips {
   /** The steps that the known time already has in it. */
   private List<ClockStep> spentSteps = List.of();
 
-  /** What would have been a slip, but for the latest step of the cluster's time. */
-  private @Nullable Slip excusedLoss;
-
   ClockSlips() {}
 
   /**
@@ -73,9 +70,8 @@ public final class ClockSlips {
    * clock, by a slip or by a step.
    *
    * @param steps the recent steps of the cluster's clocks
-   * @param ownLeapUs how far this host's wall clock has recently stepped forwards
    */
-  public synchronized boolean onTime(TimeFix now, List<ClockStep> steps, long ownLeapUs) {
+  public synchronized boolean onTime(TimeFix now, List<ClockStep> steps) {
     if (known == null) {
       known = now;
       spentSteps = steps;
@@ -102,15 +98,6 @@ public final class ClockSlips {
     if (lostUs != 0) {
       add(new Slip(last.monotonicUs(), now.monotonicUs(), lostUs));
     }
-    // If this host's wall clock leaps too, it may have stood still along with the coordinators.
-    if (excusedLoss != null
-        && now.monotonicUs() - excusedLoss.untilUs() <= ClockTimes.TIME_SERVICE_POLL_US
-        && ownLeapUs > excusedLoss.lostUs() / 2) {
-      add(new Slip(excusedLoss.fromUs(), now.monotonicUs(), excusedLoss.lostUs()));
-      excusedLoss = null;
-      gain = null;
-      return true;
-    }
     return hasMoved;
   }
 
@@ -129,17 +116,17 @@ public final class ClockSlips {
     return seeming.before();
   }
 
-  /** Moves a fix by the step that accounts for the time now, if there is one. It does so once. */
+  /**
+   * Moves a fix by the step back that accounts for the time now, if there is one. It does so once.
+   * A step forwards excuses nothing, since this host may have stood still while a coordinator's
+   * slept.
+   */
   private TimeFix afterStep(TimeFix last, TimeFix now, List<ClockStep> steps) {
     for (ClockStep step : steps) {
       TimeFix moved = shifted(last, step.sizeUs());
-      if (!spentSteps.contains(step) && lostUs(moved, now) == 0) {
+      if (step.sizeUs() < 0 && !spentSteps.contains(step) && lostUs(moved, now) == 0) {
         spentSteps = steps;
         gain = null;
-        excusedLoss =
-            step.sizeUs() > 0
-                ? new Slip(last.monotonicUs(), now.monotonicUs(), step.sizeUs())
-                : null;
         return moved;
       }
     }
@@ -215,6 +202,31 @@ public final class ClockSlips {
             offsetUs == 0 ? maxAgeUs / 2 : Math.max(maxAgeUs / 4, offsetUs / PARTS_OF_A_RATE));
     return atEnd.furthestFromUs(lagNow()) <= allowedShiftUs
         && atEnd.furthestFromUs(atStart) <= toleranceUs;
+  }
+
+  /**
+   * Returns what a rate must be multiplied by to allow for the slips in its window, or null if they
+   * have made it another window.
+   */
+  synchronized @Nullable Range correctionOf(
+      WindowCall rate, ToLongFunction<String> maxAgeOf, long atUs) {
+    long windowUs = MICROSECONDS.convert(rate.window());
+    long toleranceUs = Math.max(LEAST_US, windowUs / PARTS_OF_A_WINDOW);
+    if (!spares(rate.selector(), windowUs, toleranceUs, maxAgeOf, atUs)) {
+      return null;
+    }
+    long maxAgeUs = maxAgeOf.applyAsLong(rate.selector().metric());
+    long offsetUs = MICROSECONDS.convert(rate.selector().offset());
+    Lag atEnd = lagOfSample(atUs, offsetUs, maxAgeUs);
+    Lag atStart = lagOfSample(atUs, offsetUs + windowUs, maxAgeUs);
+    Range lostUs =
+        new Range(
+            (double) (atEnd.leastUs() - atStart.mostUs()),
+            (double) (atEnd.mostUs() - atStart.leastUs()));
+    // A full window's samples cover at least half of it.
+    Range coveredUs = Range.exactly((double) windowUs / 2);
+    return Arithmetic.dividedBy(
+        coveredUs, Arithmetic.plus(coveredUs, lostUs.hull(Arithmetic.ZERO)));
   }
 
   synchronized void write(WireWriter out) {

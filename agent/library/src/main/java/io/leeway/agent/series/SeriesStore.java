@@ -130,9 +130,9 @@ public final class SeriesStore {
     return slips;
   }
 
-  /** Returns whether no slip of the clock has spoilt an expression's result. It never waits. */
-  public boolean isWellTimed(ServerExpression expression, long atUs) {
-    return slips.spares(expression, this::maxAgeUsOf, atUs);
+  /** Makes an expression's reader allow for the slips of the clock. */
+  public Reader allowingForSlips(ServerExpression expression, Reader reader) {
+    return new SlippedReader(expression, reader, slips, this::maxAgeUsOf);
   }
 
   /**

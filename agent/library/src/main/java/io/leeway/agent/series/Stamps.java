@@ -16,17 +16,15 @@ final class Stamps {
 
   private long[] lastUs = {};
 
-  /** The time between each series' last two samples, where that is positive. It is not saved. */
+  /** The least time between two samples of each series, where that is positive. It is not saved. */
   private long[] stepUs = {};
 
-  /** Returns how long a new sample was in coming, if that was over twice as long as the last. */
+  /** Returns how long a new sample was in coming, or 0 if the series is always half as slow. */
   long stallUs(int series, SampleNotes notes) {
     long stampUs = notes.stampUs(series);
-    long gapUs =
-        stampUs == NO_STAMP || series >= stepUs.length || stepUs[series] <= 0
-            ? 0
-            : stampUs - lastUs[series];
-    return gapUs > 0 && gapUs / 2 > stepUs[series] ? gapUs : 0;
+    long gapUs = stampUs == NO_STAMP || lastUs[series] == NO_STAMP ? 0 : stampUs - lastUs[series];
+    long usualUs = stepUs.length == 0 ? 0 : Math.max(0, stepUs[series]);
+    return gapUs / 2 > usualUs ? gapUs : 0;
   }
 
   /** Notes the timestamp of a sample that is present. */
@@ -43,7 +41,10 @@ final class Stamps {
     if (stepUs.length == 0) {
       stepUs = new long[lastUs.length];
     }
-    stepUs[series] = beforeUs == NO_STAMP ? 0 : stampUs - beforeUs;
+    long gapUs = beforeUs == NO_STAMP ? 0 : stampUs - beforeUs;
+    if (gapUs > 0 && (stepUs[series] <= 0 || gapUs < stepUs[series])) {
+      stepUs[series] = gapUs;
+    }
     return stampUs > beforeUs ? Order.LATER : Order.EARLIER;
   }
 

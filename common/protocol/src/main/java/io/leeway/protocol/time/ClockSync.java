@@ -263,12 +263,6 @@ public final class ClockSync {
     raisedUs = 0;
   }
 
-  /** Returns how far the host's own wall clock has recently stepped forwards, or zero. */
-  public long recentLeapUs() {
-    ClockStep step = wall.recentStep();
-    return step == null ? 0 : Math.max(0, step.sizeUs());
-  }
-
   /** Whether a round trip has contradicted the clock, and none has since found it steady. */
   public boolean isDoubted() {
     return doubted;
