@@ -1,6 +1,6 @@
 # Bug 1855: a recording rule hides the real series of its name
 
-**Partly open.** Until you apply again, a reader of a recorded name can leave out the series that a server outside its selector has begun to give under it: for the first beat, and while that server is silent. Give recording rules names that no server uses.
+**Partly open.** Until you apply again, a reader of a recorded name can leave out the series that a server has begun to give under it: for the first few seconds, and while that server is silent. Give recording rules names that no server uses.
 
 Found by an independent test of the operator's tools.
 
@@ -16,4 +16,4 @@ No answer waits for the watch, since a rule for one site would then depend on ev
 
 **Test.** `recorded-names.test`, `RandomRecordsTest`, and in `ApplyRulesTest` `readersOfARecordedNameAlsoSeeTheSeriesThatServersGiveUnderIt` and `readersOfARecordedNameWouldSeeSeriesThatComeLater`.
 
-**Cost.** One expression on every server for each recorded name that is read, and one question at each `apply` for every 16 such names. Readers of an exported name no longer count as queries of a declared gauge alone.
+**Cost.** One expression on every server for each recorded name with no colon that is read, and one question at each `apply` for every 16 such names. Those with a colon share theirs: see bugs 2230 to 2232. Readers of an exported name no longer count as queries of a declared gauge alone.

@@ -52,9 +52,7 @@ final class ClusterFacts {
       }
     }
     if (!exported.contains(metric) && unasked != null && unasked.contains(metric)) {
-      List<String> names = unasked.tailSet(metric).stream().limit(NAMES_PER_QUESTION).toList();
-      names.forEach(unasked::remove);
-      exported.addAll(askEveryServerFor(names));
+      exported.addAll(askEveryServer(takeQuestionOf(metric, unasked)));
     }
     return exported.contains(metric);
   }
@@ -70,9 +68,25 @@ final class ClusterFacts {
     }
   }
 
-  private List<String> askEveryServerFor(List<String> metrics) {
+  /** Returns a question of this name and others, and removes those that it covers. */
+  private static String takeQuestionOf(String metric, SortedSet<String> unasked) {
+    if (metric.contains(":")) {
+      unasked.removeIf(name -> name.contains(":"));
+      return NameSeries.questionOfPattern(NameSeries.WITH_A_COLON);
+    }
+    List<String> names =
+        Stream.concat(Stream.of(metric), unasked.stream())
+            .filter(name -> !name.contains(":"))
+            .distinct()
+            .limit(NAMES_PER_QUESTION)
+            .toList();
+    names.forEach(unasked::remove);
+    return NameSeries.questionOf(names);
+  }
+
+  private List<String> askEveryServer(String question) {
     try {
-      return client.ask(NameSeries.questionOf(metrics)).answer().groups().stream()
+      return client.ask(question).answer().groups().stream()
           .map(group -> group.labels().getOrDefault(NameSeries.WORD, ""))
           .toList();
     } catch (LeewayException e) {

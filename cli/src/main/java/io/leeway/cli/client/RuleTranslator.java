@@ -113,7 +113,7 @@ final class RuleTranslator {
     try {
       return new Manifest.Entry(
           (rule.isAlert() ? alertOf(rule) : recordOf(rule))
-              .withRecorded(recordedNamesOf(rule, isExported.negate())),
+              .withRecorded(recorded.watchedBy(rule.expression())),
           withSource(metadataOf(rule), sourceOf(rule).toJson()));
     } catch (QuerySyntaxException e) {
       // The column is of a text that the user has not seen.
@@ -193,11 +193,7 @@ final class RuleTranslator {
         requireNonNullElse(rule.flags().bound, ""),
         rule.flags().tolerance,
         reads,
-        recordedNamesOf(rule, isExported));
-  }
-
-  private List<String> recordedNamesOf(Rule reader, Predicate<String> test) {
-    return namesReadBy(reader).stream().filter(this::records).filter(test).toList();
+        namesReadBy(rule).stream().filter(this::records).filter(isExported).toList());
   }
 
   /** A rule with no room for its source still runs, and is applied together with what it reads. */

@@ -51,7 +51,8 @@ class ApplyRulesTest {
         "GET /v1/metrics",
         200,
         "{\"metrics\":[{\"name\":\"load\",\"unit\":\"\",\"min\":0,\"max\":9,\"resolution\":1}]}");
-    for (String id : List.of("Hot", "Hot-2", "Hot-3", "Down", "Down-2", "busy", "Busy")) {
+    for (String id :
+        List.of("Hot", "Hot-2", "Hot-3", "Down", "Down-2", "busy", "a%3Abusy", "Busy")) {
       coordinator.reply("PUT /v1/queries/" + id, 200, "{}");
       coordinator.reply("DELETE /v1/queries/" + id, 200, "{}");
     }
@@ -354,7 +355,25 @@ class ApplyRulesTest {
   @Test
   void readersOfARecordedTotalWouldSeeSeriesThatComeLater() throws IOException {
     apply(file("a.yml", "{record: busy, expr: sum(load)}", "{alert: Busy, expr: sum(busy) > 3}"));
-    assertThat(textOf("Busy")).contains("busy");
+    assertThat(textOf("Busy")).endsWith(" recorded (busy)");
+  }
+
+  @Test
+  void oneQuestionCoversAllRecordedNamesWithAColon() throws IOException {
+    apply(file("a.yml", "{record: 'a:busy', expr: load}", "{alert: Busy, expr: 'a:busy > 3'}"));
+    aServerBeyondTheSampleGives("a:busy");
+
+    apply(dir.resolve("a.yml").toString());
+
+    assertThat(coordinator.received.get("POST /v1/ask")).contains(".*:.*");
+    assertThat(textOf("Busy")).startsWith("(load or a:busy) > 3");
+  }
+
+  @Test
+  void aReaderIsStoppedOnlyByTheSeriesThatItWouldRead() throws IOException {
+    apply(
+        file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: 'busy{site=\"a\"} > 3'}"));
+    assertThat(textOf("Busy")).endsWith(" recorded (busy{site=\"a\"})");
   }
 
   @Test
@@ -731,7 +750,7 @@ class ApplyRulesTest {
   }
 
   private Reply keepQueries(String request, Reply prepared) {
-    String id = request.replaceFirst(".*/", "");
+    String id = request.replaceFirst(".*/", "").replace("%3A", ":");
     if (request.equals("GET /v1/queries")) {
       return new Reply(200, JSON.valueToTree(Map.of("queries", registered.values())).toString());
     } else if (!request.contains(" /v1/queries/") || prepared.status() != 200) {

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.reduction.TopK;
-import io.leeway.protocol.expression.Texts;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param everyUs the longest wanted between answers, or {@link #EVERY_BEAT}
  * @param withoutEstimates whether it has opted out of them
  * @param recorded the recorded names that were written out in it. It has no answer while a server
- *     gives series of one, since it would leave those out
+ *     gives series of one that it would read, since it would leave those out
  */
 public record Query(
     Expression expression,
@@ -28,7 +27,7 @@ public record Query(
     Tolerance tolerance,
     long everyUs,
     boolean withoutEstimates,
-    List<String> recorded) {
+    List<RecordedName> recorded) {
   public static final long EVERY_BEAT = Long.MAX_VALUE;
 
   private static final String TOO_LONG_IN_FULL =
@@ -140,13 +139,13 @@ public record Query(
     return new Query(expression, alert, bound, Tolerance.NONE, everyUs, withoutEstimates, recorded);
   }
 
-  public Query withRecorded(List<String> names) {
+  public Query withRecorded(List<RecordedName> names) {
     return new Query(expression, alert, bound, tolerance, everyUs, withoutEstimates, names);
   }
 
   /** Returns the terms that show whether any server gives series of its recorded names. */
   public List<Term> watchedTerms() {
-    return recorded.stream().map(name -> Terms.anySeries(name, new Selector(List.of()))).toList();
+    return recorded.stream().map(RecordedName::watch).toList();
   }
 
   /** Returns what it asks of one {@linkplain Expression#ofGroup group} of its members. */
@@ -239,6 +238,8 @@ public record Query(
         + estimates
         + (recorded.isEmpty()
             ? ""
-            : recorded.stream().map(Texts::name).collect(joining(", ", " recorded (", ")")));
+            : recorded.stream()
+                .map(RecordedName::toString)
+                .collect(joining(", ", " recorded (", ")")));
   }
 }

@@ -1,10 +1,11 @@
 package io.leeway.model.query;
 
 import io.leeway.model.metric.Threshold;
-import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpressionCodec;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * query     = expression ["for" time] ["keep_firing_for" time] ["or" "silent"] [bound]
  *             [tolerance] [allowed] ["every" time] ["without" "estimates"] [recorded] [schema]
- * recorded  = "recorded" "(" metric {"," metric} ")"
+ * recorded  = "recorded" "(" metric [selector] {"," metric [selector]} ")"
  * allowed   = "allow" allowance {"," allowance}
  * allowance = "partial" "windows" | "no" "series"
  * bound     = ("within" | "width") amount ["or" amount]
@@ -84,7 +85,7 @@ final class QueryParser {
     Manner manner = manner(isAlert);
     long everyUs = cursor.takeKeyword("every") ? everyUs() : Query.EVERY_BEAT;
     boolean withoutEstimates = takeWords("without", "estimates");
-    List<String> recorded = recorded();
+    List<RecordedName> recorded = recorded();
     Schema schema = fitted(given == null ? schema() : given, syntax, manner);
     Clauses clauses =
         new Clauses(forUs, keepUs, countsSilence, bound, tolerance, everyUs, withoutEstimates);
@@ -221,16 +222,18 @@ final class QueryParser {
     return present;
   }
 
-  private List<String> recorded() {
+  private List<RecordedName> recorded() {
     if (!cursor.takeKeywordBeforeBracket("recorded")) {
       return List.of();
     }
-    SortedSet<String> names = new TreeSet<>();
+    SortedSet<RecordedName> names = new TreeSet<>(Comparator.comparing(RecordedName::toString));
     cursor.expectSymbol("(");
     do {
-      names.add(SeriesSelector.of(cursor.name("a metric's name")).metric());
+      names.add(new RecordedName(cursor.name("a metric's name"), expressions.selector()));
     } while (names.size() < MOST_RECORDED && cursor.takeSymbol(","));
     cursor.expectSymbol(")");
+    // This refuses what no agent could be sent.
+    names.forEach(name -> ServerExpressionCodec.encode(name.watch().expression()));
     return List.copyOf(names);
   }
 

@@ -8,6 +8,7 @@ import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Operator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -75,17 +76,29 @@ public final class RecordedRules {
   /** Returns the names that an expression reads, by itself or through recording rules. */
   public Set<String> namesReadBy(String expression) {
     Set<String> names = new TreeSet<>();
-    addNamesReadBy(expression, names);
+    visitReaders(expression, reader -> names.add(reader.metric()));
     return names;
   }
 
-  private void addNamesReadBy(String expression, Set<String> names) {
+  /** Returns how an expression reads the recorded names that no server is known to give. */
+  public List<RecordedName> watchedBy(String expression) {
+    Set<RecordedName> names = new TreeSet<>(Comparator.comparing(RecordedName::toString));
+    visitReaders(
+        expression,
+        reader ->
+            byName.containsKey(reader.metric())
+                && names.add(new RecordedName(reader.metric(), reader.selector())));
+    return names.stream().filter(name -> !isExported.test(name.metric())).toList();
+  }
+
+  /** The visitor returns whether to go on into the rules that a selector reads. */
+  private void visitReaders(String expression, Predicate<Series> visitor) {
     try {
       for (Syntax part : Syntax.parse(expression).parts().toList()) {
-        if (part instanceof Series reader && names.add(reader.metric())) {
+        if (part instanceof Series reader && visitor.test(reader)) {
           byName
               .getOrDefault(reader.metric(), List.of())
-              .forEach(rule -> addNamesReadBy(rule.expression(), names));
+              .forEach(rule -> visitReaders(rule.expression(), visitor));
         }
       }
     } catch (QuerySyntaxException ignored) {

@@ -104,12 +104,11 @@ final class Terms {
   }
 
   private void addAnySeries(String metric, Selector members, Need need) {
-    leaf(anySeries(metric, members), new Expression.Use(Aggregate.GROUP, need), List.of());
-  }
-
-  static Term anySeries(String metric, Selector members) {
     Aggregation any = Aggregation.of(Aggregation.Function.GROUP, SeriesSelector.of(metric));
-    return new Term(Reduction.MAX, any, members);
+    leaf(
+        new Term(Reduction.MAX, any, members),
+        new Expression.Use(Aggregate.GROUP, need),
+        List.of());
   }
 
   Expression expression(Syntax syntax, Formula formula) {

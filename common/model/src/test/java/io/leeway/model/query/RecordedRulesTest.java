@@ -13,6 +13,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RecordedRulesTest {
   private final RecordedRules rules = new RecordedRules(name -> false, name -> false);
 
+  @Test
+  void namesWithAColonShareOneWatch() {
+    assertThat(Query.parse("sum(m) within 1 recorded (a:m{site=\"a\"})").watchedTerms())
+        .isEqualTo(Query.parse("sum(n) within 1 recorded (b:n{site=\"b\"})").watchedTerms());
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',

@@ -24,6 +24,9 @@ public final class NameSeries {
 
   public static final int PARTS = 16;
 
+  /** The pattern of the names that are usually left to recording rules. */
+  public static final String WITH_A_COLON = ".*:.*";
+
   private NameSeries() {}
 
   /** Returns the question that has a group for each of these metrics that some server has. */
@@ -32,6 +35,11 @@ public final class NameSeries {
         metrics.stream()
             .map(name -> name.replaceAll("[\\p{Punct}&&[^_:]]", "\\\\$0"))
             .collect(joining("|"));
-    return "group by (%1$s) (%2$s{%1$s=~%3$s})".formatted(WORD, METRICS, Texts.quoted(any));
+    return questionOfPattern(any);
+  }
+
+  /** The same for the metrics whose names match a pattern. */
+  public static String questionOfPattern(String pattern) {
+    return "group by (%1$s) (%2$s{%1$s=~%3$s})".formatted(WORD, METRICS, Texts.quoted(pattern));
   }
 }

@@ -1,6 +1,8 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.formula.Labels;
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.query.Term;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
@@ -69,6 +71,14 @@ public record TermResult(
   /** Returns whether some member has certainly reported a value. */
   public boolean hasReportedSeries() {
     return IntStream.range(0, overReported.size()).anyMatch(cell -> overReported.surely(cell) > 0);
+  }
+
+  /** Returns the labels of the groups for which some member has certainly reported a value. */
+  public List<Labels> reportedGroups(Term term) {
+    return IntStream.range(0, overReported.size())
+        .filter(cell -> overReported.surely(cell) > 0)
+        .mapToObj(cell -> term.labelsOf(overReported.key(cell).values()))
+        .toList();
   }
 
   /** Returns whether there are members, and nothing is known of any. */

@@ -347,14 +347,14 @@ public final class QueryEvaluator {
 
   private void lookForRecordedNames(Pacing pacing) {
     AnswerBuilder builder = newBuilder();
+    long lifetimeUs = BEATS_OF_A_SIGHTING * context.catalog().settings().timetable().beatUs();
     for (LiveTerm term : watched) {
       tuner.isolate(
           term,
           () -> {
-            if (!term.watchers().isEmpty()
-                && term.existsIn(roster)
-                && builder.find(term).hasReportedSeries()) {
-              term.onSighted(instantUs);
+            if (!term.watchers().isEmpty() && term.existsIn(roster)) {
+              term.sightings()
+                  .add(builder.find(term).reportedGroups(term.term()), instantUs, lifetimeUs);
             }
           });
     }
@@ -451,8 +451,7 @@ public final class QueryEvaluator {
       Reason ifConfirmed = groups.isEmpty() ? whyNoGroups(query) : Reason.ZONE_SILENT;
       Reason reason = isConfirmed() ? ifConfirmed : Reason.CATALOG_UNCONFIRMED;
       latestAnswers.offer(Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason));
-    } else if (query.wouldHideSeries(
-        instantUs, BEATS_OF_A_SIGHTING * context.catalog().settings().timetable().beatUs())) {
+    } else if (query.wouldHideSeries(instantUs)) {
       giveUp(query, Reason.AMBIGUOUS_SERIES);
     } else if (isWorthDrafting(query)) {
       UnheardZones unheard = lists.lackingIn(roster);

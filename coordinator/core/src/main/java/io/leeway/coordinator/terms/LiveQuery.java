@@ -110,9 +110,13 @@ public final class LiveQuery {
   }
 
   /** Returns whether a server gave series of one of its recorded names near an instant. */
-  public boolean wouldHideSeries(long instantUs, long withinUs) {
-    return !watched.isEmpty()
-        && watched.stream().anyMatch(term -> term.wasSightedNear(instantUs, withinUs));
+  public boolean wouldHideSeries(long instantUs) {
+    for (int i = 0; i < watched.size(); i++) {
+      if (watched.get(i).sightings().include(standing.query().recorded().get(i), instantUs)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** One that is in both sums of a ratio counts twice, up to the size of the fleet. */
@@ -190,7 +194,7 @@ public final class LiveQuery {
             : standing.query().watchedTerms().stream().map(registry::open).toList();
     watched.forEach(term -> term.watchers().add(this));
     before.forEach(term -> term.watchers().remove(this));
-    before.forEach(registry::closeIfUnused);
+    before.stream().distinct().forEach(registry::closeIfUnused);
   }
 
   private void listTerms() {

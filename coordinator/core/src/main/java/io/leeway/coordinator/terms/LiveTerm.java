@@ -66,8 +66,7 @@ public final class LiveTerm extends ResolvedTerm {
    */
   private final List<LiveQuery> watchers = new ArrayList<>(0);
 
-  /** While it is watched, the last instant at which a member had series. */
-  private long sightedAtUs = Long.MIN_VALUE;
+  private @Nullable Sightings sightings;
 
   /** The keys that its queries pick, or null if those have changed. */
   private @Nullable Listing picked;
@@ -93,12 +92,12 @@ public final class LiveTerm extends ResolvedTerm {
     return Stream.concat(groups.stream().map(LiveGroup::query), watchers.stream());
   }
 
-  public void onSighted(long instantUs) {
-    sightedAtUs = instantUs;
-  }
-
-  boolean wasSightedNear(long instantUs, long withinUs) {
-    return sightedAtUs >= instantUs - withinUs && sightedAtUs <= instantUs + withinUs;
+  /** Only a watched term has any. */
+  public Sightings sightings() {
+    if (sightings == null) {
+      sightings = new Sightings();
+    }
+    return sightings;
   }
 
   public boolean isUnused() {
