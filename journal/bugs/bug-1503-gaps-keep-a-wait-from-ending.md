@@ -10,6 +10,8 @@ Found by a review of what the manual admits.
 
 **Fix.** An alert on each series fires once its agent has told that the condition held at every beat of the window ([the design](../gaps-in-a-wait.md)).
 
+**What remains.** A reply counts from the next answer, and a relay asks one agent about 100 series at a time. With every second beat lost, `for 30s` paged after 56 s. With two in four lost and 300 series at fault on one server, those paged after 40 to 62 s.
+
 **Test.** `PagesStartOnEvidenceTest.anAlertFiresThoughItsServerIsCutOffForOneBeatInFive`. `PagesStartOnEvidenceTest.anAggregateFiresThoughItsServerIsCutOffForOneBeatInFive` is expected to fail.
 
 **Cost.** That of bug 1620.

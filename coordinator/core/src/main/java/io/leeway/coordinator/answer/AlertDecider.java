@@ -47,6 +47,9 @@ final class AlertDecider {
     if (!hasHeld() && value.holds() && Gap.isSeenByOneAgent(query)) {
       overTolerated.askAgentOfGaps();
     }
+    if (value.holds() && mayHoldBySilence(query, value)) {
+      overTolerated.askNothingUpTo(instantUs);
+    }
     heldAtUs = value.holds() ? instantUs : heldAtUs;
     overTolerated.follow(row);
     // A wait that has run out of pauses has not been seen to fail.
@@ -106,6 +109,11 @@ final class AlertDecider {
   /** Some server is always missing, so without a tolerance only a whole zone is too many. */
   private static boolean lacksTooMany(Query query, Coverage coverage) {
     return !query.tolerance().isNone() || coverage.missing().reason() == Reason.ZONE_SILENT;
+  }
+
+  private static boolean mayHoldBySilence(Query query, Value value) {
+    return requireNonNull(query.alert()).countsSilence()
+        && value.result().coverage().missing().mayInclude(value.labels().get(Schema.INSTANCE));
   }
 
   private static boolean lacksItsOwnServer(Query query, Value value) {

@@ -106,10 +106,16 @@ final class AlertHistory {
 
   private boolean isGapInWindow;
   private boolean asksAgent;
+  private long asksAfterUs = NEVER;
 
   /** From now on, no beat is left out before the agent that saw it has told of it. */
   void askAgentOfGaps() {
     asksAgent = true;
+  }
+
+  /** For a silence that counts as holding. Its agent may be dead, or have seen otherwise. */
+  void askNothingUpTo(long instantUs) {
+    asksAfterUs = instantUs;
   }
 
   @Nullable Gap gap() {
@@ -182,7 +188,7 @@ final class AlertHistory {
       boolean hasWaited = run.restartedAtBeat() < first && mayPause(first + 1);
       held =
           (hasWaited && unseen.hasHeldFrom(firstUs))
-              || (held && !unseen.mayShowFailureFrom(firstUs));
+              || (held && !unseen.mayShowFailureFrom(Math.max(firstUs, asksAfterUs + 1)));
     }
     return held ? atInstant : AlertState.UNKNOWN;
   }
@@ -193,7 +199,8 @@ final class AlertHistory {
     long lastUnseenUs = lastUnseen * timetable.beatUs();
     boolean wasWaiting =
         run.held() > run.unbroken() || (run.restartedAtBeat() < lastUnseen && mayPause(lastUnseen));
-    isGapInWindow = wasWaiting && run.unbroken() > 0 && first <= lastUnseen;
+    isGapInWindow =
+        wasWaiting && run.unbroken() > 0 && first <= lastUnseen && asksAfterUs < lastUnseenUs;
     if (isGapInWindow && (gap == null || gap.lastBeatUs() != lastUnseenUs)) {
       gap = new Gap(lastUnseenUs, gap);
     }

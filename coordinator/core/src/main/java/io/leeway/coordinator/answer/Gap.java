@@ -1,7 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.model.formula.Formula;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Liveness;
@@ -33,8 +31,7 @@ public final class Gap {
         && expression.formula() instanceof Formula.Leaf
         && !expression.isGrouped()
         && !expression.replacedLabels().contains(Schema.INSTANCE)
-        && !Liveness.isOfLeases(expression.terms().get(0))
-        && !requireNonNull(query.alert()).countsSilence();
+        && !Liveness.isOfLeases(expression.terms().get(0));
   }
 
   /** A failure since the request hides any earlier one, so such a reply tells nothing. */

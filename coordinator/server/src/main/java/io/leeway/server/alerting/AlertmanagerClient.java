@@ -116,7 +116,11 @@ final class AlertmanagerClient implements AutoCloseable {
   @JsonIgnoreProperties(ignoreUnknown = true)
   record HeldJson(Map<String, String> labels, String endsAt) {}
 
-  private record Response(int status, @Nullable String location, String body) {}
+  private record Response(int status, @Nullable String location, String body) {
+    boolean isRedirect() {
+      return REDIRECTS.contains(status) && location != null;
+    }
+  }
 
   private final Vertx vertx =
       Vertx.vertx(
@@ -191,7 +195,7 @@ final class AlertmanagerClient implements AutoCloseable {
             return new Delivery(Fate.IN_DOUBT, "it did not reply in time");
           }
           Response response = await(reply);
-          if (!REDIRECTS.contains(response.status) || response.location == null) {
+          if (!response.isRedirect()) {
             isSlow &= alerts.isEmpty() || System.nanoTime() - sentNs > REPLY_GRACE.toNanos();
             return deliveryBy(response);
           }
@@ -208,21 +212,35 @@ final class AlertmanagerClient implements AutoCloseable {
 
   /** Returns when each alert that Alertmanager holds will lapse, by its labels. */
   Map<Map<String, String>, Instant> readLapses() throws IOException, InterruptedException {
-    HttpClientRequest request = connect(HttpMethod.GET, URI.create(base + ALERTS_PATH).toURL());
-    try {
-      authorize(request);
-      Response response = await(exchange(request, Buffer.buffer()));
-      if (response.status != 200) {
-        throw new IOException(deliveryBy(response).problem());
-      }
-      Map<Map<String, String>, Instant> lapses = LabelOrder.newMap();
-      for (HeldJson held : JSON.readValue(response.body, HeldJson[].class)) {
-        lapses.put(new TreeMap<>(held.labels()), Instant.parse(held.endsAt()));
-      }
-      return lapses;
-    } finally {
-      abort(request);
+    Response response = get(URI.create(base + ALERTS_PATH).toURL());
+    if (response.status != 200) {
+      throw new IOException(deliveryBy(response).problem());
     }
+    Map<Map<String, String>, Instant> lapses = LabelOrder.newMap();
+    for (HeldJson held : JSON.readValue(response.body, HeldJson[].class)) {
+      lapses.put(new TreeMap<>(held.labels()), Instant.parse(held.endsAt()));
+    }
+    return lapses;
+  }
+
+  private Response get(URL first) throws IOException, InterruptedException {
+    URL url = first;
+    for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
+      HttpClientRequest request = connect(HttpMethod.GET, url);
+      try {
+        if (mayHavePassword(url, first)) {
+          authorize(request);
+        }
+        Response response = await(exchange(request, Buffer.buffer()));
+        if (!response.isRedirect()) {
+          return response;
+        }
+        url = new URL(url, response.location);
+      } finally {
+        abort(request);
+      }
+    }
+    throw new IOException("it redirects too often");
   }
 
   @Override

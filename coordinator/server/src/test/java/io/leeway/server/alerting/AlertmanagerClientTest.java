@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -212,6 +213,24 @@ class AlertmanagerClientTest {
     assertThat(postTo("/loop")).isEqualTo(Fate.REFUSED);
     assertThat(postTo("/moved")).isEqualTo(Fate.TAKEN);
     assertThat(received).containsExactly("a");
+  }
+
+  @Test
+  void aRedirectIsFollowedToReadTheAlerts() throws Exception {
+    replyAt("/moved", 308, "/held");
+    server.createContext(
+        "/held",
+        exchange -> {
+          String held = "[{'labels': {'a': 'b'}, 'endsAt': '1970-01-01T00:00:00Z'}]";
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(held.replace('\'', '"').getBytes(UTF_8));
+          exchange.close();
+        });
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/moved");
+
+    try (AlertmanagerClient client = new AlertmanagerClient(url)) {
+      assertThat(client.readLapses().values()).containsExactly(Instant.EPOCH);
+    }
   }
 
   /** The name has an underscore too, as those of containers often do. */

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MirrorTest {
   private final Mirror mirror =
@@ -151,6 +152,14 @@ class MirrorTest {
 
     ends.get(0).receivers().add(mirror.receiverOfRepeats());
     assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2272: a first post has closing pages, and can arrive after their ends")
+  void aCoordinatorThatHasJustStartedLeavesAnEndingPageToThoseThatPostedIt() {
+    pages = List.of(page(Map.of()).moved(Page.Phase.CLOSING, second * 1_000_000L));
+
+    assertThat(post(Fate.TAKEN)).isEmpty();
   }
 
   @Test

@@ -96,6 +96,45 @@ class PagesStartOnEvidenceTest {
   }
 
   @Test
+  void anExporterIsNotPagedAsDownAcrossARecoveryThatOnlyItsAgentSaw() {
+    fleet.put("q", "up == 0 for 30s or silent tolerate 1 missing");
+    changeUnseen("up", Map.of("node", 0.0), Map.of("node", 1.0));
+    assertThat(fleet.activePages("q")).isEmpty();
+
+    fleet.runBeats(9);
+    assertThat(fleet.activePages("q")).hasSize(1);
+  }
+
+  @Test
+  void aSilenceCountsAsDownWhateverItsAgentSaw() {
+    fleet.put("q", "up == 0 for 30s or silent tolerate 1 missing");
+    fleet.show(server, "up", "job", Map.of("node", 0.0));
+    fleet.runBeats(6);
+    Runnable mend = cutOff(server);
+    fleet.show(server, "up", "job", Map.of("node", 1.0));
+    fleet.runBeats(6);
+    fleet.show(server, "up", "job", Map.of("node", 0.0));
+    fleet.runBeats(1);
+    mend.run();
+    fleet.runBeats(2);
+    mend = cutOff(fleet.world.relaysOf("ams").get(0));
+    fleet.runBeats(1);
+    mend.run();
+    fleet.runBeats(11);
+
+    assertThat(fleet.activePages("q")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2271: an agent keeps no record for a rule without a comparison")
+  void aRuleWithoutAComparisonDoesNotFireAcrossAnAbsenceThatOnlyItsAgentSaw() {
+    fleet.put("q", "broken{job='node'} for 30s tolerate 1 missing allow no series");
+    changeUnseen("broken", Map.of("node", 1.0), Map.of("other", 1.0));
+
+    assertThat(fleet.activePages("q")).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail("Bug 1771: a wait whose exporter fails every 10 s never ends")
   void anAlertWhoseExporterKeepsFailingPages() {
     fleet.put("q", "temp > 80 for 20s tolerate 1 missing");
@@ -127,6 +166,18 @@ class PagesStartOnEvidenceTest {
     mend.run();
     fleet.runBeats(12);
     return fleet.activePages("q");
+  }
+
+  private void changeUnseen(String metric, Map<String, Double> usual, Map<String, Double> unseen) {
+    fleet.show(server, metric, "job", usual);
+    fleet.runBeats(12);
+    List<Runnable> mends = fleet.world.relaysOf("ams").stream().map(this::cutOff).toList();
+    fleet.show(server, metric, "job", unseen);
+    fleet.runBeats(2);
+    fleet.show(server, metric, "job", usual);
+    fleet.runBeats(1);
+    mends.forEach(Runnable::run);
+    fleet.runBeats(12);
   }
 
   private Runnable cutOff(Host host) {
