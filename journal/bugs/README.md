@@ -580,4 +580,37 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2132](bug-2132-unsynced-record-was-built-upon.md) | A restarted member built on a record that it had never synced. |
 | [2180](bug-2180-reset-in-a-stalled-cache.md) | A reset while a cache had stalled gave a bounded rate that was far too low. |
 | [2190](bug-2190-cost-of-an-exception.md) | What an exception cost depended on where it was caught. |
+| [2191](bug-2191-one-slip-counts-twice.md) | One pause of a host could empty its windows twice. |
+| [2192](bug-2192-dead-server-is-not-paged.md) | A simulated rule on dead servers had no page for one. |
 | [2200](bug-2200-questions-of-gauges-delay-queries.md) | Costly questions of gauges delayed a standing query on agents. |
+| [2210](bug-2210-python-drops-unheard-zones.md) | The Python client dropped an answer's unheard zones. |
+| [2220](bug-2220-withdrawals-starve-a-slow-listener.md) | A slow Java listener was still given expired answers. |
+| [2221](bug-2221-scrapes-end-with-the-catalog.md) | Without the catalog, no scrape had any query. |
+| [2222](bug-2222-share-counts-a-selector-twice.md) | A token within its share of the budget for `every` was slowed. |
+| [2223](bug-2223-reads-give-up-before-a-long-beat.md) | With a long lease, reads gave up before the next beat. |
+| [2224](bug-2224-long-requests-behind-a-balancer.md) | Behind a load balancer, backups and loads waited for a paused coordinator. |
+| [2225](bug-2225-misspelt-series-of-answers.md) | A misspelt series of answers was an empty success. |
+| [2226](bug-2226-list-in-brackets.md) | Grafana's list of twenty hosts was refused. |
+| [2227](bug-2227-silent-coordinators-in-a-row.md) | A Java watch was slow to leave the last of several silent coordinators. |
+| [2228](bug-2228-selection-between-beats-goes-back.md) | A selection of a query with `every` can go back between coordinators. |
+| [2230](bug-2230-unread-series-stopped-a-reader.md) | Series that a reader of a recorded name does not select stopped it. |
+| [2231](bug-2231-watches-filled-the-coordinator.md) | The watches of recorded names filled the coordinator. |
+| [2232](bug-2232-apply-asked-for-each-sixteen-names.md) | An apply that changed nothing took over a minute. |
+| [2233](bug-2233-first-answer-after-a-restore.md) | The first answer after a restore can take a restarted server for a new one. |
+| [2240](bug-2240-pause-passes-for-a-step.md) | An agent's pause passed for a step of the cluster's time. |
+| [2241](bug-2241-stall-after-a-stall-or-a-restart.md) | A stalled cache still hid a rise, after another stall or a restart. |
+| [2242](bug-2242-restart-forgets-a-sleep.md) | An agent that restarted just after a sleep forgot it. |
+| [2243](bug-2243-deploy-of-backends-stalls-a-page.md) | A deploy of many backends made their page unknown for seconds. |
+| [2244](bug-2244-short-pause-blames-exporter.md) | A short pause of an agent still made a healthy exporter seem down. |
+| [2250](bug-2250-old-record-clears-a-holder.md) | A relay's old record cleared a holder that was counted as lost. |
+| [2251](bug-2251-wait-for-a-turn-hides-holders.md) | A tolerance gave up on records that it had not yet asked for. |
+| [2252](bug-2252-questions-fail-beside-dead-servers.md) | New questions failed while unrelated servers were dead. |
+| [2253](bug-2253-rule-of-an-unread-job-is-clear.md) | A rule about a job was clear while its only exporter had never answered. |
+| [2254](bug-2254-unread-exporter-is-not-told.md) | Nobody is told that a rule's only exporter has never answered. |
+| [2260](bug-2260-fresh-answer-leaves-out-a-new-server.md) | An answer between beats leaves out a server that a relay has heard. |
+| [2261](bug-2261-bounded-group-leaves-out-a-new-server.md) | A bounded group leaves out a server that a relay has heard. |
+| [2262](bug-2262-empty-zone-widens-other-sites.md) | An empty zone widens the queries of other sites. |
+| [2263](bug-2263-late-zone-widens-bystanders.md) | A zone that is cut off widens queries that have no member in it. |
+| [2270](bug-2270-renewal-follows-no-redirect.md) | Behind a redirect, pages still lapsed without the catalog. |
+| [2271](bug-2271-some-rules-ask-no-agent.md) | Some alerts on each series fire across a failure that their agent saw. |
+| [2272](bug-2272-first-post-revives-ending-pages.md) | A slow post revives pages as they end. |
