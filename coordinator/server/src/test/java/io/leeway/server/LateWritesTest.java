@@ -99,7 +99,7 @@ class LateWritesTest {
             hold(earlier -> earlier.putSettings(settings)),
             hold(earlier -> earlier.fleet().clearInventory()),
             hold(earlier -> earlier.fleet().endMaintenance("w")),
-            hold(earlier -> earlier.restore(backup)));
+            holdAfter(LateWritesTest::answerARead, earlier -> earlier.restore(backup)));
     client.putMetric(new Metric("heat", "", 0, 2, 1));
     client.undrain("c1");
     client.putSettings(settings);
@@ -249,23 +249,48 @@ class LateWritesTest {
 
   /** Returns what a client sent to a coordinator that said nothing until the client gave up. */
   private static byte[] hold(Consumer<LeewayClient> write) throws IOException {
-    try (ServerSocket paused = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
-      URI address = URI.create("http://127.0.0.1:" + paused.getLocalPort());
-      for (long timeoutMs = 100; ; timeoutMs *= 2) {
+    return holdAfter(paused -> {}, write);
+  }
+
+  private static byte[] holdAfter(Consumer<ServerSocket> beforePause, Consumer<LeewayClient> write)
+      throws IOException {
+    for (long timeoutMs = 100; ; timeoutMs *= 2) {
+      try (ServerSocket paused = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+        paused.setSoTimeout(1_000);
+        URI address = URI.create("http://127.0.0.1:" + paused.getLocalPort());
         LeewayClient earlier =
             LeewayClient.builder(List.of(address)).timeout(Duration.ofMillis(timeoutMs)).build();
+        CompletableFuture<?> running =
+            CompletableFuture.runAsync(
+                () -> beforePause.accept(paused), task -> new Thread(task).start());
         assertThatThrownBy(() -> write.accept(earlier)).isInstanceOf(LeewayException.class);
+        running.join();
         byte[] request = readIfWhole(paused);
-        if (request.length > 0) {
+        if (request.length > 0 && !new String(request, UTF_8).startsWith("GET")) {
           return request;
         }
       }
     }
   }
 
+  /** A client makes a short read before an upload. */
+  private static void answerARead(ServerSocket coordinator) {
+    try (Socket socket = coordinator.accept()) {
+      socket.setSoTimeout(1_000);
+      statusLine(socket);
+      socket
+          .getOutputStream()
+          .write(
+              "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\n{}"
+                  .getBytes(UTF_8));
+      socket.getInputStream().readAllBytes();
+    } catch (IOException notSent) {
+      // The machine was too busy, and the next try has longer.
+    }
+  }
+
   /** Returns nothing if the machine was too busy for the client to send its request in time. */
   private static byte[] readIfWhole(ServerSocket paused) throws IOException {
-    paused.setSoTimeout(1_000);
     try (Socket socket = paused.accept()) {
       socket.setSoTimeout(1_000);
       byte[] request = socket.getInputStream().readAllBytes();
