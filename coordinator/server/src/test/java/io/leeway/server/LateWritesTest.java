@@ -278,11 +278,8 @@ class LateWritesTest {
     try (Socket socket = coordinator.accept()) {
       socket.setSoTimeout(1_000);
       statusLine(socket);
-      socket
-          .getOutputStream()
-          .write(
-              "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\n{}"
-                  .getBytes(UTF_8));
+      String headers = "Connection: close\r\nLeeway-Now-Us: 1\r\nContent-Length: 2\r\n";
+      socket.getOutputStream().write(("HTTP/1.1 200 OK\r\n" + headers + "\r\n{}").getBytes(UTF_8));
       socket.getInputStream().readAllBytes();
     } catch (IOException notSent) {
       // The machine was too busy, and the next try has longer.
