@@ -75,6 +75,10 @@ final class PageRules {
   /** Returns the same, but keeps a page until its condition has failed for "keep_firing_for". */
   static Page next(Page row, Sighting seen, long knownUs, Alert alert) {
     Page next = next(row, seen, knownUs, alert.forUs());
+    if (alert.countsSilence() && isWaitUndecided(row, seen.decision().finding())) {
+      // The row may be the only record that a silent server had this target.
+      return row;
+    }
     long sinceWrittenUs = seen.instantUs() - row.atUs();
     if (alert.keepUs() == 0
         || !row.isActive()
@@ -105,6 +109,13 @@ final class PageRules {
   /** Returns whether a clear group that has no row of its own lets the overflow end. */
   static boolean isAccountedFor(Page overflow, Sighting seen, long forUs) {
     return holds(seen) || mayEnd(overflow, seen, forUs);
+  }
+
+  private static boolean isWaitUndecided(Page row, Finding found) {
+    return row.phase() == Page.Phase.WAITING
+        && !found.equals(Finding.NONE)
+        && found.holds() == Truth.UNKNOWN
+        && found.restartedUs() <= row.sinceUs();
   }
 
   private static boolean holds(Sighting seen) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.evidence.Subjects;
 import io.leeway.link.evidence.Recall;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -52,10 +55,10 @@ final class SilentTargets {
   }
 
   Found find(Query query, Answer answer, Map<Labels, Page> rows) {
-    Map<String, Zone> silent = Silence.silentAmong(answer.result().coverage().missing());
-    byServer.keySet().retainAll(silent.keySet());
-    askedSinceUs.keySet().retainAll(silent.keySet());
-    if (silent.isEmpty()) {
+    MissingMembers missing = answer.result().coverage().missing();
+    Map<String, Zone> silent = Silence.silentAmong(missing);
+    forgetAllBut(missing);
+    if (silent.isEmpty() && askedSinceUs.isEmpty()) {
       return Found.NOTHING;
     }
     Set<String> withRows =
@@ -90,9 +93,30 @@ final class SilentTargets {
         Stream.concat(answer.groups().stream(), answer.unlisted().gone().stream())
             .map(group -> Labels.of(group.labels()))
             .collect(Collectors.toCollection(TreeSet::new));
-    boolean areAllJudged = byServer.size() == silent.size() && judged.containsAll(withoutRows);
-    withoutRows.removeIf(rows::containsKey);
+    boolean areAllJudged =
+        byServer.keySet().containsAll(silent.keySet())
+            && byServer.size() == askedSinceUs.size()
+            && judged.containsAll(withoutRows);
+    withoutRows.removeIf(
+        target -> rows.containsKey(target) || !silent.containsKey(target.get(Schema.INSTANCE)));
     return new Found(withoutRows, areAllJudged);
+  }
+
+  /** A relay that has just taken over still awaits a dead server, and knows none of its targets. */
+  private void forgetAllBut(MissingMembers missing) {
+    if (askedSinceUs.isEmpty()) {
+      return;
+    }
+    Set<String> unheard =
+        missing.parts().stream()
+            .filter(
+                part ->
+                    part.reason() == Reason.SOURCE_SILENT || part.reason() == Reason.ZONE_SILENT)
+            .filter(part -> !part.wereHeard())
+            .flatMap(part -> IntStream.range(0, part.sources().size()).mapToObj(part::id))
+            .collect(Collectors.toSet());
+    byServer.keySet().retainAll(unheard);
+    askedSinceUs.keySet().retainAll(unheard);
   }
 
   /** Returns whether the server's own labels pass every test, whichever targets it had. */

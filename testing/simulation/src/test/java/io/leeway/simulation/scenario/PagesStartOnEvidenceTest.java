@@ -8,10 +8,13 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +65,26 @@ class PagesStartOnEvidenceTest {
         assertThat(fleet.activePages("q")).as("after a cut of %d beats", beats).isEmpty();
       }
     }
+  }
+
+  /** Relays that hear nobody take turns, and each awaits the dead anew for a beat (bug 2192). */
+  @ParameterizedTest
+  @ValueSource(strings = {"0s", "1s", "20s"})
+  void theLastServerOfAZoneWithAStandbyIsPagedWithItsTargets(String wait) {
+    fleet.world.addRelay("fra", OptionalLong.empty()).start();
+    RelayHost standby = fleet.world.addRelay("fra", OptionalLong.empty());
+    standby.start();
+    SourceHost last = fleet.addServer("last", "fra", config -> config.relay(standby.address()));
+    fleet.show(last, "up", "job", Map.of("node", 1.0));
+    fleet.show(server, "up", "job", Map.of("node", 1.0));
+    fleet.put("q", "up == 0 for " + wait + " or silent tolerate 1 missing");
+    fleet.runBeats(8);
+    last.kill();
+    fleet.runBeats(40);
+
+    assertThat(fleet.activePages("q"))
+        .extracting(Page::group)
+        .containsExactly(new TreeMap<>(Map.of("instance", "last", "job", "node")));
   }
 
   /** An alert that stays unknown is paged as that (bug 1771). */

@@ -40,7 +40,6 @@ class UnmendedSeedsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2192: a rule on dead servers has no page for one")
   void aDeadServerIsPaged() {
     assertPasses(4, ClusterSize.SMALL, Inputs.GAUGES, Hardship.RULES);
   }
