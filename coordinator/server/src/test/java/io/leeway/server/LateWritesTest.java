@@ -15,10 +15,7 @@ import io.leeway.network.EventLoops;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.URI;
 import java.net.URL;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,7 +96,7 @@ class LateWritesTest {
             hold(earlier -> earlier.putSettings(settings)),
             hold(earlier -> earlier.fleet().clearInventory()),
             hold(earlier -> earlier.fleet().endMaintenance("w")),
-            holdAfter(LateWritesTest::answerARead, earlier -> earlier.restore(backup)));
+            hold(earlier -> earlier.restore(backup)));
     client.putMetric(new Metric("heat", "", 0, 2, 1));
     client.undrain("c1");
     client.putSettings(settings);
@@ -249,53 +246,19 @@ class LateWritesTest {
 
   /** Returns what a client sent to a coordinator that said nothing until the client gave up. */
   private static byte[] hold(Consumer<LeewayClient> write) throws IOException {
-    return holdAfter(paused -> {}, write);
-  }
-
-  private static byte[] holdAfter(Consumer<ServerSocket> beforePause, Consumer<LeewayClient> write)
-      throws IOException {
-    for (long timeoutMs = 100; ; timeoutMs *= 2) {
-      try (ServerSocket paused = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
-        paused.setSoTimeout(1_000);
-        URI address = URI.create("http://127.0.0.1:" + paused.getLocalPort());
+    // A busy machine may need longer to send the request at all.
+    for (long timeoutMs = 200; timeoutMs < 10_000; timeoutMs *= 2) {
+      try (WriteHolder paused = new WriteHolder()) {
+        Duration timeout = Duration.ofMillis(timeoutMs);
         LeewayClient earlier =
-            LeewayClient.builder(List.of(address)).timeout(Duration.ofMillis(timeoutMs)).build();
-        CompletableFuture<?> running =
-            CompletableFuture.runAsync(
-                () -> beforePause.accept(paused), task -> new Thread(task).start());
+            LeewayClient.builder(List.of(paused.address())).timeout(timeout).build();
         assertThatThrownBy(() -> write.accept(earlier)).isInstanceOf(LeewayException.class);
-        running.join();
-        byte[] request = readIfWhole(paused);
-        if (request.length > 0 && !new String(request, UTF_8).startsWith("GET")) {
-          return request;
+        if (paused.firstWrite().isPresent()) {
+          return paused.firstWrite().orElseThrow();
         }
       }
     }
-  }
-
-  /** A client makes a short read before an upload. */
-  private static void answerARead(ServerSocket coordinator) {
-    try (Socket socket = coordinator.accept()) {
-      socket.setSoTimeout(1_000);
-      statusLine(socket);
-      String headers = "Connection: close\r\nLeeway-Now-Us: 1\r\nContent-Length: 2\r\n";
-      socket.getOutputStream().write(("HTTP/1.1 200 OK\r\n" + headers + "\r\n{}").getBytes(UTF_8));
-      socket.getInputStream().readAllBytes();
-    } catch (IOException notSent) {
-      // The machine was too busy, and the next try has longer.
-    }
-  }
-
-  /** Returns nothing if the machine was too busy for the client to send its request in time. */
-  private static byte[] readIfWhole(ServerSocket paused) throws IOException {
-    try (Socket socket = paused.accept()) {
-      socket.setSoTimeout(1_000);
-      byte[] request = socket.getInputStream().readAllBytes();
-      String text = new String(request, UTF_8);
-      return text.endsWith(text.startsWith("PUT") ? "}" : "\r\n\r\n") ? request : new byte[0];
-    } catch (IOException notSent) {
-      return new byte[0];
-    }
+    throw new AssertionError("the client sent no write");
   }
 
   private String serve(byte[] request) throws IOException {
