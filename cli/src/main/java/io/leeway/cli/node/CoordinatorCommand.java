@@ -137,6 +137,15 @@ public final class CoordinatorCommand implements Callable<Integer> {
       description = "The folder that 'leeway keys zone' made for that zone.")
   @Nullable Path relayCredentials;
 
+  @Option(
+      names = "--state-dir",
+      defaultValue = "${env:STATE_DIRECTORY}",
+      paramLabel = "DIR",
+      description =
+          "Where to remember how far the catalog has been read, so as to notice old disks, and to"
+              + " save a backup if it loses writes. Default: the one that systemd gives, if any.")
+  @Nullable Path stateDir;
+
   @Mixin AlertingFlags alerting;
   @Mixin ConfigOption configFile;
   @Mixin SecurityOptions security;
@@ -161,6 +170,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
             allocator,
             answerAll ? Answering.ALL : Answering.SHARE,
             alerting.toOptions(),
+            stateDir,
             credentials);
     Credentials forRelay = openRelayCredentials(credentials);
     TrafficMeter meter = traffic.open();

@@ -238,6 +238,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     return coordinatorApi;
   }
 
+  /** Its own copy, which may lack the latest entries. */
+  public Catalog catalog() {
+    return replica.catalog();
+  }
+
   public CatalogLog.Listener logListener() {
     return loader;
   }

@@ -1,5 +1,8 @@
 package io.leeway.server;
 
+import io.leeway.server.http.catalog.LastBackup;
+import java.util.Objects;
+import java.nio.file.Path;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.catalog.zookeeper.ZooKeeperLog;
@@ -80,8 +83,8 @@ public final class CoordinatorHost implements AutoCloseable {
   }
 
   /**
-   * Completes, with the reason, if this coordinator's state can no longer be trusted. It must then
-   * be closed, or it would keep its zones and go on giving its peers evidence.
+   * Completes, with the reason, if this coordinator's state can no longer be trusted. It has then
+   * stopped, and saved its copy of the catalog.
    */
   public CompletableFuture<String> failure() {
     return failure;
@@ -103,9 +106,8 @@ public final class CoordinatorHost implements AutoCloseable {
       CoordinatorOptions options, EventLoops loops, TrafficMeter meter) throws IOException {
     MachineRunner runner = loops.newRunner();
     Credentials forCatalog = options.externalZooKeeper() ? null : options.credentials();
-    ZooKeeperLog log = new ZooKeeperLog(options.catalog(), forCatalog, runner);
+    ZooKeeperLog log = new ZooKeeperLog(options.catalog(), forCatalog, options.stateDir(), runner);
     closers.push(log::close);
-    log.abandoned().thenAccept(failure::complete);
     TcpLinks links =
         new TcpLinks(
             CoordinatorFrames.WIRE, loops, runner, meter.atCoordinator(), options.credentials());
@@ -138,7 +140,28 @@ public final class CoordinatorHost implements AutoCloseable {
     alerting.start(
         coordinator.coordinatorApi(), runner, httpScheme + "://" + identity.httpAddress());
     closers.push(alerting::close);
+    Path folder =
+        Objects.requireNonNullElse(options.stateDir(), Path.of(System.getProperty("java.io.tmpdir")));
+    log.abandoned()
+        .thenAcceptAsync(
+            reason -> {
+              LastBackup backup = new LastBackup(coordinator.catalog(), folder);
+              new Thread(() -> saveAndFail(backup, reason), "last-backup").start();
+            },
+            runner);
     return identity;
+  }
+
+  /** The coordinator stops first, since saving may take any time. */
+  private void saveAndFail(LastBackup backup, String reason) {
+    try {
+      close();
+      failure.complete(reason + " Its own copy of the catalog is saved as " + backup.save());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      failure.complete(reason);
+    }
   }
 
   private static CoordinatorConfig identify(CoordinatorOptions options, int port, int httpPort)

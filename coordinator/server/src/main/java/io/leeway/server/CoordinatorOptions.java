@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import java.nio.file.Path;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.share.Answering;
 import io.leeway.protocol.time.ClockError;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param externalZooKeeper they are the operator's own, and know nothing of the credentials
  * @param clockError how far this host's clock is trusted to be from true time
  * @param spread over how long after a beat the sources report
+ * @param stateDir where to keep what shows that the catalog has lost writes, or null for nowhere
  * @param credentials null to run without security
  */
 public record CoordinatorOptions(
@@ -33,6 +35,7 @@ public record CoordinatorOptions(
     Allocator allocator,
     Answering answering,
     AlertingOptions alerting,
+    @Nullable Path stateDir,
     @Nullable Credentials credentials) {
 
   public CoordinatorOptions {

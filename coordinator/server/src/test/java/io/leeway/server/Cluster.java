@@ -73,6 +73,10 @@ final class Cluster implements AutoCloseable {
     return own(CoordinatorHost.start(options, own(new EventLoops("coordinator", 1)), meter));
   }
 
+  Path stateDir(String coordinator) {
+    return catalogConfig.dataDir().resolve("state-" + coordinator);
+  }
+
   private CoordinatorOptions options(String id, InetSocketAddress http, String members) {
     return new CoordinatorOptions(
         id,
@@ -86,6 +90,7 @@ final class Cluster implements AutoCloseable {
         Allocator.PRICED,
         Answering.SHARE,
         alerting,
+        stateDir(id),
         null);
   }
 

@@ -23,7 +23,7 @@ final class DirectWriter implements CatalogReplica.Observer, AutoCloseable {
   private int made;
 
   DirectWriter(Cluster cluster) {
-    log = new ZooKeeperLog(cluster.catalogConfig.connectString(), null, events::add);
+    log = new ZooKeeperLog(cluster.catalogConfig.connectString(), null, null, events::add);
     replica = new CatalogReplica(log, Clock.SYSTEM, new SplittableRandom(), this);
     log.start(replica);
   }

@@ -78,6 +78,7 @@ class ExternalZooKeeperTest {
             Allocator.PRICED,
             Answering.SHARE,
             AlertingOptions.NONE,
+            null,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
     try (EventLoops loops = new EventLoops("coordinator", 1);
         CoordinatorHost host = CoordinatorHost.start(options, loops, TrafficMeter.inMemory());

@@ -79,6 +79,7 @@ final class SecureCluster implements AutoCloseable {
             Allocator.PRICED,
             Answering.SHARE,
             alerting,
+            null,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
     coordinator =
         own(

@@ -21,17 +21,13 @@ final class AncestryFile {
   private final MemberDisk disk;
   private final Path file;
   private final SecureRandom ids = new SecureRandom();
-  private volatile Ancestry known = Ancestry.UNKNOWN;
+  private volatile Ancestry known;
   private boolean isClosed;
 
   AncestryFile(MemberDisk disk) throws IOException {
     this.disk = disk;
     this.file = disk.getSnapDir().toPath().resolve("ancestry");
-    String text = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
-    String lines = text.substring(text.indexOf('\n') + 1);
-    if (text.equals(withChecksum(lines))) {
-      known = new Ancestry(lines.lines().map(AncestryFile::parse).toList());
-    }
+    this.known = new Ancestry(Checksummed.read(file).orElse("").lines().map(AncestryFile::parse).toList());
   }
 
   Ancestry get() {
@@ -54,7 +50,7 @@ final class AncestryFile {
             .map(one -> one.number() + " " + one.id() + " " + one.fromZxid() + "\n")
             .collect(joining());
     if (!isClosed) {
-      disk.perform(() -> WholeFiles.writeDurably(file, withChecksum(lines)));
+      disk.perform(() -> WholeFiles.writeDurably(file, Checksummed.text(lines)));
     }
   }
 
@@ -66,11 +62,5 @@ final class AncestryFile {
   private static Epoch parse(String line) {
     long[] fields = Stream.of(line.split(" ", 3)).mapToLong(Long::parseLong).toArray();
     return new Epoch(fields[0], fields[1], fields[2]);
-  }
-
-  private static String withChecksum(String lines) {
-    CRC32 checksum = new CRC32();
-    checksum.update(lines.getBytes(ISO_8859_1));
-    return checksum.getValue() + "\n" + lines;
   }
 }

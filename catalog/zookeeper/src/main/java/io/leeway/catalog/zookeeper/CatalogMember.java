@@ -126,9 +126,11 @@ public final class CatalogMember implements AutoCloseable {
   private void run() {
     try (statusServer) {
       peer.awaitEvidence();
+      peer.setUncaughtExceptionHandler((server, e) -> LOG.error("{} failed", server.getName(), e));
       PeerSettings.start(peer, config, end);
       runUntilEnd("catalog-placement-", peer::watchPlacement);
       runUntilEnd("catalog-watchdog-", peer::watchProgress);
+      runUntilEnd("catalog-rollback-", new RollbackWatch(config, peer)::watch);
       peer.join();
       fail("its ZooKeeper server ended. Start it again.");
     } catch (IOException | RuntimeException e) {

@@ -1,5 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
+import org.apache.zookeeper.server.quorum.Follower;
+import org.apache.zookeeper.server.DataNode;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -43,6 +45,7 @@ final class GuardedPeer extends QuorumPeer {
   private final boolean isMisplaced;
   private final LossFile losses;
   private final AncestryFile ancestry;
+  private final KeptHistories kept;
   private final MemberRun run;
   private final Consumer<String> stop;
   private final VoteGuard guard;
@@ -66,12 +69,13 @@ final class GuardedPeer extends QuorumPeer {
     this.run = MemberRun.of(config);
     this.ancestry = new AncestryFile(disk);
     this.disk = disk;
+    this.kept = new KeptHistories(disk);
     this.losses = new LossFile(disk);
     this.guard = new VoteGuard(config, run, this::status, distances);
     this.distances = distances;
     this.placement = new LeaderPlacement(config, guard, distances);
     PeerSettings.apply(this, config, disk);
-    this.database = new MemberDatabase(disk, config.dataDir());
+    this.database = new MemberDatabase(disk, config.dataDir(), new DatabaseEvents());
     setZKDatabase(database);
     disk.recover(config.members().size() == 1);
     // A copy to throw away: the server loads its own when it starts, and cannot load it twice.
@@ -122,6 +126,29 @@ final class GuardedPeer extends QuorumPeer {
     return true;
   }
 
+  /** Any thread may call. */
+  boolean isMarkedAsRolledBack() throws IOException {
+    DataNode mark = database.getNode(Nodes.ROLLED_BACK);
+    return mark != null
+        && RollbackMark.stands(mark.stat.getMzxid(), ZxidUtils.makeZxid(getCurrentEpoch(), 0));
+  }
+
+  /**
+   * Leaves the quorum, and comes back with a promise that {@linkplain #willOutbid makes} the epochs
+   * skip. Any thread may call.
+   */
+  void goOnAtALoss() throws IOException {
+    long skipped = getAcceptedEpoch() + StatusSurvey.EPOCHS_SKIPPED_AFTER_LOSS;
+    epochToOutbid.accumulateAndGet(Math.max(skipped, LossEpochs.at(Instant.now())), Math::max);
+    DiskAwareLeader asLeader = leading;
+    Follower asFollower = follower;
+    if (asLeader != null) {
+      asLeader.resign();
+    } else if (asFollower != null && asFollower.getSocket() != null) {
+      Sockets.hangUp(asFollower.getSocket());
+    }
+  }
+
   @Override
   public void shutdown() {
     super.shutdown();
@@ -160,7 +187,7 @@ final class GuardedPeer extends QuorumPeer {
     return caughtUp;
   }
 
-  private Stage stage() {
+  Stage stage() {
     if (!caughtUp.isDone()) {
       return Stage.STARTING;
     }
@@ -305,6 +332,11 @@ final class GuardedPeer extends QuorumPeer {
       setPeerState(ServerState.LOOKING);
       Optional<StatusSurvey> survey = guard.approve((int) vote.getId());
       if (survey.isPresent()) {
+        MemberStatus elected = survey.get().statuses().get((int) vote.getId());
+        if (role == ServerState.FOLLOWING && elected != null) {
+          // A history whose zxids are among the leader's is added to, with nothing dropped first.
+          kept.keepUnlessHeld(status(), elected);
+        }
         promiseAtLeast(survey.get().epochToPromise());
         if (survey.get().isAtALoss()) {
           dateLoss(survey.get(), (int) vote.getId());
@@ -398,6 +430,34 @@ final class GuardedPeer extends QuorumPeer {
       ((Queue<?>) queue.get(election)).clear();
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this is not the ZooKeeper that Leeway was built with", e);
+    }
+  }
+
+  private final class DatabaseEvents implements MemberDatabase.Events {
+    /** What a member takes while it catches up may not have reached a majority yet. */
+    @Override
+    public void onApplied(long zxid) {
+      if (getZabState() == ZabState.BROADCAST) {
+        kept.onCommitted(zxid);
+      }
+    }
+
+    @Override
+    public void beforeDropping() throws IOException {
+      if (!caughtUp.isDone()) {
+        // The survey that approved the leader has served for this.
+        return;
+      }
+      try {
+        kept.keepUnlessHeld(
+            status(),
+            guard
+                .ask((int) getCurrentVote().getId())
+                .orElseThrow(() -> new IOException("the leader does not say what it holds")));
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new IOException(e);
+      }
     }
   }
 

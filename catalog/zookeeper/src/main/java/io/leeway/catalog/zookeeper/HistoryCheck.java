@@ -1,5 +1,8 @@
 package io.leeway.catalog.zookeeper;
 
+import org.apache.zookeeper.Watcher;
+import java.util.function.Consumer;
+import java.util.Optional;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.HistoryId;
@@ -28,11 +31,10 @@ import org.jspecify.annotations.Nullable;
  * to check each new one.
  *
  * <p>A member that fails the check is shunned until it passes. Only if a majority fails is it the
- * catalog that has changed. Any thread may call.
+ * catalog that has changed. If it has lost writes, and nobody has accepted that, it is given a
+ * {@link RollbackMark}. Any thread may call.
  */
 final class HistoryCheck {
-  private record Delivered(long index, @Nullable Stat entry) {}
-
   /** How long a member's word waits for others to agree, before it is asked again. */
   private static final long AGREEMENT_WAIT_MS = 2_000;
 
@@ -44,12 +46,22 @@ final class HistoryCheck {
 
   private final CountDownLatch named = new CountDownLatch(1);
   private final AtomicReference<HistoryId> history = new AtomicReference<>(HistoryId.UNKNOWN);
-  private volatile Delivered last = new Delivered(0, null);
+  private volatile Reading last = Reading.NONE;
+
+  /** What this coordinator had read before it was started. */
+  private final Reading remembered;
+
+  private final Consumer<Reading> remember;
+
+  /** The members that lack something which was read, with no accepted loss to explain it. */
+  private final Set<String> rolledBack = ConcurrentHashMap.newKeySet();
 
   /** What had been delivered when each shunned member last failed the check. */
-  private final Map<String, Delivered> shunned = new ConcurrentHashMap<>();
+  private final Map<String, Reading> shunned = new ConcurrentHashMap<>();
 
-  HistoryCheck(List<InetSocketAddress> members) {
+  HistoryCheck(List<InetSocketAddress> members, Reading remembered, Consumer<Reading> remember) {
+    this.remembered = remembered;
+    this.remember = remember;
     this.members =
         members.stream()
             .map(one -> InetSocketAddress.createUnresolved(one.getHostString(), one.getPort() + 1))
@@ -71,42 +83,68 @@ final class HistoryCheck {
   }
 
   void onEntry(long index, Stat entry) {
-    last = new Delivered(index, entry);
+    onRead(new Reading(history(), index, entry.getCzxid(), entry.getCtime()));
   }
 
   void onSnapshot(long index) {
-    last = new Delivered(index, null);
+    onRead(new Reading(history(), index, 0, 0));
   }
 
-  /** The index of the member's last entry, if its history continues what has been delivered. */
-  OptionalLong lastIndexIfUnchanged(String name, ZooKeeper member)
+  private void onRead(Reading reading) {
+    last = reading;
+    if (reading.index() > remembered.index() || !remembered.binds(reading.history())) {
+      remember.accept(reading);
+    }
+  }
+
+  /**
+   * The index of the member's last entry, if its history continues what has been delivered.
+   *
+   * @param onMark is told if the catalog is marked later
+   * @throws RollbackMark.Found if the member lacks writes that any coordinator is known to have read
+   */
+  OptionalLong lastIndexIfUnchanged(String name, ZooKeeper member, Watcher onMark)
       throws KeeperException, InterruptedException, IOException {
-    Delivered delivered = last;
+    Reading delivered = last;
     CompletableFuture<Set<String>> ensemble = Request.ensemble().sendTo(member);
     // A write, so that a member that only lags is not taken for one that has lost writes. The read
     // is handled after it.
     CompletableFuture<Long> written = Request.confirmation(0).sendTo(member);
     CompletableFuture<Stat> log = Request.stat(Nodes.LOG).sendTo(member);
     CompletableFuture<Stat> root = Request.stat(Nodes.ROOT).sendTo(member);
-    Stat now = member.exists(Nodes.entry(Math.max(1, delivered.index())), false);
+    CompletableFuture<Optional<Stat>> mark = Request.find(Nodes.ROLLED_BACK, onMark).sendTo(member);
+    CompletableFuture<Optional<Stat>> earlier = entryAt(remembered).sendTo(member);
+    Stat now = Request.await(entryAt(delivered).sendTo(member)).orElse(null);
     long lastIndex = Request.await(written);
-    long epoch = ZxidUtils.getEpochFromZxid(Request.await(root).getMzxid());
-    HistoryId shown =
-        new HistoryId(
-            Request.await(log).getCtime(), epoch / StatusSurvey.EPOCHS_SKIPPED_AFTER_LOSS);
+    long zxid = Request.await(root).getMzxid();
+    HistoryId shown = new HistoryId(Request.await(log).getCtime(), RollbackMark.lossesAt(zxid));
     Set<String> servers = Request.await(ensemble);
     if (!servers.isEmpty() && 2 * servers.size() < members.size()) {
       shunned.put(name, delivered);
       return OptionalLong.empty();
     }
+    boolean hasLost =
+        delivered.isLostFrom(shown, lastIndex, now)
+            || remembered.isLostFrom(shown, lastIndex, Request.await(earlier).orElse(null));
+    boolean isMarked =
+        Request.await(mark).filter(set -> RollbackMark.stands(set.getMzxid(), zxid)).isPresent();
+    if (isMostlyRolledBack(name, hasLost) && !isMarked) {
+      RollbackMark.set(member);
+    }
+    if (hasLost || isMarked) {
+      // A coordinator that has taken no history yet has nothing to give up, and waits.
+      if (history().isKnown()) {
+        shunned.put(name, delivered);
+      }
+      throw new RollbackMark.Found();
+    }
     awaitHistory(name, servers, shown);
-    Stat then = delivered.entry();
     // Once the entry has been dropped it cannot be compared. That is harmless, unless there has
     // been a loss, or the member is shunned already.
     boolean sameEntry =
-        then == null || now == null
+        delivered.zxid() == 0 || now == null
             ? !shown.supersedes(history()) && !delivered.equals(shunned.get(name))
-            : now.getCzxid() == then.getCzxid();
+            : !delivered.differsFrom(now);
     boolean unchanged =
         shown.foundedAtMs() == history().foundedAtMs()
             && lastIndex >= delivered.index()
@@ -118,6 +156,20 @@ final class HistoryCheck {
     shunned.remove(name);
     history.updateAndGet(known -> shown.supersedes(known) ? shown : known);
     return OptionalLong.of(lastIndex);
+  }
+
+  private static Request<Optional<Stat>> entryAt(Reading reading) {
+    return Request.find(Nodes.entry(Math.max(1, reading.index())), null);
+  }
+
+  /** Notes whether a member has lost writes, and returns whether it is one of a majority that has. */
+  private boolean isMostlyRolledBack(String name, boolean hasLost) {
+    if (!hasLost) {
+      rolledBack.remove(name);
+      return false;
+    }
+    rolledBack.add(name);
+    return rolledBack.size() > members.size() / 2;
   }
 
   /**

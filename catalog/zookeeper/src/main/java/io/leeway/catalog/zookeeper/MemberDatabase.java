@@ -47,6 +47,15 @@ final class MemberDatabase extends ZKDatabase {
   /** And how long before they have, besides the time that the leader's snapshot took to arrive. */
   private static final long SNAPSHOT_DIFFERENCE_MS = 30_000;
 
+  /** Is told what happens to a running member's copy. */
+  interface Events {
+    default void onApplied(long zxid) {}
+
+    /** Some or all of the copy is about to give way to the leader's, unless this throws. */
+    default void beforeDropping() throws IOException {}
+  }
+
+  private final Events events;
   private final MemberDisk disk;
   private final Path catchingUpFile;
   private volatile long catalogId = MemberStatus.NO_CATALOG;
@@ -59,7 +68,12 @@ final class MemberDatabase extends ZKDatabase {
   private volatile @Nullable TxnHeader differsSince;
 
   MemberDatabase(MemberDisk disk, Path folder) {
+    this(disk, folder, new Events() {});
+  }
+
+  MemberDatabase(MemberDisk disk, Path folder, Events events) {
     super(disk);
+    this.events = events;
     this.disk = disk;
     this.catchingUpFile = folder.resolve(CATCHING_UP_FILE);
     this.markedAsCatchingUp = Files.exists(catchingUpFile);
@@ -110,6 +124,7 @@ final class MemberDatabase extends ZKDatabase {
   /** The leader does not have what follows this transaction, so it was never committed. */
   @Override
   public boolean truncateLog(long zxid) throws IOException {
+    events.beforeDropping();
     clear();
     disk.dropAfter(zxid);
     disk.perform(
@@ -133,6 +148,7 @@ final class MemberDatabase extends ZKDatabase {
 
   @Override
   public void deserializeSnapshot(InputArchive fromLeader) throws IOException {
+    events.beforeDropping();
     disk.perform(() -> WholeFiles.writeDurably(catchingUpFile, ""));
     markedAsCatchingUp = true;
     snapshotMayBeAhead = true;
@@ -167,6 +183,7 @@ final class MemberDatabase extends ZKDatabase {
   @Override
   public DataTree.ProcessTxnResult processTxn(TxnHeader header, Record txn, TxnDigest digest) {
     DataTree.ProcessTxnResult result = super.processTxn(header, txn, digest);
+    events.onApplied(header.getZxid());
     try {
       maybeUnmark();
       TxnHeader since = differsSince;

@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import org.jspecify.annotations.Nullable;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import java.io.IOException;
@@ -136,9 +137,9 @@ final class MemberLink implements AutoCloseable {
       Object edition = settings.edition();
       Session session = new Session(connect(end), loop);
       try {
-        OptionalLong lastIndex = prepare(session);
+        OptionalLong lastIndex = prepare(session, end);
         if (lastIndex.isEmpty()) {
-          shun();
+          shun("its history is not the one that has been read so far");
           return false;
         }
         shunned = false;
@@ -151,6 +152,9 @@ final class MemberLink implements AutoCloseable {
         end.thenRun(() -> discard(session));
       }
     } catch (KeeperException.ConnectionLossException e) {
+      return false;
+    } catch (RollbackMark.Found e) {
+      shun(e.getMessage());
       return false;
     } catch (IOException | KeeperException e) {
       LOG.warn("Cannot use catalog member {}: {}", connectString, e.getMessage());
@@ -177,11 +181,10 @@ final class MemberLink implements AutoCloseable {
     session.close();
   }
 
-  private void shun() {
+  private void shun(@Nullable String reason) {
     if (!shunned) {
       LOG.error(
-          "Not using catalog member {}: its history is not the one that has been read so far",
-          connectString);
+          "Not using catalog member {}: {}", connectString, reason);
     }
     shunned = true;
     events.onHistoryChanged();
@@ -203,19 +206,20 @@ final class MemberLink implements AutoCloseable {
    * far. The watch is set first, so that no entry is missed. A member handles a session's requests
    * in order, so they are all sent together, which saves round trips after an election.
    */
-  private OptionalLong prepare(Session session)
+  private OptionalLong prepare(Session session, CompletableFuture<Void> end)
       throws KeeperException, InterruptedException, IOException {
     ZooKeeper zooKeeper = session.zooKeeper();
     Watcher watcher = event -> onLogEvent(session, event);
     CompletableFuture<String> watching = Request.watch(Nodes.LOG, watcher).sendTo(zooKeeper);
     CompletableFuture<String> watchingLater =
         Request.watch(Nodes.LATER_VOLUMES, watcher).sendTo(zooKeeper);
+    Watcher onMark = event -> end.complete(null);
     OptionalLong lastIndex;
     try {
-      lastIndex = historyCheck.lastIndexIfUnchanged(connectString, zooKeeper);
+      lastIndex = historyCheck.lastIndexIfUnchanged(connectString, zooKeeper, onMark);
     } catch (KeeperException.NoNodeException e) {
       createFixedNodes(zooKeeper);
-      lastIndex = historyCheck.lastIndexIfUnchanged(connectString, zooKeeper);
+      lastIndex = historyCheck.lastIndexIfUnchanged(connectString, zooKeeper, onMark);
     }
     Request.await(watching);
     Request.await(watchingLater);

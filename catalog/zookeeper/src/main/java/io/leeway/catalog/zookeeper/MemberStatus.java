@@ -109,15 +109,15 @@ record MemberStatus(
     return !isOfAnotherCatalogThan(other) && epoch() < other.firstEpochNotIn(this).orElse(0);
   }
 
-  /**
-   * Returns whether this history has the other's last transaction. One that has come through a
-   * further loss need not have it.
-   */
+  /** Returns whether this history has the other's last transaction. */
   Ancestry.Holding holdingOfLastIn(MemberStatus other) {
-    long zxid = other.ancestry.lastTransactionUpTo(other.historyZxid);
-    if (ZxidUtils.getCounterFromZxid(zxid) == 0
-        || epoch() - other.epoch() >= StatusSurvey.EPOCHS_SKIPPED_AFTER_LOSS / 2
-        || firstEpochNotIn(other).isPresent()) {
+    return holding(other, other.historyZxid);
+  }
+
+  /** Returns whether this history has the other's last transaction up to a zxid. */
+  Ancestry.Holding holding(MemberStatus other, long upToZxid) {
+    long zxid = other.ancestry.lastTransactionUpTo(upToZxid);
+    if (ZxidUtils.getCounterFromZxid(zxid) == 0) {
       return Ancestry.Holding.UNKNOWN;
     }
     return other

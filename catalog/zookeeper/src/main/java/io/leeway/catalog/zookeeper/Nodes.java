@@ -13,6 +13,7 @@ import org.apache.zookeeper.data.Stat;
  * /leeway/volumes/1/e0000000000     the entry that follows the last of /leeway/log
  * /leeway/snapshot                  names the snapshot in force
  * /leeway/snapshot/40_AUTHOR_0      the first chunk of a snapshot as of entry 40
+ * /leeway/rolled-back               see {@link RollbackMark}
  * </pre>
  *
  * <p>ZooKeeper numbers the children of a node in 31 bits, so the log is cut into volumes of a fixed
@@ -24,6 +25,7 @@ final class Nodes {
   static final String LOG = ROOT + "/log";
   static final String LATER_VOLUMES = ROOT + "/volumes";
   static final String SNAPSHOT = ROOT + "/snapshot";
+  static final String ROLLED_BACK = ROOT + "/rolled-back";
   static final List<String> FIXED = List.of(ROOT, SNAPSHOT, LOG);
   static final int ANY_VERSION = -1;
 

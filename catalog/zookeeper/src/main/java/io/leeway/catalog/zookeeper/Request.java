@@ -1,5 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
@@ -86,6 +88,21 @@ interface Request<T> {
     return (session, reply) ->
         session.exists(
             path, false, (code, at, context, stat) -> settle(reply, code, at, stat), null);
+  }
+
+  /** Looks for a node that need not exist, and tells any watcher of its next change. */
+  static Request<Optional<Stat>> find(String path, @Nullable Watcher watcher) {
+    return (session, reply) ->
+        session.exists(
+            path,
+            watcher,
+            (code, at, context, stat) ->
+                settle(
+                    reply,
+                    code == Code.NONODE.intValue() ? Code.OK.intValue() : code,
+                    at,
+                    Optional.ofNullable(stat)),
+            null);
   }
 
   static Request<List<String>> children(String path) {

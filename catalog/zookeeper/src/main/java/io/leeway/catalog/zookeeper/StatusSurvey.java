@@ -58,6 +58,14 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
         .anyMatch(other -> isMajority(one -> one.holdingOfLastIn(other) == Holding.HAS));
   }
 
+  /**
+   * Whether a history that was made before this survey is of a later epoch than the one in which a
+   * majority serves. They never promised that epoch, so it shows a copy that keeps no ancestry too.
+   */
+  boolean isAheadOfTheServing(MemberStatus member) {
+    return leaderOfMajority().filter(one -> one.promisedEpoch() < member.epoch()).isPresent();
+  }
+
   /** Whether a majority has left this member's branch so far behind that it may copy from them. */
   boolean isSuperseded(int id) {
     MemberStatus member = statuses.get(id);

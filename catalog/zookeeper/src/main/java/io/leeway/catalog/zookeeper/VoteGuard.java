@@ -95,7 +95,9 @@ final class VoteGuard {
   StatusSurvey awaitEvidence() throws IOException, InterruptedException {
     Retries retries = new Retries();
     while (true) {
-      Optional<StatusSurvey> survey = sufficient(takeSurvey(config.id()));
+      StatusSurvey taken = takeSurvey(config.id());
+      hasRunApart |= taken.isAheadOfTheServing(self.status());
+      Optional<StatusSurvey> survey = sufficient(taken);
       if (survey.isPresent()) {
         return survey.get();
       }

@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import java.nio.file.Path;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.leeway.catalog.state.CatalogLog;
@@ -49,6 +50,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   private final ExecutorService snapshotThread = Threads.loop("catalog-snapshots");
   private final Ensemble ensemble = new Ensemble(loop);
   private final HistoryCheck historyCheck;
+  private final @Nullable ReadingFile readingFile;
   private final Executor listenerThread;
   private final List<MemberLink> links = new ArrayList<>();
   private final List<MemberCheck> checks = new ArrayList<>();
@@ -70,10 +72,11 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
    * @param connectString the members as {@code host:port,host:port}, optionally followed by the
    *     path of an existing node under which to keep everything
    * @param credentials a coordinator's, for TLS, or null for none
+   * @param stateDir where to remember how far the log has been read, or null for nowhere
    * @param listenerThread runs the listener's calls, one at a time and in order
    */
   public ZooKeeperLog(
-      String connectString, @Nullable Credentials credentials, Executor listenerThread) {
+      String connectString, @Nullable Credentials credentials, @Nullable Path stateDir, Executor listenerThread) {
     ClientSettings settings = new ClientSettings(credentials);
     ConnectStringParser parsed = new ConnectStringParser(connectString);
     if (parsed.getServerAddresses().isEmpty()) {
@@ -81,7 +84,8 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     }
     String chroot = Objects.requireNonNullElse(parsed.getChrootPath(), "");
     this.listenerThread = listenerThread;
-    this.historyCheck = new HistoryCheck(parsed.getServerAddresses());
+    this.readingFile = stateDir == null ? null : new ReadingFile(stateDir, connectString);
+    this.historyCheck = readingFile == null ? new HistoryCheck(parsed.getServerAddresses(), Reading.NONE, reading -> {}) : new HistoryCheck(parsed.getServerAddresses(), readingFile.read(), readingFile::saveLater);
     for (InetSocketAddress member : parsed.getServerAddresses()) {
       MemberCheck check = new MemberCheck(member, settings.tls());
       checks.add(check);
@@ -170,6 +174,9 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   @Override
   public void close() {
     links.forEach(MemberLink::close);
+    if (readingFile != null) {
+      readingFile.close();
+    }
     snapshotThread.shutdownNow();
     loop.shutdownNow();
   }

@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,7 +38,11 @@ final class Client implements CatalogLog.Listener, AutoCloseable {
   }
 
   Client(String connectString, @Nullable Credentials credentials) {
-    log = new ZooKeeperLog(connectString, credentials, thread);
+    this(connectString, credentials, null);
+  }
+
+  Client(String connectString, @Nullable Credentials credentials, @Nullable Path stateDir) {
+    log = new ZooKeeperLog(connectString, credentials, stateDir, thread);
     log.start(this);
   }
 

@@ -125,7 +125,7 @@ class EndOfLogTest {
   /** Unlike a {@link Client}, it keeps only the entries that follow its snapshot. */
   private final class Reader implements CatalogLog.Listener {
     final ZooKeeperLog log =
-        new ZooKeeperLog(members.config(1).connectString(), null, Runnable::run);
+        new ZooKeeperLog(members.config(1).connectString(), null, null, Runnable::run);
     private final List<String> entries = new CopyOnWriteArrayList<>();
     private final Semaphore arrivals = new Semaphore(0);
     private final Semaphore confirmations = new Semaphore(0);

@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import org.apache.zookeeper.ZooKeeper;
 import static io.leeway.catalog.zookeeper.MemberMain.Kind.GUARDED;
 import static io.leeway.catalog.zookeeper.MemberMain.Kind.PLAIN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,8 +24,12 @@ class MemberFaultsIT {
       List<MemberProcess> members = cluster.awaitHealthy();
       List<String> acknowledged = leaveWritesOnlyWithADeadLeader(cluster, members);
 
-      assertThat(cluster.readFrom(members.get(1)))
-          .doesNotContain(acknowledged.get(acknowledged.size() - WRITES_AT_RISK / 2));
+      // The load marks the catalog, so only a bare session can look at it.
+      cluster.await("the old disk serves", members.get(1)::isServing);
+      try (ZooKeeper session = new ZooKeeper(members.get(1).address(), 30_000, event -> {})) {
+        assertThat(Nodes.childrenEver(session.exists(Nodes.LOG, false)))
+            .isLessThanOrEqualTo(acknowledged.size() - WRITES_AT_RISK / 2);
+      }
     }
   }
 

@@ -134,7 +134,6 @@ class MembershipTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1603: a loss that was accepted in a copy passes for one of this catalog")
   void aCopyThatAcceptedALossElsewhereErasesNothing() throws Exception {
     try (LocalMembers members = new LocalMembers(dir, 3);
         LocalMembers clone = new LocalMembers(dir.resolve("clone"), members.config(1).members())) {

@@ -27,6 +27,18 @@ class StatusSurveyTest {
     assertThat(survey.isStranger(1)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, false", "4, true"})
+  void aCopyWithNoAncestryShowsByAnEpochThatTheServingNeverPromised(long epoch, boolean shows) {
+    MemberStatus serving =
+        new MemberStatus(makeZxid(3, 7), 3, 0, 1, MemberStatus.Stage.SERVING, true, Losses.NONE);
+    MemberStatus copy = endingAt(makeZxid(epoch, 9), Ancestry.UNKNOWN);
+
+    StatusSurvey survey = new StatusSurvey(3, Map.of(1, serving, 2, serving, 3, copy));
+
+    assertThat(survey.isAheadOfTheServing(copy)).isEqualTo(shows);
+  }
+
   private static MemberStatus endingAt(long zxid, Ancestry ancestry) {
     return new MemberStatus(
         zxid,

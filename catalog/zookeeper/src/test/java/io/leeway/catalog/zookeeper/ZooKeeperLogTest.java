@@ -294,7 +294,8 @@ class ZooKeeperLogTest {
       try (Client client = new Client(member);
           ZooKeeper session = new ZooKeeper(member, 30_000, event -> {})) {
         client.read();
-        assertThat(new HistoryCheck(addresses).lastIndexIfUnchanged(member, session)).isPresent();
+        HistoryCheck check = new HistoryCheck(addresses, Reading.NONE, reading -> {});
+        assertThat(check.lastIndexIfUnchanged(member, session, event -> {})).isPresent();
       }
     }
   }
@@ -333,8 +334,9 @@ class ZooKeeperLogTest {
     write(newClient(), "other", laterWrites);
     members.remove(0).close();
     startMembers(addresses, "backup");
-    assertThat(newClient().read()).contains("kept");
 
+    assertThat(veteran.log().abandoned()).succeedsWithin(Client.PATIENCE);
+    assertThat(newClient().tryConfirm(Duration.ofSeconds(1))).isFalse();
     assertThat(veteran.tryConfirm(Duration.ofSeconds(1))).isFalse();
     assertThat(veteran.delivered()).noneMatch(entry -> entry.startsWith("other"));
   }

@@ -1,0 +1,46 @@
+package io.leeway.catalog.zookeeper;
+
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+
+import java.io.IOException;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.util.ZxidUtils;
+
+/**
+ * The node by which a coordinator tells all others that the catalog has lost writes which it had
+ * read. None uses the catalog while the mark stands, which is until a loss is accepted.
+ */
+final class RollbackMark {
+  /** Says that a member's catalog has lost acknowledged writes. */
+  static final class Found extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Found() {
+      super(
+          "it has lost acknowledged writes, as happens on old disks. See \"If the catalog has lost"
+              + " writes\" in docs/operating.md");
+    }
+  }
+
+  private RollbackMark() {}
+
+  static void set(ZooKeeper member) throws KeeperException, InterruptedException {
+    try {
+      member.create(Nodes.ROLLED_BACK, new byte[0], OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+    } catch (KeeperException.NodeExistsException e) {
+      member.setData(Nodes.ROLLED_BACK, new byte[0], Nodes.ANY_VERSION);
+    }
+  }
+
+  /** Whether a mark that one transaction set still stands at another. */
+  static boolean stands(long setAtZxid, long zxid) {
+    return lossesAt(setAtZxid) == lossesAt(zxid);
+  }
+
+  /** A number that rises with each loss that a history has come through. */
+  static long lossesAt(long zxid) {
+    return ZxidUtils.getEpochFromZxid(zxid) / StatusSurvey.EPOCHS_SKIPPED_AFTER_LOSS;
+  }
+}

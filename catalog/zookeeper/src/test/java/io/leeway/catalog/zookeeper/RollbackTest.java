@@ -1,0 +1,205 @@
+package io.leeway.catalog.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Most disks lose acknowledged writes, and someone who has seen those writes is left. */
+class RollbackTest {
+  private static final Duration WATCH = Duration.ofSeconds(1);
+
+  @TempDir Path dir;
+
+  /** The loss is accepted at the first member or the last, of which at most one leads. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "3, 1", "3, 3"})
+  void aReaderThatRestartsWithOldDisksStopsEveryReaderUntilTheLossIsAccepted(
+      int size, int accepting) throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, size)) {
+      List<Path> old = foundAndCopy(members);
+      try (Client witness = witnessOf(members)) {
+        witness.write("acknowledged");
+      }
+      restartOn(old, members);
+
+      try (Client witness = witnessOf(members)) {
+        awaitMark(members);
+        try (Client newcomer = new Client(members.config(1).connectString())) {
+          assertThat(newcomer.tryConfirm(WATCH)).isFalse();
+          assertThat(witness.delivered()).isEmpty();
+
+          Files.createFile(members.folder(accepting).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+
+          newcomer.write("after");
+          assertThat(witness.read()).containsOnly("first", "after");
+        }
+      }
+    }
+  }
+
+  @Test
+  void aReaderThatWasQuickerThanTheWitnessGivesUpThoughItHasFilledTheGap() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 1)) {
+      List<Path> old = foundAndCopy(members);
+      int lastIndex;
+      try (Client witness = witnessOf(members)) {
+        witness.write("acknowledged");
+        lastIndex = witness.read().size();
+      }
+      restartOn(old, members);
+
+      try (Client newcomer = members.clientOf(1)) {
+        IntStream.range(0, lastIndex).forEach(i -> newcomer.write("other" + i));
+        try (Client witness = witnessOf(members)) {
+          assertThat(newcomer.log().abandoned()).succeedsWithin(Client.PATIENCE);
+          assertThat(witness.delivered()).isEmpty();
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRunningReaderIsAWitnessAndTheRightFolderEndsTheMatter() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 1);
+        Client running = members.clientOf(1)) {
+      List<Path> old = foundAndCopy(members);
+      running.write("acknowledged");
+      members.close();
+      Path right = Files.move(members.folder(1), dir.resolve("right"));
+      Files.move(old.get(0), members.folder(1));
+      members.start(1);
+      assertThat(running.log().abandoned()).succeedsWithin(Client.PATIENCE);
+
+      try (Client restarted = members.clientOf(1)) {
+        assertThat(restarted.tryConfirm(WATCH)).isFalse();
+
+        restartOn(List.of(right), members);
+
+        assertThat(restarted.read()).containsOnly("first", "acknowledged");
+      }
+    }
+  }
+
+  @Test
+  void whatWasReadDoesNotStandInTheWayOfARestartOrOfANewCatalog() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 1)) {
+      members.start(1);
+      for (String entry : List.of("first", "second", "third")) {
+        try (Client witness = witnessOf(members)) {
+          witness.write(entry);
+        }
+      }
+      members.close();
+      members.wipe(1);
+      members.start(1);
+
+      try (Client witness = witnessOf(members)) {
+        assertThat(witness.read()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aMemberThatIsOutvotedKeepsItsWritesInAFolderFromWhichTheCatalogStarts() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.runEpoch("first");
+      List<Path> old = List.of(members.copyFolder(1), members.copyFolder(2));
+      members.runEpoch("acknowledged");
+      restartOn(old, members);
+      Files.createFile(members.folder(1).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+      Files.createFile(members.folder(2).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+      members.assertAllHave("first");
+      members.start(3);
+      members.awaitCaughtUp(3);
+      members.close();
+
+      assertThat(keptBy(3, members)).hasSize(1);
+      members.replaceFolder(1, keptBy(3, members).get(0));
+      members.replaceFolder(2, members.copyFolder(1));
+      members.replaceFolder(3, members.copyFolder(1));
+      members.start(1, 2, 3);
+      members.assertAllHave("first", "acknowledged");
+    }
+  }
+
+  @Test
+  void membersThatRestartInTurnKeepNoCopies() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 3);
+        Client writer = witnessOf(members)) {
+      members.start(1, 2, 3);
+      for (int id = 3; id >= 1; id--) {
+        writer.write("before " + id);
+        members.assertAllHave("before " + id);
+        members.stop(id);
+        writer.write("without " + id);
+        members.start(id);
+      }
+      members.assertAllHave("without 1");
+
+      for (int id = 1; id <= 3; id++) {
+        assertThat(keptBy(id, members)).isEmpty();
+      }
+    }
+  }
+
+  private Client witnessOf(LocalMembers members) {
+    return new Client(members.config(1).connectString(), null, dir.resolve("witness"));
+  }
+
+  /** Leaves the members running, and returns copies of their folders that hold one entry. */
+  private static List<Path> foundAndCopy(LocalMembers members) throws IOException {
+    members.runEpoch("first");
+    List<Path> copies = new ArrayList<>();
+    for (int id = 1; id <= members.config(1).members().size(); id++) {
+      copies.add(members.copyFolder(id));
+      members.start(id);
+    }
+    return copies;
+  }
+
+  private static void restartOn(List<Path> folders, LocalMembers members) throws IOException {
+    members.close();
+    for (int id = 1; id <= folders.size(); id++) {
+      members.replaceFolder(id, folders.get(id - 1));
+      members.start(id);
+    }
+  }
+
+  private static void awaitMark(LocalMembers members) {
+    assertTimeoutPreemptively(
+        Client.PATIENCE,
+        () -> {
+          while (!isMarked(members)) {
+            Thread.sleep(100);
+          }
+        });
+  }
+
+  private static boolean isMarked(LocalMembers members) throws Exception {
+    try (ZooKeeper session = new ZooKeeper(members.config(1).connectString(), 30_000, any -> {})) {
+      return session.exists(Nodes.ROLLED_BACK, false) != null;
+    } catch (KeeperException.ConnectionLossException e) {
+      return false;
+    }
+  }
+
+  private static List<Path> keptBy(int id, LocalMembers members) throws IOException {
+    try (Stream<Path> files = Files.list(members.folder(id))) {
+      return files.filter(file -> file.getFileName().toString().startsWith("kept-")).toList();
+    }
+  }
+}

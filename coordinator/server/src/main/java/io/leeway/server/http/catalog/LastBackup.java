@@ -1,0 +1,46 @@
+package io.leeway.server.http.catalog;
+
+import io.leeway.server.http.request.Json;
+import java.nio.charset.StandardCharsets;
+import io.leeway.catalog.state.Catalog;
+import io.leeway.protocol.seal.WholeFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The copy of a coordinator whose catalog has lost writes. It may be the only one that is left. */
+public final class LastBackup {
+  private static final Logger LOG = LoggerFactory.getLogger(LastBackup.class);
+  private static final long RETRY_MS = 5_000;
+
+  private final Supplier<Backup> backup;
+  private final Path file;
+
+  /** Call it on the coordinator's thread. */
+  public LastBackup(Catalog catalog, Path folder) {
+    this.backup = Backup.of(catalog);
+    this.file =
+        folder.resolve("leeway-backup-%s-%s.json".formatted(catalog.revision(), UUID.randomUUID()));
+  }
+
+  /** Tries until the copy is on disk, and returns its file. */
+  public Path save() throws InterruptedException {
+    String text = new String(Json.write(backup.get()), StandardCharsets.UTF_8);
+    while (true) {
+      try {
+        WholeFiles.createParents(file);
+        WholeFiles.writeDurably(file, text);
+        return file;
+      } catch (IOException e) {
+        LOG.error(
+            "This process may have the last copy of the catalog, and waits until it can write {}: {}",
+            file,
+            e.toString());
+        Thread.sleep(RETRY_MS);
+      }
+    }
+  }
+}
