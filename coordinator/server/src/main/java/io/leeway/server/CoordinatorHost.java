@@ -1,8 +1,5 @@
 package io.leeway.server;
 
-import io.leeway.server.http.catalog.LastBackup;
-import java.util.Objects;
-import java.nio.file.Path;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.catalog.zookeeper.ZooKeeperLog;
@@ -21,13 +18,16 @@ import io.leeway.security.Credentials;
 import io.leeway.security.Expiries;
 import io.leeway.server.alerting.Alerting;
 import io.leeway.server.http.HttpApi;
+import io.leeway.server.http.catalog.LastBackup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -141,7 +141,8 @@ public final class CoordinatorHost implements AutoCloseable {
         coordinator.coordinatorApi(), runner, httpScheme + "://" + identity.httpAddress());
     closers.push(alerting::close);
     Path folder =
-        Objects.requireNonNullElse(options.stateDir(), Path.of(System.getProperty("java.io.tmpdir")));
+        Objects.requireNonNullElse(
+            options.stateDir(), Path.of(System.getProperty("java.io.tmpdir")));
     log.abandoned()
         .thenAcceptAsync(
             reason -> {

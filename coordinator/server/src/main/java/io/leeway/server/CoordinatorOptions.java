@@ -1,12 +1,12 @@
 package io.leeway.server;
 
-import java.nio.file.Path;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.share.Answering;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.security.Credentials;
 import io.leeway.server.alerting.AlertingOptions;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -1,15 +1,15 @@
 package io.leeway.server;
 
-import java.nio.file.Files;
-import java.util.concurrent.TimeUnit;
-import io.leeway.client.Query;
-import io.leeway.client.LeewayClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.zookeeper.CatalogMember;
 import io.leeway.catalog.zookeeper.MemberConfig;
+import io.leeway.client.LeewayClient;
+import io.leeway.client.Query;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,16 +1,13 @@
 package io.leeway.catalog.zookeeper;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.catalog.zookeeper.Ancestry.Epoch;
 import io.leeway.protocol.seal.WholeFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.stream.Stream;
-import java.util.zip.CRC32;
 
 /**
  * Keeps a member's {@link Ancestry} beside its log, as a checksum and then a line for each epoch. A
@@ -27,7 +24,8 @@ final class AncestryFile {
   AncestryFile(MemberDisk disk) throws IOException {
     this.disk = disk;
     this.file = disk.getSnapDir().toPath().resolve("ancestry");
-    this.known = new Ancestry(Checksummed.read(file).orElse("").lines().map(AncestryFile::parse).toList());
+    this.known =
+        new Ancestry(Checksummed.read(file).orElse("").lines().map(AncestryFile::parse).toList());
   }
 
   Ancestry get() {

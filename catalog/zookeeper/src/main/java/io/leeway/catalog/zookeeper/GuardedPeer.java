@@ -1,7 +1,5 @@
 package io.leeway.catalog.zookeeper;
 
-import org.apache.zookeeper.server.quorum.Follower;
-import org.apache.zookeeper.server.DataNode;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -13,9 +11,11 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
+import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;

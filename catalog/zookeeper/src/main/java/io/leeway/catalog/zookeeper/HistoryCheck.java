@@ -1,8 +1,5 @@
 package io.leeway.catalog.zookeeper;
 
-import org.apache.zookeeper.Watcher;
-import java.util.function.Consumer;
-import java.util.Optional;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.HistoryId;
@@ -12,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +17,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
-import org.apache.zookeeper.server.util.ZxidUtils;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Notices a catalog that was erased, or that lost writes, while it was being read. Going on would
@@ -101,7 +99,8 @@ final class HistoryCheck {
    * The index of the member's last entry, if its history continues what has been delivered.
    *
    * @param onMark is told if the catalog is marked later
-   * @throws RollbackMark.Found if the member lacks writes that any coordinator is known to have read
+   * @throws RollbackMark.Found if the member lacks writes that any coordinator is known to have
+   *     read
    */
   OptionalLong lastIndexIfUnchanged(String name, ZooKeeper member, Watcher onMark)
       throws KeeperException, InterruptedException, IOException {
@@ -162,7 +161,9 @@ final class HistoryCheck {
     return Request.find(Nodes.entry(Math.max(1, reading.index())), null);
   }
 
-  /** Notes whether a member has lost writes, and returns whether it is one of a majority that has. */
+  /**
+   * Notes whether a member has lost writes, and returns whether it is one of a majority that has.
+   */
   private boolean isMostlyRolledBack(String name, boolean hasLost) {
     if (!hasLost) {
       rolledBack.remove(name);

@@ -73,7 +73,8 @@ final class KeptHistories {
     Path copies = Files.createDirectories(draft.resolve(files.getFileName()));
     for (File file : Objects.requireNonNull(files.toFile().listFiles())) {
       try {
-        WholeFiles.sync(Files.copy(file.toPath(), copies.resolve(file.getName()), REPLACE_EXISTING));
+        WholeFiles.sync(
+            Files.copy(file.toPath(), copies.resolve(file.getName()), REPLACE_EXISTING));
       } catch (NoSuchFileException e) {
         LOG.debug("{} was a draft, or a snapshot has just replaced it", file);
       }

@@ -14,6 +14,7 @@ import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.quorum.CommitProcessor;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
@@ -55,9 +56,13 @@ final class MemberDatabase extends ZKDatabase {
     default void beforeDropping() throws IOException {}
   }
 
+  /** Applying a commit takes no time, so this only keeps a thread that has hung from holding on. */
+  private static final long LAST_COMMIT_MS = 10_000;
+
   private final Events events;
   private final MemberDisk disk;
   private final Path catchingUpFile;
+  private volatile @Nullable CommitProcessor committer;
   private volatile long catalogId = MemberStatus.NO_CATALOG;
 
   // One thread at a time loads or applies transactions, and the rest belongs to that one.
@@ -158,7 +163,14 @@ final class MemberDatabase extends ZKDatabase {
   }
 
   @Override
+  public long fastForwardDataBase() throws IOException {
+    awaitLastCommit();
+    return super.fastForwardDataBase();
+  }
+
+  @Override
   public void clear() {
+    awaitLastCommit();
     super.clear();
     firstAgreement = null;
     differsSince = null;
@@ -182,6 +194,9 @@ final class MemberDatabase extends ZKDatabase {
 
   @Override
   public DataTree.ProcessTxnResult processTxn(TxnHeader header, Record txn, TxnDigest digest) {
+    if (Thread.currentThread() instanceof CommitProcessor processor) {
+      committer = processor;
+    }
     DataTree.ProcessTxnResult result = super.processTxn(header, txn, digest);
     events.onApplied(header.getZxid());
     try {
@@ -196,6 +211,18 @@ final class MemberDatabase extends ZKDatabase {
       LOG.debug("The disk has reported this, and the member is stopping", e);
     }
     return result;
+  }
+
+  /** A server that shuts down tells the thread that applies commits to stop, but does not wait. */
+  private void awaitLastCommit() {
+    Thread last = committer;
+    try {
+      if (last != null) {
+        last.join(LAST_COMMIT_MS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private boolean isDifferenceInnocent() {

@@ -1,6 +1,5 @@
 package io.leeway.catalog.zookeeper;
 
-import org.jspecify.annotations.Nullable;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import java.io.IOException;
@@ -18,6 +17,7 @@ import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.FourLetterWordMain;
 import org.apache.zookeeper.common.X509Exception;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -183,8 +183,7 @@ final class MemberLink implements AutoCloseable {
 
   private void shun(@Nullable String reason) {
     if (!shunned) {
-      LOG.error(
-          "Not using catalog member {}: {}", connectString, reason);
+      LOG.error("Not using catalog member {}: {}", connectString, reason);
     }
     shunned = true;
     events.onHistoryChanged();

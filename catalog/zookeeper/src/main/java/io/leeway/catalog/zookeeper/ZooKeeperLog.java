@@ -1,6 +1,5 @@
 package io.leeway.catalog.zookeeper;
 
-import java.nio.file.Path;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.leeway.catalog.state.CatalogLog;
@@ -10,6 +9,7 @@ import io.leeway.catalog.zookeeper.Snapshots.Snapshot;
 import io.leeway.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -76,7 +76,10 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
    * @param listenerThread runs the listener's calls, one at a time and in order
    */
   public ZooKeeperLog(
-      String connectString, @Nullable Credentials credentials, @Nullable Path stateDir, Executor listenerThread) {
+      String connectString,
+      @Nullable Credentials credentials,
+      @Nullable Path stateDir,
+      Executor listenerThread) {
     ClientSettings settings = new ClientSettings(credentials);
     ConnectStringParser parsed = new ConnectStringParser(connectString);
     if (parsed.getServerAddresses().isEmpty()) {
@@ -85,7 +88,11 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     String chroot = Objects.requireNonNullElse(parsed.getChrootPath(), "");
     this.listenerThread = listenerThread;
     this.readingFile = stateDir == null ? null : new ReadingFile(stateDir, connectString);
-    this.historyCheck = readingFile == null ? new HistoryCheck(parsed.getServerAddresses(), Reading.NONE, reading -> {}) : new HistoryCheck(parsed.getServerAddresses(), readingFile.read(), readingFile::saveLater);
+    this.historyCheck =
+        readingFile == null
+            ? new HistoryCheck(parsed.getServerAddresses(), Reading.NONE, reading -> {})
+            : new HistoryCheck(
+                parsed.getServerAddresses(), readingFile.read(), readingFile::saveLater);
     for (InetSocketAddress member : parsed.getServerAddresses()) {
       MemberCheck check = new MemberCheck(member, settings.tls());
       checks.add(check);

@@ -1,12 +1,12 @@
 package io.leeway.catalog.zookeeper;
 
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.security.Credentials;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,12 +1,12 @@
 package io.leeway.catalog.zookeeper;
 
-import org.apache.zookeeper.ZooKeeper;
 import static io.leeway.catalog.zookeeper.MemberMain.Kind.GUARDED;
 import static io.leeway.catalog.zookeeper.MemberMain.Kind.PLAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;

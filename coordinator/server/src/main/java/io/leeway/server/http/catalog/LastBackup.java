@@ -1,10 +1,10 @@
 package io.leeway.server.http.catalog;
 
-import io.leeway.server.http.request.Json;
-import java.nio.charset.StandardCharsets;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.protocol.seal.WholeFiles;
+import io.leeway.server.http.request.Json;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.function.Supplier;
