@@ -56,6 +56,11 @@ public record Absence(
     return reason == Reason.NO_SERIES;
   }
 
+  /** Returns whether their relay is heard, and has given no tally of their term. */
+  public boolean areUntallied() {
+    return awaited && reason == Reason.WARMING_UP;
+  }
+
   /** Returns how many of the members of some absences are known not to be coming. */
   public static int countGivenUp(List<Absence> absences) {
     int members = 0;

@@ -51,7 +51,7 @@ public enum Reason {
   /** Two agents claim one member's id. */
   DUPLICATE_SOURCE,
 
-  /** Nothing was heard of a whole zone: its relays or its coordinator are out of reach. */
+  /** Nothing came from a whole zone: its relays or its coordinator are late or out of reach. */
   ZONE_SILENT,
 
   /** No member that reported has such series: they do not exist yet, or a name is misspelt. */

@@ -231,12 +231,16 @@ final class Holders {
     // holder is seen. One that was never read is on no record as a holder.
     Predicate<MissingMembers.Part> isSuspect =
         part ->
-            part.reason().isOfLivingMember()
+            (part.reason().isOfLivingMember() || isOfLateRelay(part))
                 && !part.areUnread()
                 && !(seen.wasHeld() && part.reason() == Reason.VALUE_UNKNOWN);
     return isSought || !hasSeries
         ? seen.unheard().within(Servers.ofParts(seen.missing(), isSuspect))
         : Servers.NONE;
+  }
+
+  private static boolean isOfLateRelay(MissingMembers.Part part) {
+    return part.reason() == Reason.ZONE_SILENT && part.awaited();
   }
 
   /** An alert's listing has only the servers at fault, and another term counts those it judges. */

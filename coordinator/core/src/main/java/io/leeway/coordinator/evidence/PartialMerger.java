@@ -317,6 +317,6 @@ public final class PartialMerger {
   private boolean isUnsummarised(int entry) {
     return entry == END
         || absencesOf(entry).stream()
-            .anyMatch(absence -> absence.awaited() && absence.reason() == Reason.WARMING_UP);
+            .anyMatch(Absence::areUntallied);
   }
 }

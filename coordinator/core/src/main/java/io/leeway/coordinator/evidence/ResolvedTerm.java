@@ -116,6 +116,11 @@ public class ResolvedTerm {
     this.metricNames = ofSeries.metrics();
   }
 
+  /** Returns the first instant that any of its queries is answered for. */
+  public long sinceUs() {
+    return Long.MAX_VALUE;
+  }
+
   public final Term term() {
     return term;
   }

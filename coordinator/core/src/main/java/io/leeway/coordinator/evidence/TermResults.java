@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.protocol.time.AnswerTimes;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
@@ -174,7 +175,7 @@ final class TermResults {
             + guests.count()
             + (absentZones == AbsentZones.AWAITED ? 0 : inSilentZones.count());
     List<Part> parts = new ArrayList<>();
-    for (Absence absence : absences(summary, scope, otherZones)) {
+    for (Absence absence : absences(term, summary, otherZones)) {
       Zone zone = roster.zones().get(absence.zone());
       IntFunction<Range> ranges =
           allowingForRuns(term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
@@ -307,11 +308,16 @@ final class TermResults {
   }
 
   /** Returns those that the partials list, and those in some zones that no partial covers. */
-  private List<Absence> absences(TermSummary summary, MemberSet scope, BitSet uncovered) {
+  private List<Absence> absences(ResolvedTerm term, TermSummary summary, BitSet uncovered) {
     List<Absence> absences = new ArrayList<>(summary.absences());
     absences.removeIf(Absence::haveNone);
+    if (absences.stream().anyMatch(Absence::areUntallied)
+        && term.sinceUs() < instantUs - AnswerTimes.NEW_TERM_US) {
+      absences.replaceAll(
+          some -> some.areUntallied() ? new Absence(some.zone(), some.sources(), Reason.ZONE_SILENT, true) : some);
+    }
     boolean awaited = absentZones == AbsentZones.AWAITED;
-    for (Slice slice : scope.slicesIn(uncovered)) {
+    for (Slice slice : term.resolveMembers(roster).slicesIn(uncovered)) {
       int zone = slice.zone().number();
       absences.add(
           slice.zone().isOfUnenrolled()

@@ -104,7 +104,7 @@ public final class LiveTerm extends ResolvedTerm {
     return serial() == Long.MAX_VALUE;
   }
 
-  /** Returns the first instant that any of its queries is answered for. */
+  @Override
   public long sinceUs() {
     return queries().mapToLong(query -> query.standing().sinceUs()).min().orElse(Long.MAX_VALUE);
   }

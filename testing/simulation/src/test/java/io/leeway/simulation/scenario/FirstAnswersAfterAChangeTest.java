@@ -1,5 +1,14 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.simulation.world.SourceHost;
+import java.util.stream.IntStream;
+import io.leeway.link.evidence.Plan;
+import io.leeway.link.Probe;
+import java.util.List;
+import io.leeway.simulation.world.RelayHost;
+import io.leeway.simulation.world.CoordinatorHost;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +63,20 @@ class FirstAnswersAfterAChangeTest {
             answer -> answer.timestampUs() > relabelledUs && answer.status() == Status.BOUNDED)
         .extracting(Answer::members)
         .containsOnly(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {900_000, 1_200_000, 1_600_000})
+  void anOldQueryBlamesAZoneWhoseServersAreSlow(long delayUs) {
+    List<SourceHost> slow =
+        IntStream.range(0, 12).mapToObj(index -> scene.startWithDeclaredClock("slow" + index, "b")).toList();
+    scene.run(8 * BEAT_US);
+    scene.world.network().impair((from, to) -> slow.contains(from), Conditions.delayed(delayUs, 0));
+
+    assertThat(answersTo("b", scene.run(8 * BEAT_US)))
+        .extracting(Answer::reason)
+        .doesNotContain(Reason.WARMING_UP)
+        .contains(Reason.ZONE_SILENT);
   }
 
   @Test
