@@ -39,6 +39,7 @@ public final class MissingMembers {
    * @param awaited whether their relay has yet to say that it has given up on them
    * @param wereHeard whether they count as silent only because their reports could not be used
    * @param areUnread whether they lack a value only because of inputs that have never been read
+   * @param mayHaveAll whether they are unread, and no member that reported has any of the series
    */
   public record Part(
       Zone zone,
@@ -47,7 +48,8 @@ public final class MissingMembers {
       Assumption assumed,
       boolean awaited,
       boolean wereHeard,
-      boolean areUnread) {
+      boolean areUnread,
+      boolean mayHaveAll) {
     public Part(Zone zone, Positions sources, Reason reason, Assumption assumed) {
       this(
           zone,
@@ -56,7 +58,7 @@ public final class MissingMembers {
           assumed,
           /* awaited= */ false,
           /* wereHeard= */ false,
-          /* areUnread= */ false);
+          /* areUnread= */ false, /* mayHaveAll= */ false);
     }
 
     public String id(int member) {
@@ -81,7 +83,7 @@ public final class MissingMembers {
           ofRest,
           awaited,
           wereHeard,
-          areUnread);
+          areUnread, mayHaveAll);
     }
 
     public Stream<String> ids() {
@@ -260,6 +262,11 @@ public final class MissingMembers {
   /** Returns whether any of them is alive, and {@linkplain Reason#isLasting lastingly} missing. */
   boolean isAnyLasting() {
     return count > 0 && parts.list(0).stream().anyMatch(part -> part.reason().isLasting());
+  }
+
+  /** Returns the parts whose unread inputs {@linkplain Part#mayHaveAll may have all} of a term's series. */
+  public List<Part> unreadThatMayHaveAll() {
+    return count == 0 ? List.of() : parts.list(0).stream().filter(Part::mayHaveAll).toList();
   }
 
   /** A partial may count a member without naming it. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.time.AnswerTimes;
 import static java.util.Objects.requireNonNull;
 
@@ -188,7 +189,8 @@ final class TermResults {
               term.assuming(ranges),
               absence.awaited(),
               absence.wereHeard(),
-              absence.areUnread()));
+              absence.areUnread(),
+ absence.areUnread() && hasNoSeries(term, overReported)));
       unlisted -= absence.sources().size();
       givenUp += absence.awaited() ? 0 : absence.sources().size();
     }
@@ -215,6 +217,11 @@ final class TermResults {
         values.with(summary.values()),
         overReported,
         values.countsWith(summary));
+  }
+
+  /** An alert's listing has only the series at fault, so an empty one shows nothing. */
+  private static boolean hasNoSeries(ResolvedTerm term, KeyedSummary reported) {
+    return reported.size() == 0 && !reported.hasRest() && !(term.term().reduction() instanceof TopK);
   }
 
   private AssumedRanges assume(Kind kind) {

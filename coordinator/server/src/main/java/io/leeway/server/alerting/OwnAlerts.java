@@ -1,5 +1,7 @@
 package io.leeway.server.alerting;
 
+import java.time.temporal.ChronoUnit;
+import static java.util.Objects.requireNonNull;
 import static io.leeway.server.alerting.AlertmanagerAlert.NAME_LABEL;
 import static java.util.Objects.requireNonNullElse;
 
@@ -43,6 +45,7 @@ final class OwnAlerts {
   private final AlertMessages messages;
   private final Duration unknownAfter;
   private final PlannedAbsences planned = new PlannedAbsences();
+  private final UnreadExporters unread = new UnreadExporters();
   private Map<String, Undecided> undecided = Map.of();
   private Map<String, Dark> darkZones = Map.of();
   private @Nullable Instant withoutCatalogSince;
@@ -67,6 +70,7 @@ final class OwnAlerts {
     followTrouble(snapshot);
     followZones(snapshot);
     planned.follow(snapshot);
+    unread.follow(snapshot);
     List<AlertmanagerAlert> alerts = new ArrayList<>();
     darkZones.values().stream()
         .filter(dark -> isOverdue(dark.since(), now))
@@ -149,6 +153,10 @@ final class OwnAlerts {
     Map<String, Undecided> next = new HashMap<>();
     Map<Reason, List<Entry>> overdue = new EnumMap<>(Reason.class);
     for (Entry alert : snapshot.alerts().values()) {
+      boolean lacksExporter = hasLongLackedAnExporter(alert, now);
+      if (lacksExporter) {
+        overdue.computeIfAbsent(Reason.VALUE_UNKNOWN, first -> new ArrayList<>()).add(alert);
+      }
       Set<Reason> causes = Undecided.causesIn(alert.answer());
       causes.removeIf(cause -> cause == Reason.ZONE_SILENT && isZonePaged);
       if (causes.isEmpty()) {
@@ -162,12 +170,19 @@ final class OwnAlerts {
       current = planned.explain(alert, current) ? current.excusedUntil(now) : current;
       next.put(alert.query().id(), current);
       if (isOverdue(current.dueAt(query), now)
+          && (current.cause() != Reason.VALUE_UNKNOWN || !lacksExporter)
           && (current.cause() != Reason.ZONE_SILENT || !isZonePaged)) {
         overdue.computeIfAbsent(current.cause(), first -> new ArrayList<>()).add(alert);
       }
     }
     undecided = next;
     return overdue;
+  }
+
+  private boolean hasLongLackedAnExporter(Entry alert, Instant now) {
+    Instant since = unread.since(alert);
+    long forUs = requireNonNull(alert.query().query().alert()).forUs();
+    return since != null && isOverdue(since.plus(forUs, ChronoUnit.MICROS), now);
   }
 
   private boolean isOverdue(Instant due, Instant now) {

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 record Undecided(
     Instant since, Reason cause, Instant causedAt, Instant warmedAt, Instant excusedAt) {
   /** A cause outlasts this long a spell of others, so that one odd beat starts no new page. */
-  private static final Duration CAUSE_MEMORY = Duration.ofSeconds(15);
+  static final Duration CAUSE_MEMORY = Duration.ofSeconds(15);
 
   /** Returns why each of an answer's unknown groups is so. */
   static Set<Reason> causesIn(Answer answer) {

@@ -1,5 +1,6 @@
 package io.leeway.simulation.script;
 
+import io.leeway.coordinator.answer.MissingMembers;
 import static java.lang.Double.parseDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,6 +67,8 @@ final class Facts {
               == Long.parseLong(words[2]);
       case "missing" ->
           result.missing() == rest.size() && result.missingSources().containsAll(rest);
+      case "unread" ->
+          result.coverage().missing().unreadThatMayHaveAll().stream().flatMap(MissingMembers.Part::ids).distinct().toList().equals(rest);
       case "groups" -> answer.groups().size() == Integer.parseInt(words[1]);
       case "gone" ->
           answer.unlisted().gone().stream().anyMatch(one -> is(one.result().alert(), words[1]));
