@@ -80,6 +80,7 @@ final class Graph {
 
   void onMoreMetricsOf(Feed feed) {
     feed.setEdition(++edition);
+    nodes.values().forEach(node -> node.changed |= node instanceof NamesNode);
     countWindows();
   }
 

@@ -12,10 +12,11 @@ import java.util.TreeSet;
 
 /**
  * A recorded name that was written out in a query, with the tests by which the query read it.
- * Patterns are left out of those, since each test is tried on what servers give at every beat.
+ * Large patterns are left out of those, since a coordinator tries each test on what servers give.
  */
 public record RecordedName(String metric, Selector tests) {
   private static final int MOST_TESTS = 4;
+  private static final int MOST_INSTRUCTIONS = 200;
   private static final SeriesSelector NAMES_WITH_A_COLON =
       SeriesSelector.of(
           NameSeries.METRICS,
@@ -27,7 +28,7 @@ public record RecordedName(String metric, Selector tests) {
     tests =
         new Selector(
             tests.matchers().stream()
-                .filter(it -> it.instructions() == 0)
+                .filter(it -> it.instructions() <= MOST_INSTRUCTIONS)
                 .limit(MOST_TESTS)
                 .toList());
   }

@@ -74,7 +74,7 @@ public record AnswerTimes(
    */
   public static final long FIRST_REPORTS_US = 15_000_000;
 
-  /** A relay that gives no tally of a term so long after it was put is late. */
+  /** Relays and servers that have not answered a term so long after it was put are late. */
   public static final long NEW_TERM_US = 4_000_000;
 
   /** A tolerance passes over a failed exporter for this long, which is enough for a deploy. */

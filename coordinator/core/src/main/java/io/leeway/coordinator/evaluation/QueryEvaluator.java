@@ -353,8 +353,11 @@ public final class QueryEvaluator {
           term,
           () -> {
             if (!term.watchers().isEmpty() && term.existsIn(roster)) {
-              term.sightings()
-                  .add(builder.find(term).reportedGroups(term.term()), instantUs, lifetimeUs);
+              boolean wasWarm = term.sightings().isWarm();
+              term.sightings().add(term.term(), builder.find(term), lifetimeUs);
+              if (!wasWarm && term.sightings().isWarm()) {
+                term.watchers().forEach(this::reconsider);
+              }
             }
           });
     }
@@ -453,7 +456,7 @@ public final class QueryEvaluator {
       latestAnswers.offer(Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason));
     } else if (query.wouldHideSeries(instantUs)) {
       giveUp(query, Reason.AMBIGUOUS_SERIES);
-    } else if (isWorthDrafting(query)) {
+    } else if (isWorthDrafting(query) && !query.awaitsItsWatches(instantUs)) {
       UnheardZones unheard = lists.lackingIn(roster);
       AnswerBuilder.Draft draft =
           draft(standing, groups.get(), builder)

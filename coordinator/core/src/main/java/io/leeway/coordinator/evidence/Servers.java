@@ -10,11 +10,11 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /** Some servers, as their positions by the numbers of their zones. The sets are never changed. */
-record Servers(Map<Integer, BitSet> byZone) {
-  static final Servers NONE = new Servers(Map.of());
+public record Servers(Map<Integer, BitSet> byZone) {
+  public static final Servers NONE = new Servers(Map.of());
 
   /** Returns the missing members whose reasons pass a test. */
-  static Servers of(MissingMembers missing, Predicate<Reason> test) {
+  public static Servers of(MissingMembers missing, Predicate<Reason> test) {
     return ofParts(missing, part -> test.test(part.reason()));
   }
 
@@ -58,7 +58,7 @@ record Servers(Map<Integer, BitSet> byZone) {
     return new Servers(both);
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return byZone.isEmpty();
   }
 
@@ -66,11 +66,11 @@ record Servers(Map<Integer, BitSet> byZone) {
     return byZone.values().stream().mapToInt(BitSet::cardinality).sum();
   }
 
-  Servers within(Servers others) {
+  public Servers within(Servers others) {
     return without(without(others));
   }
 
-  Servers without(Servers others) {
+  public Servers without(Servers others) {
     Map<Integer, BitSet> left = new HashMap<>();
     byZone.forEach(
         (zone, positions) -> {

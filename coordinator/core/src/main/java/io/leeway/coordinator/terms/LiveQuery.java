@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.protocol.time.AnswerTimes;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -104,7 +105,7 @@ public final class LiveQuery {
     return terms;
   }
 
-  /** Returns the terms of its recorded names. No answer waits for them. */
+  /** Returns the terms of its recorded names. Only its first answers wait for them. */
   public List<LiveTerm> watched() {
     return watched;
   }
@@ -117,6 +118,12 @@ public final class LiveQuery {
       }
     }
     return false;
+  }
+
+  /** Returns whether it is new, and servers have yet to say if they give its recorded names. */
+  public boolean awaitsItsWatches(long instantUs) {
+    return instantUs - AnswerTimes.NEW_TERM_US < standing.sinceUs()
+        && !watched.stream().allMatch(term -> term.sightings().isWarm());
   }
 
   /** One that is in both sums of a ratio counts twice, up to the size of the fleet. */

@@ -1,42 +1,102 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.evidence.Servers;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.RecordedName;
+import io.leeway.model.query.Term;
 import io.leeway.protocol.expression.NameSeries;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** The groups that a {@linkplain RecordedName#watch watch} has lately had. */
+/**
+ * The groups that a {@linkplain RecordedName#watch watch} has lately had. One that goes just as some
+ * servers go missing counts until those report or leave.
+ */
 public final class Sightings {
   /** With more groups than this, a name stops its readers whatever they test. */
   private static final int MOST_TESTED = 128;
 
-  /** The instant at which each group was last seen, by its word. */
-  private final Map<String, Map<Labels, Long>> byWord = new HashMap<>();
+  private static final class Sighting {
+    /** Whether each reader may read the group, so that its patterns are tried only once. */
+    final Map<RecordedName, Boolean> readers = new WeakHashMap<>(0);
+
+    long instantUs;
+
+    /** Those that were missing when it was last reported. */
+    Servers wereMissing = Servers.NONE;
+
+    /** The missing servers that may have it, or null while it is reported. */
+    @Nullable Servers suspects;
+  }
+
+  private final Map<String, Map<Labels, Sighting>> byWord = new HashMap<>();
 
   private long lifetimeUs;
+  private boolean isWarm;
 
-  /** Each counts for the instants that are no further from its own than the lifetime. */
-  public void add(List<Labels> groups, long instantUs, long newLifetimeUs) {
+  /** Takes a result, whose groups count for the instants that are within the lifetime of its own. */
+  public void add(Term watch, TermResult result, long newLifetimeUs) {
+    long instantUs = result.instantUs();
     lifetimeUs = newLifetimeUs;
-    byWord.values().forEach(seen -> seen.values().removeIf(atUs -> !isNear(atUs, instantUs)));
+    isWarm |= result.missing() == 0;
+    byWord.values().forEach(seen -> seen.values().removeIf(one -> !isNear(one, instantUs)));
     byWord.values().removeIf(Map::isEmpty);
+    List<Labels> groups = result.reportedGroups(watch);
+    if (groups.isEmpty() && byWord.isEmpty()) {
+      return;
+    }
+    Servers missing = Servers.of(result.missingMembers(), any -> true);
+    renewThoseOf(missing, instantUs);
     for (Labels group : groups) {
-      byWord
-          .computeIfAbsent(group.get(NameSeries.WORD), first -> new HashMap<>())
-          .put(group, instantUs);
+      Sighting sighting =
+          byWord
+              .computeIfAbsent(group.get(NameSeries.WORD), first -> new HashMap<>())
+              .computeIfAbsent(group, first -> new Sighting());
+      sighting.instantUs = instantUs;
+      sighting.wereMissing = missing;
+      sighting.suspects = null;
     }
   }
 
-  boolean include(RecordedName name, long instantUs) {
-    Map<Labels, Long> seen = byWord.getOrDefault(name.word(), Map.of());
-    return seen.entrySet().stream()
-        .filter(one -> isNear(one.getValue(), instantUs))
-        .anyMatch(one -> seen.size() > MOST_TESTED || name.mayRead(one.getKey()));
+  /** Returns whether all the servers have answered the watch at some instant. */
+  public boolean isWarm() {
+    return isWarm;
   }
 
-  private boolean isNear(long atUs, long instantUs) {
-    return Math.abs(atUs - instantUs) <= lifetimeUs;
+  boolean include(RecordedName name, long instantUs) {
+    Map<Labels, Sighting> seen = byWord.getOrDefault(name.word(), Map.of());
+    return seen.entrySet().stream()
+        .filter(one -> isNear(one.getValue(), instantUs))
+        .anyMatch(
+            one ->
+                seen.size() > MOST_TESTED
+                    || one.getValue().readers.computeIfAbsent(name, it -> it.mayRead(one.getKey())));
+  }
+
+  /** Renews those that a missing server may have. Most share their sets of servers. */
+  private void renewThoseOf(Servers missing, long instantUs) {
+    IdentityHashMap<Servers, Servers> newlyMissing = new IdentityHashMap<>();
+    IdentityHashMap<Servers, Servers> stillMissing = new IdentityHashMap<>();
+    for (Map<Labels, Sighting> seen : byWord.values()) {
+      for (Sighting one : seen.values()) {
+        one.suspects =
+            one.suspects == null
+                ? newlyMissing.computeIfAbsent(one.wereMissing, missing::without)
+                : stillMissing.computeIfAbsent(one.suspects, some -> some.within(missing));
+        if (!one.suspects.isEmpty()) {
+          one.instantUs = instantUs;
+        }
+      }
+    }
+  }
+
+  private boolean isNear(Sighting sighting, long instantUs) {
+    return Math.abs(sighting.instantUs - instantUs) <= lifetimeUs;
   }
 }

@@ -349,7 +349,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1855: no answer waits for the watch of a recorded name")
   void aReaderStaysUnavailableWhileTheServerThatGivesItsNameIsSilent() {
     run(
         "silent exporter",
@@ -363,6 +362,9 @@ class QueryScriptsTest {
         cut b
         beat 8
         expect reader: unavailable
+        retire b
+        beat 8
+        expect reader: bounded
         """);
   }
 
@@ -380,6 +382,20 @@ class QueryScriptsTest {
         query reader sum(temp{site="ams"}) within 1% recorded (warmth)
         beat
         expect reader: unavailable
+        """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2230: the list of names with a colon has no labels of series")
+  void aReaderOfANameWithAColonIsNotStoppedBySeriesOfAnotherDisk() {
+    run(
+        "another disk",
+        """
+        page a temp=10 job:temp{disk=y}=1
+        source a site=ams
+        query reader sum(temp) within 1% recorded (job:temp{disk="x"})
+        beat 6
+        expect reader: bounded
         """);
   }
 
