@@ -11,8 +11,8 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * A recorded name that was written out in a query, with the tests by which the query read it.
- * Large patterns are left out of those, since a coordinator tries each test on what servers give.
+ * A recorded name that was written out in a query, with the tests by which the query read it. Large
+ * patterns are left out of those, since a coordinator tries each test on what servers give.
  */
 public record RecordedName(String metric, Selector tests) {
   private static final int MOST_TESTS = 4;

@@ -58,7 +58,8 @@ public final class MissingMembers {
           assumed,
           /* awaited= */ false,
           /* wereHeard= */ false,
-          /* areUnread= */ false, /* mayHaveAll= */ false);
+          /* areUnread= */ false,
+          /* mayHaveAll= */ false);
     }
 
     public String id(int member) {
@@ -83,7 +84,8 @@ public final class MissingMembers {
           ofRest,
           awaited,
           wereHeard,
-          areUnread, mayHaveAll);
+          areUnread,
+          mayHaveAll);
     }
 
     public Stream<String> ids() {
@@ -264,7 +266,10 @@ public final class MissingMembers {
     return count > 0 && parts.list(0).stream().anyMatch(part -> part.reason().isLasting());
   }
 
-  /** Returns the parts whose unread inputs {@linkplain Part#mayHaveAll may have all} of a term's series. */
+  /**
+   * Returns the parts whose unread inputs {@linkplain Part#mayHaveAll may have all} of a term's
+   * series.
+   */
   public List<Part> unreadThatMayHaveAll() {
     return count == 0 ? List.of() : parts.list(0).stream().filter(Part::mayHaveAll).toList();
   }

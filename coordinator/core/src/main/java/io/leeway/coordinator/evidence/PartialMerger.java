@@ -315,8 +315,6 @@ public final class PartialMerger {
   }
 
   private boolean isUnsummarised(int entry) {
-    return entry == END
-        || absencesOf(entry).stream()
-            .anyMatch(Absence::areUntallied);
+    return entry == END || absencesOf(entry).stream().anyMatch(Absence::areUntallied);
   }
 }

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.reduction.TopK;
-import io.leeway.protocol.time.AnswerTimes;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
@@ -17,12 +15,14 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
+import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -176,7 +176,7 @@ final class TermResults {
             + guests.count()
             + (absentZones == AbsentZones.AWAITED ? 0 : inSilentZones.count());
     List<Part> parts = new ArrayList<>();
-    for (Absence absence : absences(term, summary, otherZones)) {
+    for (Absence absence : blamingLateZones(term, absences(summary, scope, otherZones))) {
       Zone zone = roster.zones().get(absence.zone());
       IntFunction<Range> ranges =
           allowingForRuns(term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
@@ -190,7 +190,7 @@ final class TermResults {
               absence.awaited(),
               absence.wereHeard(),
               absence.areUnread(),
- absence.areUnread() && hasNoSeries(term, overReported)));
+              absence.areUnread() && hasNoSeries(term, overReported)));
       unlisted -= absence.sources().size();
       givenUp += absence.awaited() ? 0 : absence.sources().size();
     }
@@ -221,7 +221,9 @@ final class TermResults {
 
   /** An alert's listing has only the series at fault, so an empty one shows nothing. */
   private static boolean hasNoSeries(ResolvedTerm term, KeyedSummary reported) {
-    return reported.size() == 0 && !reported.hasRest() && !(term.term().reduction() instanceof TopK);
+    return reported.size() == 0
+        && !reported.hasRest()
+        && !(term.term().reduction() instanceof TopK);
   }
 
   private AssumedRanges assume(Kind kind) {
@@ -314,17 +316,27 @@ final class TermResults {
     return new Part(slice.zone(), slice.positions(), Reason.ZONE_SILENT, term.assuming(ranges));
   }
 
+  /** Only a new term is warming up where it has no tally. Any other's zone is late. */
+  private List<Absence> blamingLateZones(ResolvedTerm term, List<Absence> absences) {
+    if (absences.stream().noneMatch(Absence::areUntallied)
+        || term.sinceUs() >= instantUs - AnswerTimes.NEW_TERM_US) {
+      return absences;
+    }
+    return absences.stream()
+        .map(
+            some ->
+                some.areUntallied()
+                    ? new Absence(some.zone(), some.sources(), Reason.ZONE_SILENT, true)
+                    : some)
+        .toList();
+  }
+
   /** Returns those that the partials list, and those in some zones that no partial covers. */
-  private List<Absence> absences(ResolvedTerm term, TermSummary summary, BitSet uncovered) {
+  private List<Absence> absences(TermSummary summary, MemberSet scope, BitSet uncovered) {
     List<Absence> absences = new ArrayList<>(summary.absences());
     absences.removeIf(Absence::haveNone);
-    if (absences.stream().anyMatch(Absence::areUntallied)
-        && term.sinceUs() < instantUs - AnswerTimes.NEW_TERM_US) {
-      absences.replaceAll(
-          some -> some.areUntallied() ? new Absence(some.zone(), some.sources(), Reason.ZONE_SILENT, true) : some);
-    }
     boolean awaited = absentZones == AbsentZones.AWAITED;
-    for (Slice slice : term.resolveMembers(roster).slicesIn(uncovered)) {
+    for (Slice slice : scope.slicesIn(uncovered)) {
       int zone = slice.zone().number();
       absences.add(
           slice.zone().isOfUnenrolled()

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.protocol.time.AnswerTimes;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -9,6 +8,7 @@ import io.leeway.coordinator.membership.PinnedOutZones;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.AnswerTimes;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;

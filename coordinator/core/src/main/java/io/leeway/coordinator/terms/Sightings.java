@@ -1,6 +1,5 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Servers;
 import io.leeway.model.formula.Labels;
@@ -15,8 +14,8 @@ import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups that a {@linkplain RecordedName#watch watch} has lately had. One that goes just as some
- * servers go missing counts until those report or leave.
+ * The groups that a {@linkplain RecordedName#watch watch} has lately had. One that goes just as
+ * some servers go missing counts until those report or leave.
  */
 public final class Sightings {
   /** With more groups than this, a name stops its readers whatever they test. */
@@ -40,7 +39,9 @@ public final class Sightings {
   private long lifetimeUs;
   private boolean isWarm;
 
-  /** Takes a result, whose groups count for the instants that are within the lifetime of its own. */
+  /**
+   * Takes a result, whose groups count for the instants that are within the lifetime of its own.
+   */
   public void add(Term watch, TermResult result, long newLifetimeUs) {
     long instantUs = result.instantUs();
     lifetimeUs = newLifetimeUs;
@@ -76,7 +77,9 @@ public final class Sightings {
         .anyMatch(
             one ->
                 seen.size() > MOST_TESTED
-                    || one.getValue().readers.computeIfAbsent(name, it -> it.mayRead(one.getKey())));
+                    || one.getValue()
+                        .readers
+                        .computeIfAbsent(name, it -> it.mayRead(one.getKey())));
   }
 
   /** Renews those that a missing server may have. Most share their sets of servers. */

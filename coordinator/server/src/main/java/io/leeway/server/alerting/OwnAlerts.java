@@ -1,8 +1,7 @@
 package io.leeway.server.alerting;
 
-import java.time.temporal.ChronoUnit;
-import static java.util.Objects.requireNonNull;
 import static io.leeway.server.alerting.AlertmanagerAlert.NAME_LABEL;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.coordinator.answer.MissingMembers;
@@ -13,6 +12,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.server.alerting.AlertSnapshot.Entry;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -11,9 +11,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the servers with an exporter that has never answered, while an alert has no series without
- * them. Nothing tells whether that exporter is the alert's own, so a tolerance may clear the alert,
- * but somebody must be told.
+ * Follows the servers with an exporter that has never answered, while an alert has no series
+ * without them. Nothing tells whether that exporter is the alert's own, so a tolerance may clear
+ * the alert, but somebody must be told.
  */
 final class UnreadExporters {
   private record Spell(Instant since, Instant seenAt) {}

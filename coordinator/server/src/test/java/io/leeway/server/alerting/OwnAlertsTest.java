@@ -1,12 +1,11 @@
 package io.leeway.server.alerting;
 
-import io.leeway.coordinator.answer.Basis;
-import io.leeway.coordinator.answer.AlertState;
-import io.leeway.model.roster.Positions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Coverage;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
@@ -14,6 +13,7 @@ import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.ScriptedEvidence;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.time.Duration;
@@ -176,22 +176,35 @@ class OwnAlertsTest {
   @CsvSource({"1, 100, 1", "1, 50, 0", "10, 30, 0"})
   void aClearAlertThatLongLacksOneUnreadExporterIsAnAlert(int servers, int seconds, int alerts) {
     StandingQuery query =
-        new StandingQuery("lag", Query.parse("max(lag) > 5 tolerate 1 missing allow no series"), 1, 0, "");
+        new StandingQuery(
+            "lag", Query.parse("max(lag) > 5 tolerate 1 missing allow no series"), 1, 0, "");
     Set<Map<String, String>> raised = new HashSet<>();
     for (int server = 0; server < servers; server++) {
       Result clear = clearWithoutExporterOf("db" + server);
       raised.addAll(raisedWhile(Map.of("lag", Snapshots.entry(query, clear, List.of())), seconds));
     }
 
-    assertThat(raised).hasSize(alerts).allMatch(labels -> "value_unknown".equals(labels.get("reason")));
+    assertThat(raised)
+        .hasSize(alerts)
+        .allMatch(labels -> "value_unknown".equals(labels.get("reason")));
   }
 
   private static Result clearWithoutExporterOf(String server) {
     Zone zone =
-        Roster.EMPTY.withZone(1, 0, "ams", List.of(new Member(server, new TreeMap<>())), Map.of()).zones().get(0);
+        Roster.EMPTY
+            .withZone(1, 0, "ams", List.of(new Member(server, new TreeMap<>())), Map.of())
+            .zones()
+            .get(0);
     MissingMembers.Part unread =
         new MissingMembers.Part(
-            zone, Positions.of(zone.occupied()), Reason.VALUE_UNKNOWN, SILENT.assumed(), /* awaited= */ false, /* wereHeard= */ false, /* areUnread= */ true, /* mayHaveAll= */ true);
+            zone,
+            Positions.of(zone.occupied()),
+            Reason.VALUE_UNKNOWN,
+            SILENT.assumed(),
+            /* awaited= */ false,
+            /* wereHeard= */ false,
+            /* areUnread= */ true,
+            /* mayHaveAll= */ true);
     return Result.unavailable(Reason.VALUE_UNKNOWN)
         .withCoverage(new Coverage(3, new MissingMembers(1, List.of(unread)), true, 0))
         .withAlert(new AlertDecision(AlertState.CLEAR, Basis.REPORTED));

@@ -1,14 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.simulation.world.SourceHost;
-import java.util.stream.IntStream;
-import io.leeway.link.evidence.Plan;
-import io.leeway.link.Probe;
-import java.util.List;
-import io.leeway.simulation.world.RelayHost;
-import io.leeway.simulation.world.CoordinatorHost;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,7 +9,12 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.SimulatedLog;
+import io.leeway.simulation.world.SourceHost;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first few answers after a change of a server or a relay. */
@@ -69,7 +65,9 @@ class FirstAnswersAfterAChangeTest {
   @ValueSource(longs = {900_000, 1_200_000, 1_600_000})
   void anOldQueryBlamesAZoneWhoseServersAreSlow(long delayUs) {
     List<SourceHost> slow =
-        IntStream.range(0, 12).mapToObj(index -> scene.startWithDeclaredClock("slow" + index, "b")).toList();
+        IntStream.range(0, 12)
+            .mapToObj(index -> scene.startWithDeclaredClock("slow" + index, "b"))
+            .toList();
     scene.run(8 * BEAT_US);
     scene.world.network().impair((from, to) -> slow.contains(from), Conditions.delayed(delayUs, 0));
 

@@ -36,7 +36,9 @@ class RecordedNamesTest {
     fleet.runBeats(4);
     putReaderOf(name);
 
-    assertThat(fleet.answers("reader", 6)).extracting(Answer::status).containsOnly(Status.UNAVAILABLE);
+    assertThat(fleet.answers("reader", 6))
+        .extracting(Answer::status)
+        .containsOnly(Status.UNAVAILABLE);
   }
 
   @ParameterizedTest
@@ -65,7 +67,9 @@ class RecordedNamesTest {
     fleet.show(far, "job:warmth", "core", Map.of("0", 950.0));
     fleet.runBeats(1);
 
-    assertThat(fleet.answers("reader", 4)).extracting(Answer::status).containsOnly(Status.UNAVAILABLE);
+    assertThat(fleet.answers("reader", 4))
+        .extracting(Answer::status)
+        .containsOnly(Status.UNAVAILABLE);
   }
 
   @Test
@@ -75,7 +79,9 @@ class RecordedNamesTest {
     fleet.runBeats(6);
     fleet.show(far, "job:warmth", "core", Map.of("0", 950.0));
 
-    assertThat(fleet.answers("reader", 4)).extracting(Answer::status).containsOnly(Status.UNAVAILABLE);
+    assertThat(fleet.answers("reader", 4))
+        .extracting(Answer::status)
+        .containsOnly(Status.UNAVAILABLE);
   }
 
   private void putReaderOf(String name) {

@@ -1,10 +1,10 @@
 package io.leeway.simulation.script;
 
-import io.leeway.coordinator.answer.MissingMembers;
 import static java.lang.Double.parseDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.protocol.number.Range;
@@ -68,7 +68,11 @@ final class Facts {
       case "missing" ->
           result.missing() == rest.size() && result.missingSources().containsAll(rest);
       case "unread" ->
-          result.coverage().missing().unreadThatMayHaveAll().stream().flatMap(MissingMembers.Part::ids).distinct().toList().equals(rest);
+          result.coverage().missing().unreadThatMayHaveAll().stream()
+              .flatMap(MissingMembers.Part::ids)
+              .distinct()
+              .toList()
+              .equals(rest);
       case "groups" -> answer.groups().size() == Integer.parseInt(words[1]);
       case "gone" ->
           answer.unlisted().gone().stream().anyMatch(one -> is(one.result().alert(), words[1]));
