@@ -59,7 +59,6 @@ import io.leeway.relay.membership.HeardRuns;
 import io.leeway.relay.membership.RunReporter;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -406,7 +405,7 @@ public final class Relay implements StateMachine, Link.Listener {
             incarnation.member(),
             incarnation.fingerprint(),
             incarnation.gauges(),
-            readings);
+            source.mayTakeItselfForNew(report) ? ReadingsDecoder.Readings.NONE : readings);
     if (runs.onValues(said, nowUs)) {
       source.twins().markTwinned(nowUs, assigned.timetable());
     }
@@ -649,9 +648,20 @@ public final class Relay implements StateMachine, Link.Listener {
     SourceState source = sourceTable.find(record.source());
     if (source != null
         && runs.isFirst(record.source(), record.number())
-        && source.noteFirstRun(record.number())
-        && now != null
-        && isActive()) {
+        && source.noteFirstRun(record.number())) {
+      orderIfActive(source, now);
+    }
+  }
+
+  private void tellIfRestored(String id, @Nullable TimeFix now) {
+    SourceState source = sourceTable.admit(id, clock.monotonicUs());
+    if (source != null && source.noteRestored()) {
+      orderIfActive(source, now);
+    }
+  }
+
+  private void orderIfActive(SourceState source, @Nullable TimeFix now) {
+    if (now != null && isActive()) {
       order(source, requireNonNull(assignment), now);
     }
   }
@@ -704,10 +714,7 @@ public final class Relay implements StateMachine, Link.Listener {
         twins.onTold(told);
       } else if (frame instanceof RunRecords records) {
         runs.onRecords(records, now, clock.monotonicUs());
-        records.restored().stream()
-            .map(id -> sourceTable.admit(id, clock.monotonicUs()))
-            .filter(Objects::nonNull)
-            .forEach(SourceState::noteRestored);
+        records.restored().forEach(id -> tellIfRestored(id, now));
         records.records().forEach(record -> tellIfFirst(record, now));
       } else if (frame instanceof OverheardRuns overheard && now != null) {
         runs.onOverheard(overheard, now);

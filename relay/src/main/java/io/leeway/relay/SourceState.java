@@ -420,9 +420,19 @@ final class SourceState {
     return Integer.toUnsignedLong(terms) | (isRestored ? Order.SOURCE_IS_OLD : ifNew);
   }
 
-  /** Notes that a restore has shown this source to be older than the catalog. */
-  void noteRestored() {
+  /**
+   * Notes that a restore has shown this source to be older than the catalog, and returns whether
+   * that is news.
+   */
+  boolean noteRestored() {
+    boolean isNews = !isRestored;
     isRestored = true;
+    return isNews;
+  }
+
+  /** Whether its agent may have left an earlier run out of this report's windows. */
+  boolean mayTakeItselfForNew(Report report) {
+    return isRestored && (report.orderId() & Order.SOURCE_IS_OLD) == 0;
   }
 
   /**
