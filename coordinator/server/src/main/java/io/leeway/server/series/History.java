@@ -132,10 +132,13 @@ public final class History implements AnswerListener {
   }
 
   private void onEvicted(String query, Track track) {
+    incompleteUntilUs.merge(query, endOf(track), Math::max);
+  }
+
+  /** Returns the instant from which a track's last point says nothing. */
+  private static long endOf(Track track) {
     Page page = track.newestPage();
-    long untilUs =
-        Math.min(page.endUs(slot(track.newest)), page.get(slot(track.newest)).expiresUs());
-    incompleteUntilUs.merge(query, untilUs, Math::max);
+    return Math.min(page.endUs(slot(track.newest)), page.get(slot(track.newest)).expiresUs());
   }
 
   synchronized boolean isDeleted(Map<String, String> labels) {
@@ -257,7 +260,12 @@ public final class History implements AnswerListener {
   }
 
   private void onDropped(Track track, long number) {
-    if (track.newest == number) {
+    if (track.newest != number) {
+      return;
+    }
+    if (endOf(track) > newestUs) {
+      index.evict(track);
+    } else {
       index.remove(track);
     }
   }

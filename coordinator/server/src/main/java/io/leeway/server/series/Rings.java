@@ -11,10 +11,14 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * Divides a fixed number of pages among the tokens' rings. Points that are over 15 minutes old go
- * first, whoever has them. After those, the token that has most pages loses its oldest.
+ * first, whoever has them. After those, the token that has most pages loses its oldest, unless they
+ * are of the last two minutes and another has older ones.
  */
 final class Rings {
   private static final long SHELTERED_US = 900_000_000;
+
+  /** An answer of this age may still be current. */
+  private static final long RECENT_US = 120_000_000;
 
   /** Where there are more tokens than can have so many each, some share a ring. */
   private static final int PAGES_PER_RING = 2;
@@ -53,11 +57,14 @@ final class Rings {
       return;
     }
     Ring largest = Collections.max(all, Comparator.comparingInt(Ring::pages));
+    Ring bySize = largest.pages() > needy.pages() + 1 ? largest : needy;
+    long keptFromUs =
+        bySize.oldestUs() > nowUs - RECENT_US ? bySize.oldestUs() : nowUs - SHELTERED_US;
     Ring giver =
         all.stream()
-            .filter(ring -> ring.pages() > 1 && ring.lastToGoUs() < nowUs - SHELTERED_US)
+            .filter(ring -> ring.pages() > 1 && ring.lastToGoUs() < keptFromUs)
             .min(Comparator.comparingLong(Ring::lastToGoUs))
-            .orElse(largest.pages() > needy.pages() + 1 ? largest : needy);
+            .orElse(bySize);
     if (giver == needy) {
       needy.wrap();
     } else {

@@ -119,6 +119,14 @@ final class TrackIndex {
     return share == null ? null : share.tracks.get(new TrackKey(labels));
   }
 
+  /** Removes a track that is still needed, and tells the listener. */
+  void evict(Track track) {
+    if (track.share != null) {
+      onEvicted.accept(track.share.query, track);
+      remove(track);
+    }
+  }
+
   void remove(Track track) {
     TrackKey key = track.key;
     if (key != null) {
@@ -135,9 +143,7 @@ final class TrackIndex {
   Track add(Map<String, String> labels, Ring ring) {
     TrackKey key = new TrackKey(labels);
     while (bytesLeft < bytesOf(key) && !bySize.isEmpty()) {
-      Track stalest = stalestOf(bySize.last());
-      onEvicted.accept(bySize.last().query, stalest);
-      remove(stalest);
+      evict(stalestOf(bySize.last()));
     }
     Track track = new Track(ring);
     track.key = key;

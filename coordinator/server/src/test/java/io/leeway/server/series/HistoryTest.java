@@ -78,6 +78,39 @@ class HistoryTest {
         .hasSize(7 * Page.POINTS / 200);
   }
 
+  @Test
+  void aBusyTokenKeepsItsLatestAnswersAmongManyModestOnes() {
+    History shared = new History(16L * Page.POINTS * Page.BYTES_PER_POINT);
+    int busyQueries = Page.POINTS / 2;
+
+    for (int second = 1; second <= 200; second++) {
+      for (int token = 0; token < 8; token++) {
+        int queries = token > 0 ? 100 : second > 150 ? busyQueries : 0;
+        for (int n = 0; n < queries; n++) {
+          shared.onCharged(token + "-" + n, "token" + token);
+          shared.onAnswers(List.of(answer(token + "-" + n, second, Status.BOUNDED)));
+        }
+      }
+    }
+
+    assertThat(shared.between(Series.trackOf("0-0"), 0, Long.MAX_VALUE, 100))
+        .hasSizeGreaterThan(10);
+  }
+
+  @Test
+  void aReadIsWarnedOfACurrentAnswerThatItsRingHadNoRoomFor() {
+    History small = new History((long) Page.POINTS * Page.BYTES_PER_POINT);
+    Answer dropped = answer("rare", 10_000, Status.BOUNDED);
+    small.onAnswers(List.of(dropped));
+
+    for (int second = 1; second <= Page.POINTS; second++) {
+      small.onAnswers(List.of(answer("frequent", second, Status.BOUNDED)));
+    }
+
+    assertThat(small.tracks()).doesNotContain(Series.trackOf("rare"));
+    assertThat(small.incompleteFrom(dropped.timestampUs())).containsExactly("rare");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 20})
   void pagesPassAmongTokensWithNoGapInAnyTrack(int secondsPerBeat) {
