@@ -1,9 +1,14 @@
 # Bug 1689: converting a catalog of protocol version 6 or earlier is not exact
 
-**Open.** Converting a catalog of protocol version 6 or earlier can apply an enrolment or a retirement that lost a race with a failover, and can end maintenance a little early. Compare the servers with your backup afterwards.
+**Partly open.** Converting a catalog of protocol version 6 or earlier can end maintenance a few beats early. With a full zone or over 1,000 servers that had not enrolled, it can also apply an enrolment or a retirement that lost a race with a failover. Compare the servers with your backup afterwards.
 
 Found by reading: see [where the replay is not exact](../one-version.md#where-the-replay-is-not-exact).
 
-**Cause.** The replay does not know who owned a zone, since that would need the old balancer. It errs towards applying a command, because an error the other way would lose an acknowledged one.
+**Cause.** The replay did not know who owned a zone, since that seemed to need the old balancer. Nor does it follow the starts of rosters, from which a window counted.
 
-**Test.** `OldCatalogTest.aRetirementUnderATenureThatIsNotTheZonesIsVoid` is expected to fail.
+**Fix.** Today's `Placement` decides as version 6 did, so the replay uses it (`ReplayedOwners`). Its tenures were those of commit 5f83fb2f in 400 random logs.
+An error would void an acknowledged command, so it goes back to the lenient rule where it does not know the zones' exact sizes, or a version before 6 has placed a zone since the last snapshot.
+
+**Test.** `OldCatalogTest.aRetirementUnderATenureThatIsNotTheZonesIsVoid` and `aFormerOwnersRetirementIsVoidBeforeTheNextOwnerHasWritten`. `aWindowCountsFromTheStartOfARosterThatWasSettledLate` is expected to fail.
+
+**Cost.** A change to the balancer must now keep the old rules for the replay. `ConversionTest` compares the tenures.

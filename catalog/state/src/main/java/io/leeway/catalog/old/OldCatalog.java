@@ -97,6 +97,7 @@ public final class OldCatalog {
     settings = Settings.read(in, written);
     readRosters(in, written);
     cluster.readPlacement(in, written);
+    cluster.follow(fleet, written, 0);
     in.list(each -> OldQuery.read(each, written)).forEach(queries::add);
     writes.readOutcomes(in);
     if (written >= 5) {
@@ -150,6 +151,7 @@ public final class OldCatalog {
           && (command.isHarmless() || !writes.isStale(key, command.subjects()))) {
         Occasion now = new Occasion(version, ++revision, stampUs, settings.leaseUs - GRACE_US);
         writes.record(key, command.subjects(), command.attempt().test(now), now);
+        cluster.follow(fleet, version, stampUs);
         version = Math.max(version, cluster.versionOfAll());
       }
     }

@@ -1,5 +1,10 @@
 package io.leeway.catalog.old;
 
+import io.leeway.catalog.state.ReplayedOwners;
+import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.catalog.state.Command;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import static io.leeway.catalog.old.Fields.BYTES;
 import static io.leeway.catalog.old.Fields.NUMBER;
 
@@ -36,7 +41,15 @@ public final class OldCluster {
   private final Map<String, List<String>> relaysByZone = new TreeMap<>();
   private final Map<Integer, Long> tenureByZone = new HashMap<>();
 
+  /** Null once anything that they depend on has not been replayed exactly. */
+  private @Nullable ReplayedOwners owners = new ReplayedOwners();
+
   OldCluster() {}
+
+  /** Returns how many times each zone has changed owner, if that is known. */
+  public Optional<List<Long>> tenures() {
+    return Optional.ofNullable(owners).map(ReplayedOwners::tenures);
+  }
 
   public Collection<Coordinator> coordinators() {
     return coordinators.values();
@@ -51,9 +64,12 @@ public final class OldCluster {
   }
 
   void readPlacement(WireReader in, int version) {
-    for (int left = in.length(); left > 0; left--) {
-      readCoordinator(in, version);
+    List<CoordinatorEntry> entries = in.list(each -> readCoordinator(each, version));
+    if (version >= 6 && owners != null) {
+      owners.read(entries, in);
+      return;
     }
+    owners = null;
     if (version < 5) {
       // These are the zones' owners, and the coordinators that all zones avoided.
       in.texts();
@@ -68,14 +84,13 @@ public final class OldCluster {
       Fields.skip(in, BYTES, BYTES, NUMBER, NUMBER);
       Fields.skipList(in, BYTES, NUMBER);
       Fields.skipList(in, BYTES, NUMBER, NUMBER);
-      tenureByZone.put(zone, version >= 6 ? in.unsigned() : 0);
     }
     // These are the coordinators' evictions, and the sizes of their heaps.
     Fields.skipList(in, BYTES, NUMBER, NUMBER);
     Fields.skipList(in, BYTES, NUMBER);
   }
 
-  private void readCoordinator(WireReader in, int version) {
+  private CoordinatorEntry readCoordinator(WireReader in, int version) {
     Coordinator coordinator = Coordinator.read(in);
     coordinators.put(coordinator.id, coordinator);
     boolean isActive = in.flag();
@@ -87,6 +102,7 @@ public final class OldCluster {
       activeAt.put(coordinator.id, seenAt);
     }
     versionById.put(coordinator.id, version >= 5 ? in.index() : version);
+    return new CoordinatorEntry(coordinator.id, coordinator.address, coordinator.httpAddress, isActive, isDraining(coordinator.id), seenAt);
   }
 
   /** Returns the newest version that every coordinator could read, or 0 if there is none. */
@@ -94,35 +110,72 @@ public final class OldCluster {
     return versionById.values().stream().min(Integer::compare).orElse(0);
   }
 
+  /** Takes a command that may change the owners of zones. */
+  void place(Command command, Occasion now) {
+    if (owners != null) {
+      owners.apply(command, now.revision(), now.stampUs());
+    }
+  }
+
+  /** Call this after each command. Earlier versions than 6 placed zones by other rules. */
+  void follow(OldFleet fleet, int version, long stampUs) {
+    if (owners == null) {
+      return;
+    }
+    List<Integer> sizes = fleet.sizes();
+    if ((version < 6 && !sizes.isEmpty()) || fleet.hasSeveralUnenrolledZones()) {
+      loseTrackOfOwners();
+    } else {
+      owners.follow(sizes, stampUs);
+    }
+  }
+
+  void loseTrackOfOwners() {
+    List<Long> known = tenures().orElse(List.of());
+    for (int zone = 0; zone < known.size(); zone++) {
+      tenureByZone.put(zone, known.get(zone));
+    }
+    owners = null;
+  }
+
   /**
-   * Returns false if a later owner of one of the zones has written. A command that was void before
-   * that is taken as if it had come just before the change of owner, which undoes nothing.
+   * Returns whether the tenures are the zones' own. If those are not known, it returns false only
+   * once a later owner has written. A command that was void before that is taken as if it had come
+   * just before the change of owner, which undoes nothing.
    */
   boolean admit(List<Tenure> tenures) {
+    if (owners != null) {
+      List<Long> known = owners.tenures();
+      return tenures.stream().allMatch(one -> one.zone < known.size() && known.get(one.zone) == one.number);
+    }
     tenures.forEach(tenure -> tenureByZone.merge(tenure.zone, tenure.number, Math::max));
     return tenures.stream()
         .allMatch(tenure -> tenure.number == tenureByZone.getOrDefault(tenure.zone, 0L));
   }
 
   void announce(Coordinator coordinator, int version, Occasion now) {
+    place(new Command.Announce(coordinator.id, coordinator.address, coordinator.httpAddress), now);
     coordinators.put(coordinator.id, coordinator);
     versionById.put(coordinator.id, version);
     activeAt.replace(coordinator.id, now.revision());
   }
 
   void activate(String id, Occasion now) {
+    place(new Command.Activate(id), now);
     if (coordinators.containsKey(id)) {
       activeAt.put(id, now.revision());
     }
   }
 
-  void evict(String by, String target, long ifSeenAt, boolean isTakeover) {
+  void evict(String by, String target, long ifSeenAt, boolean isTakeover, Occasion now) {
+    place(new Command.Evict(by, target, ifSeenAt, isTakeover), now);
     if (isTakeover || activeAt.containsKey(by)) {
       activeAt.remove(target, ifSeenAt);
     }
   }
 
-  boolean drain(String id, boolean isDraining) {
+  boolean drain(String id, boolean isDraining, Occasion now) {
+    place(new Command.Drain(id, isDraining), now);
     boolean hasDeputy =
         activeAt.keySet().stream().anyMatch(other -> !other.equals(id) && !isDraining(other));
     if (!coordinators.containsKey(id) || (isDraining && !hasDeputy)) {
@@ -135,7 +188,8 @@ public final class OldCluster {
     return true;
   }
 
-  boolean forget(String id) {
+  boolean forget(String id, Occasion now) {
+    place(new Command.Forget(id), now);
     if (activeAt.containsKey(id)) {
       return false;
     }

@@ -1,5 +1,6 @@
 package io.leeway.catalog.old;
 
+import io.leeway.catalog.state.Command;
 import static io.leeway.catalog.old.Fields.BYTES;
 import static io.leeway.catalog.old.Fields.NUMBER;
 import static io.leeway.catalog.old.OldCommand.certain;
@@ -59,21 +60,21 @@ record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrite
       case 111 -> restoreEpisodes(OldQuery.read(in, version).id(), OldEpisodes.Update.read(in));
       case 120 ->
           enrol(in.text(), readSources().stream().map(catalog.fleet()::restored).toList(), UNDATED);
-
-      // These say who owns a zone, and how large a coordinator's heap is.
-      case 13 -> ignore(() -> Fields.skip(in, BYTES, BYTES, NUMBER));
-      case 16 -> ignore(() -> Fields.skip(in, BYTES, NUMBER));
-      case 20 ->
-          ignore(() -> Fields.skip(in, BYTES, list -> Fields.skipList(list, NUMBER, NUMBER)));
-      case 21 -> ignore(() -> Fields.skip(in, BYTES, list -> Fields.skipList(list, NUMBER)));
-      case 22 -> ignore(() -> Fields.skip(in, NUMBER, BYTES));
+      case 13 -> place(new Command.Adopt(in.text(), in.text(), in.index()));
+      case 20 -> place(new Command.Measure(in.text(), in.list(each -> new Command.Measure.Distance(each.index(), each.index()))));
+      case 21 -> place(new Command.Move(in.text(), in.list(WireReader::index)));
+      case 22 -> place(new Command.Avoid(in.index(), in.text()));
+      case 16 -> place(new Command.DeclareHeap(in.text(), in.unsigned()));
 
       // These date a roster and a read.
       case 85 -> ignore(() -> Fields.skip(in, NUMBER, NUMBER));
       case 92 -> ignore(() -> Fields.skip(in, BYTES, NUMBER));
 
       // This gives stand-ins to the servers that a full zone has turned away.
-      case 101 -> ignore(() -> Fields.skip(in, BYTES, list -> readSources()));
+      case 101 -> {
+        Fields.skip(in, BYTES, list -> readSources());
+        yield certain(NO_SUBJECT, now -> catalog.cluster().loseTrackOfOwners());
+      }
       default -> throw new MalformedMessageException("an unknown command of version " + version);
     };
   }
@@ -264,20 +265,24 @@ record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrite
     return certain(NO_SUBJECT, now -> catalog.cluster().announce(coordinator, newest, now));
   }
 
+  private OldCommand place(Command command) {
+    return certain(NO_SUBJECT, now -> catalog.cluster().place(command, now));
+  }
+
   private OldCommand activate(String id) {
     return certain(NO_SUBJECT, now -> catalog.cluster().activate(id, now));
   }
 
   private OldCommand evict(String by, String target, long ifSeenAt, boolean isTakeover) {
-    return certain(NO_SUBJECT, now -> catalog.cluster().evict(by, target, ifSeenAt, isTakeover));
+    return certain(NO_SUBJECT, now -> catalog.cluster().evict(by, target, ifSeenAt, isTakeover, now));
   }
 
   private OldCommand drain(String id, boolean isDraining) {
-    return refusable("coordinator " + id, now -> catalog.cluster().drain(id, isDraining));
+    return refusable("coordinator " + id, now -> catalog.cluster().drain(id, isDraining, now));
   }
 
   private OldCommand forget(String id) {
-    return refusable("coordinator " + id, now -> catalog.cluster().forget(id));
+    return refusable("coordinator " + id, now -> catalog.cluster().forget(id, now));
   }
 
   private OldCommand recordRelays(Map<String, List<String>> byZone) {

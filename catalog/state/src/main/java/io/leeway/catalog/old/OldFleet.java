@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 /** The latest roster of an old catalog, with its inventory and its automatic retirements. */
 public final class OldFleet {
   static final String NOT_ENROLLED = "(not enrolled)";
+  private static final int UNENROLLED_PER_ZONE = 1_000;
   private static final int MAX_IN_ZONE = 20_000;
   private static final int RETIRED_PERCENT_OF_ZONE = 5;
   private static final int RETIRED_PERCENT_OF_FLEET = 1;
@@ -109,6 +110,16 @@ public final class OldFleet {
 
   int size() {
     return zoneBySource.size();
+  }
+
+  /** Returns the zones' sizes, by their numbers. */
+  List<Integer> sizes() {
+    return zones.values().stream().map(Map::size).toList();
+  }
+
+  /** The old catalog spread many unenrolled sources over several zones, which is not replayed. */
+  boolean hasSeveralUnenrolledZones() {
+    return sizeOf(NOT_ENROLLED) > UNENROLLED_PER_ZONE || zones.containsKey(NOT_ENROLLED + " 2");
   }
 
   int sizeOf(String zone) {

@@ -82,6 +82,11 @@ public final class Placement {
     return new Tenure(zone.number(), of(zone).tenure());
   }
 
+  /** By zone number. */
+  List<Long> tenures() {
+    return placements.stream().map(ZonePlacement::tenure).toList();
+  }
+
   boolean areCurrent(List<Tenure> tenures) {
     return tenures.stream()
         .allMatch(
@@ -325,14 +330,17 @@ public final class Placement {
   static Placement read(WireReader in) {
     Placement placement = new Placement();
     in.list(CoordinatorEntry::read).forEach(entry -> placement.coordinators.put(entry.id(), entry));
-    placement.placements.addAll(in.list(ZonePlacement::read));
-    for (int left = in.length(); left > 0; left--) {
-      placement.evictions.put(in.text(), Backoff.read(in));
-    }
-    for (int left = in.length(); left > 0; left--) {
-      placement.heapBytes.put(in.text(), in.unsigned());
-    }
-
+    placement.readAfterCoordinators(in);
     return placement;
+  }
+
+  void readAfterCoordinators(WireReader in) {
+    placements.addAll(in.list(ZonePlacement::read));
+    for (int left = in.length(); left > 0; left--) {
+      evictions.put(in.text(), Backoff.read(in));
+    }
+    for (int left = in.length(); left > 0; left--) {
+      heapBytes.put(in.text(), in.unsigned());
+    }
   }
 }

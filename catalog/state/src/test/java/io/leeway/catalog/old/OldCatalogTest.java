@@ -19,6 +19,9 @@ class OldCatalogTest {
   private static final int DECLARE = 3;
   private static final int ENROL = 4;
   private static final int RETIRE = 5;
+  private static final int ACTIVATE = 8;
+  private static final int START_MAINTENANCE = 30;
+  private static final int SETTLE_ROSTER = 85;
   private static final int ANNOUNCE = 7;
   private static final int AS_OWNER = 102;
 
@@ -54,6 +57,7 @@ class OldCatalogTest {
   void aFormerOwnersRetirementIsVoidOnceTheNextOwnerHasWritten() {
     announce(6);
     enrol("a", 3, 1, "m");
+    commit(ACTIVATE, out -> out.text("c"));
 
     retireAsOwner("a0", 2);
     retireAsOwner("a1", 1);
@@ -120,7 +124,6 @@ class OldCatalogTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1689: the replay learns of a zone's next owner only when that one writes")
   void aRetirementUnderATenureThatIsNotTheZonesIsVoid() {
     announce(6);
     enrol("a", 2, 1, "m");
@@ -128,6 +131,29 @@ class OldCatalogTest {
     retireAsOwner("a0", 7);
 
     assertThat(catalog.fleet().enrolled().get("a")).map(OldSource::id).containsExactly("a0", "a1");
+  }
+
+  @Test
+  void aFormerOwnersRetirementIsVoidBeforeTheNextOwnerHasWritten() {
+    announce(6);
+    enrol("a", 2, 1, "m");
+    commit(ACTIVATE, out -> out.text("c"));
+
+    retireAsOwner("a0", 1);
+
+    assertThat(catalog.fleet().enrolled().get("a")).map(OldSource::id).containsExactly("a0", "a1");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1689: the replay counts a window from its command's time")
+  void aWindowCountsFromTheStartOfARosterThatWasSettledLate() {
+    announce(6);
+    enrol("a", 1, 1, "m");
+    commit(SETTLE_ROSTER, out -> out.unsigned(2).signed(10_000_000));
+
+    commit(START_MAINTENANCE, out -> out.text("w").texts(List.of("a0")).flag(false).signed(60_000_000).text(""));
+
+    assertThat(catalog.windows().all()).singleElement().matches(window -> window.untilUs() > 70_000_000);
   }
 
   private void announce(int newest) {

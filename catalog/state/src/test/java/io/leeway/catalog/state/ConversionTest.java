@@ -44,6 +44,7 @@ class ConversionTest {
         WireReader.decode(
             ByteBuffer.wrap(all), in -> in.list(one -> one.list(ConversionTest::readStretch)));
     assertThat(logs).isNotEmpty();
+    int withOwners = 0;
     for (List<Stretch> stretches : logs) {
       OldCatalog fromStart = new OldCatalog();
       OldCatalog fromSnapshot = new OldCatalog();
@@ -56,9 +57,16 @@ class ConversionTest {
             "log %d, stretch %d".formatted(logs.indexOf(stretches), stretches.indexOf(stretch));
         assertSame(fromSnapshot, expected, where);
         assertSame(fromStart, expected, where);
+        for (OldCatalog replayed : List.of(fromSnapshot, fromStart)) {
+          if (replayed.cluster().tenures().isPresent() && expected.hasRecords()) {
+            assertThat(replayed.cluster().tenures()).as(where).isEqualTo(expected.cluster().tenures());
+            withOwners++;
+          }
+        }
         fromSnapshot = expected;
       }
     }
+    assertThat(withOwners).isGreaterThan(10 * logs.size());
   }
 
   private static Stretch readStretch(WireReader in) {
