@@ -65,8 +65,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
   String catalog;
 
   // This saves running catalog members of Leeway's own, a gain that was not measured. It is off by
-  // default because a stock ZooKeeper can lose acknowledged writes to an old disk, and has open
-  // ACLs. Turn it on only for an ensemble that is kept as docs/operating.md says. See
+  // default because a stock ZooKeeper can lose acknowledged writes to an old disk.
+  // Turn it on only for an ensemble that is kept as docs/operating.md says. See
   // journal/catalog-old-disk.md and journal/bugs/bug-103-leader-serves-a-gap.md.
   @Option(
       names = "--external-zookeeper",

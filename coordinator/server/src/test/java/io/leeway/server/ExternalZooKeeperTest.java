@@ -1,5 +1,10 @@
 package io.leeway.server;
 
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.ZooDefs.Perms;
+import org.apache.zookeeper.ZKUtil;
+import java.util.Arrays;
 import static io.leeway.server.Cluster.ANY_PORT;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
@@ -53,6 +58,27 @@ class ExternalZooKeeperTest {
       assertThat(inOneLife(catalog, keys, LeewayClient::listQueries)).containsExactly(put);
       assertThat(operator.getChildren("/", false)).containsOnly("zookeeper", "monitoring");
       assertThat(operator.getChildren("/monitoring", false)).containsExactly("leeway");
+    } finally {
+      stock.shutdown();
+    }
+  }
+
+  @Test
+  void everyNodeHasTheAccessRulesOfTheChroot() throws Exception {
+    KeyFolder keys = new KeyFolder(dir.resolve("keys"));
+    Authority.initialise(keys, List.of("127.0.0.1"));
+    ServerCnxnFactory stock = ServerCnxnFactory.createFactory(ANY_PORT, 60);
+    stock.startup(new ZooKeeperServer(dir.toFile(), dir.toFile(), TICK_MS));
+    String address = "127.0.0.1:" + stock.getLocalPort();
+    List<ACL> rules = Arrays.asList(new ACL(Perms.ALL, new Id("ip", "127.0.0.1")));
+    try (ZooKeeper operator = new ZooKeeper(address, 30_000, event -> {})) {
+      operator.create("/monitoring", new byte[0], rules, PERSISTENT);
+
+      inOneLife(address + "/monitoring", keys, ExternalZooKeeperTest::register);
+
+      assertThat(ZKUtil.listSubTreeBFS(operator, "/monitoring"))
+          .anyMatch(node -> node.startsWith("/monitoring/leeway/log/"))
+          .allSatisfy(node -> assertThat(operator.getACL(node, null)).isEqualTo(rules));
     } finally {
       stock.shutdown();
     }

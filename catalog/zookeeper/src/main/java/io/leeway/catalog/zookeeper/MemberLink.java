@@ -1,5 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
+import org.apache.zookeeper.data.ACL;
+import java.util.List;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import java.io.IOException;
@@ -135,9 +137,10 @@ final class MemberLink implements AutoCloseable {
     lastEnd = end;
     try {
       Object edition = settings.edition();
-      Session session = new Session(connect(end), loop);
+      InheritingClient client = connect(end);
+      Session session = new Session(client, loop);
       try {
-        OptionalLong lastIndex = prepare(session, end);
+        OptionalLong lastIndex = prepare(session, client, end);
         if (lastIndex.isEmpty()) {
           shun("its history is not the one that has been read so far");
           return false;
@@ -189,7 +192,7 @@ final class MemberLink implements AutoCloseable {
     events.onHistoryChanged();
   }
 
-  private ZooKeeper connect(CompletableFuture<Void> end) throws IOException {
+  private InheritingClient connect(CompletableFuture<Void> end) throws IOException {
     Watcher onStateChange =
         event -> {
           switch (event.getState()) {
@@ -197,7 +200,7 @@ final class MemberLink implements AutoCloseable {
             default -> {}
           }
         };
-    return new ZooKeeper(connectString, SESSION_TIMEOUT_MS, onStateChange, settings.forSession());
+    return new InheritingClient(connectString, SESSION_TIMEOUT_MS, onStateChange, settings.forSession());
   }
 
   /**
@@ -205,13 +208,13 @@ final class MemberLink implements AutoCloseable {
    * far. The watch is set first, so that no entry is missed. A member handles a session's requests
    * in order, so they are all sent together, which saves round trips after an election.
    */
-  private OptionalLong prepare(Session session, CompletableFuture<Void> end)
+  private OptionalLong prepare(Session session, InheritingClient zooKeeper, CompletableFuture<Void> end)
       throws KeeperException, InterruptedException, IOException {
-    ZooKeeper zooKeeper = session.zooKeeper();
     Watcher watcher = event -> onLogEvent(session, event);
     CompletableFuture<String> watching = Request.watch(Nodes.LOG, watcher).sendTo(zooKeeper);
     CompletableFuture<String> watchingLater =
         Request.watch(Nodes.LATER_VOLUMES, watcher).sendTo(zooKeeper);
+    CompletableFuture<List<ACL>> acl = Request.acl(Nodes.ROOT).sendTo(zooKeeper);
     Watcher onMark = event -> end.complete(null);
     OptionalLong lastIndex;
     try {
@@ -220,6 +223,8 @@ final class MemberLink implements AutoCloseable {
       createFixedNodes(zooKeeper);
       lastIndex = historyCheck.lastIndexIfUnchanged(connectString, zooKeeper, onMark);
     }
+    // Another link may have made the nodes just after the first request.
+    zooKeeper.inherit(acl.isCompletedExceptionally() ? zooKeeper.getACL(Nodes.ROOT, null) : Request.await(acl));
     Request.await(watching);
     Request.await(watchingLater);
     return lastIndex;
@@ -229,7 +234,8 @@ final class MemberLink implements AutoCloseable {
       throws KeeperException, InterruptedException {
     for (String path : Nodes.FIXED) {
       try {
-        zooKeeper.create(path, new byte[0], OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+        List<ACL> acl = zooKeeper.getACL(path.equals(Nodes.ROOT) ? "/" : Nodes.ROOT, null);
+        zooKeeper.create(path, new byte[0], acl, CreateMode.PERSISTENT);
       } catch (KeeperException.NodeExistsException e) {
         LOG.debug("{} was created through another link", path);
       }

@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import org.apache.zookeeper.data.ACL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
@@ -105,6 +106,11 @@ interface Request<T> {
             null);
   }
 
+  static Request<List<ACL>> acl(String path) {
+    return (session, reply) ->
+        session.getACL(path, null, (code, at, context, acl, stat) -> settle(reply, code, at, acl), null);
+  }
+
   static Request<List<String>> children(String path) {
     return (session, reply) ->
         session.getChildren(
@@ -116,7 +122,7 @@ interface Request<T> {
         session.create(
             path,
             data,
-            OPEN_ACL_UNSAFE,
+            InheritingClient.aclOf(session),
             mode,
             (code, at, context, name) -> settle(reply, code, at, name),
             null);

@@ -28,7 +28,7 @@ final class RollbackMark {
 
   static void set(ZooKeeper member) throws KeeperException, InterruptedException {
     try {
-      member.create(Nodes.ROLLED_BACK, new byte[0], OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+      member.create(Nodes.ROLLED_BACK, new byte[0], member.getACL(Nodes.ROOT, null), CreateMode.PERSISTENT);
     } catch (KeeperException.NodeExistsException e) {
       member.setData(Nodes.ROLLED_BACK, new byte[0], Nodes.ANY_VERSION);
     }

@@ -30,11 +30,6 @@ final class Session {
     this.loop = loop;
   }
 
-  /** For requests that are made before the session is handed to the log's thread. */
-  ZooKeeper zooKeeper() {
-    return zooKeeper;
-  }
-
   long lastIndex() {
     return lastIndex;
   }
