@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 public final class OldFleet {
   static final String NOT_ENROLLED = "(not enrolled)";
   private static final int UNENROLLED_PER_ZONE = 1_000;
+  private static final long MAX_MATCHING_COST = 2_400_000;
   private static final int MAX_IN_ZONE = 20_000;
   private static final int RETIRED_PERCENT_OF_ZONE = 5;
   private static final int RETIRED_PERCENT_OF_FLEET = 1;
@@ -145,6 +146,21 @@ public final class OldFleet {
             source ->
                 matchers.stream()
                     .allMatch(matcher -> matcher.accepts(source.label(matcher.label(), version))));
+  }
+
+  boolean isCheap(List<Matcher> selector, Occasion now) {
+    long cost = 0;
+    for (Matcher matcher : selector.stream().filter(one -> one.formerInstructions() > 0).toList()) {
+      for (Collection<OldSource> zone : enrolled().values()) {
+        cost +=
+            matcher.formerInstructions()
+                * zone.stream()
+                    .map(source -> source.label(matcher.label(), now.version()))
+                    .distinct()
+                    .count();
+      }
+    }
+    return cost <= MAX_MATCHING_COST;
   }
 
   /** Returns the ids of the sources that an agent has spoken for. */

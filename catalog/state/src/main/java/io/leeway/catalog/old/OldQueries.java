@@ -17,7 +17,6 @@ public final class OldQueries {
   private static final int MAX_IN_ALL = 200_000;
   private static final int MAX_PER_OWNER = 10_000;
   private static final int MAX_GROUPS = 1_000;
-  private static final long MAX_MATCHING_COST = 2_400_000;
   private static final int SPARE_REPORTS = 20_000;
 
   /** The selectors of a query that has an {@code every}, and the time between its answers. */
@@ -166,7 +165,7 @@ public final class OldQueries {
         && put.gauges().stream().allMatch(metrics::isDeclared)
         && (now.version() >= 5
             || (hasFewGroups(put, query.expression().by(), now)
-                && put.selectors().stream().allMatch(selector -> isCheap(selector, now))))
+                && put.selectors().stream().allMatch(selector -> fleet.isCheap(selector, now))))
         && (query.everyUs() >= now.beatUs()
             || fitsPollingBudget(put.id(), new Polling(put.selectors(), query.everyUs()), now));
   }
@@ -188,21 +187,6 @@ public final class OldQueries {
                 .distinct()
                 .count()
             <= MAX_GROUPS;
-  }
-
-  private boolean isCheap(List<Matcher> selector, Occasion now) {
-    long cost = 0;
-    for (Matcher matcher : selector.stream().filter(one -> one.instructions() > 0).toList()) {
-      for (Collection<OldSource> zone : fleet.enrolled().values()) {
-        cost +=
-            matcher.instructions()
-                * zone.stream()
-                    .map(source -> source.label(matcher.label(), now.version()))
-                    .distinct()
-                    .count();
-      }
-    }
-    return cost <= MAX_MATCHING_COST;
   }
 
   private boolean fitsPollingBudget(String id, Polling wanted, Occasion now) {

@@ -1,5 +1,6 @@
 package io.leeway.catalog.old;
 
+import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.protocol.wire.WireReader;
 import java.util.Collection;
@@ -83,10 +84,11 @@ public final class OldWindows {
   }
 
   boolean start(Start start, Occasion now) {
-    Stream<String> selected =
-        Stream.ofNullable(start.selector)
-            .flatMap(text -> fleet.select(Selector.parseStored(text).matchers(), now.version()))
-            .map(OldSource::id);
+    List<Matcher> matchers = start.selector == null ? null : Selector.parseStored(start.selector).matchers();
+    if (matchers != null && !fleet.isCheap(matchers, now)) {
+      return false;
+    }
+    Stream<String> selected = matchers == null ? Stream.empty() : fleet.select(matchers, now.version()).map(OldSource::id);
     List<String> sources = Stream.concat(start.sources.stream(), selected).distinct().toList();
     Window window =
         new Window(

@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.query.Selector;
+import io.leeway.model.query.Matcher;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.catalog.state.Command.BeginWrite;
@@ -56,6 +58,8 @@ public final class Catalog {
 
   /** Every coordinator stops to match a new selector. This is 40 instructions for 60,000 ids. */
   static final long MAX_MATCHING_COST = 2_400_000;
+
+  private static final String FORMERLY_TOO_COSTLY = "the regular expressions cost too much for the release that took this write; send it again";
 
   private final RosterScanner scanner;
   private final Queries queries;
@@ -322,6 +326,10 @@ public final class Catalog {
       if (takesUsersQueryForRanking(request)) {
         return Outcome.failed(Kind.CONFLICT, "a user's query has the id of this ranking");
       }
+      if (request.command() instanceof FleetChange.StartMaintenance start
+          && wasTooCostlyIn(request.version(), start.selector())) {
+        return Outcome.failed(Kind.INVALID, FORMERLY_TOO_COSTLY);
+      }
       return request.command() instanceof PutQuery put
           ? put(put, request.key().writer(), request.version(), stampUs)
           : apply(request.command(), stampUs);
@@ -441,8 +449,17 @@ public final class Catalog {
     return Outcome.done(revision);
   }
 
+  private boolean wasTooCostlyIn(int version, @Nullable Selector selector) {
+    return version < Versions.OLDEST_WITH_BRACKETED_LISTS
+        && selector != null
+        && scanner.matchingCost(selector, rosters.latest(), Matcher::formerInstructions) > MAX_MATCHING_COST;
+  }
+
   private @Nullable String problemWith(PutQuery put, int version) {
     Expression expression = put.query().expression();
+    if (expression.terms().stream().anyMatch(term -> wasTooCostlyIn(version, term.selector()))) {
+      return FORMERLY_TOO_COSTLY;
+    }
     String problem = problemWith(expression);
     return problem != null
         ? problem

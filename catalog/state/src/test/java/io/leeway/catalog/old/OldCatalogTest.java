@@ -156,6 +156,20 @@ class OldCatalogTest {
     assertThat(catalog.windows().all()).singleElement().matches(window -> window.untilUs() > 70_000_000);
   }
 
+  @Test
+  void aSelectorThatCostTooMuchStaysRefused() {
+    announce(6);
+    enrol("a", 10_000, 1, "m");
+    String selector = "{id=~'(a1|" + "x".repeat(300) + ")'}";
+
+    for (String window : List.of(selector, "{id=~'(a1|a2)'}")) {
+      String name = window.equals(selector) ? "refused" : "accepted";
+      commit(START_MAINTENANCE, out -> out.text(name).texts(List.of()).flag(true).text(window).signed(60_000_000).text(""));
+    }
+
+    assertThat(catalog.windows().all()).map(OldWindows.Window::name).containsExactly("accepted");
+  }
+
   private void announce(int newest) {
     version = newest;
     commit(ANNOUNCE, out -> out.text("c").text("c:1").text("c:2").unsigned(newest));

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.query.Selector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command.DeclareMetric;
@@ -194,6 +195,21 @@ class QueryLimitsTest {
 
     assertThat(put("z", "sum(load{site=~'d|e'}) within 1 every 360ms").kind()).isEqualTo(Kind.DONE);
     assertThat(catalog.slowedQueries()).containsOnlyKeys("c");
+  }
+
+  @Test
+  void aListInBracketsThatVersion10RefusedIsRefusedAtEveryReplay() {
+    apply(enrol("e", 10_000));
+    String selector = "{id=~'(a1|" + "x".repeat(300) + ")'}";
+
+    for (Command command :
+        List.of(
+            new PutQuery("q", Query.parse("sum(load" + selector + ") within 1")),
+            new FleetChange.StartMaintenance("w", List.of(), Selector.parseStored(selector), 60_000_000, ""))) {
+      assertThat(catalog.apply(new Request(WriteKey.unchecked(""), command, 10), NOW_US).problem())
+          .contains("cost too much");
+      assertThat(apply(command).kind()).isEqualTo(Kind.DONE);
+    }
   }
 
   private Outcome pollFast(String site) {

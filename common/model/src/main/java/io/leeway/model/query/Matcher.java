@@ -143,6 +143,11 @@ public final class Matcher {
     return isRegular() ? compiled().instructions() : 0;
   }
 
+  /** The same, as the releases before protocol version 11 counted it. */
+  public int formerInstructions() {
+    return isRegular() && instructions() == 0 ? Patterns.formerInstructions(value) : instructions();
+  }
+
   /** What its first use costs. This does not compile it. */
   public long stepsToCompile() {
     return isRegular() ? Patterns.stepsToCompile(value) : 0;

@@ -65,6 +65,13 @@ public final class Patterns {
     return new Compiled(compiled::matches, compiled.programSize());
   }
 
+  /** Before protocol version 11, a list in brackets was compiled like any other pattern. */
+  static int formerInstructions(String pattern) {
+    return pattern.startsWith("(") && asList(pattern) != null
+        ? Pattern.compile(pattern).programSize()
+        : compile(pattern).instructions();
+  }
+
   /** Throws {@link PatternSyntaxException} if the pattern is wrong, or costs too much. */
   public static Pattern withinLimits(String pattern) {
     if (pattern.length() > MAX_CHARACTERS || unrolledSize(pattern) > MAX_ESTIMATE) {

@@ -1,5 +1,6 @@
 package io.leeway.model.roster;
 
+import java.util.function.ToIntFunction;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.model.query.Matcher;
@@ -108,10 +109,16 @@ public final class RosterScanner {
    * What it costs to find a selector's members: instructions, times the values that they run on.
    */
   public long matchingCost(Selector selector, Roster roster) {
+    return matchingCost(selector, roster, Matcher::instructions);
+  }
+
+  /** The same, by another count of each matcher's instructions. */
+  public long matchingCost(Selector selector, Roster roster, ToIntFunction<Matcher> count) {
     long cost = 0;
     for (Matcher matcher : selector.matchers()) {
-      if (matcher.instructions() > 0 && !isLeftToSeries(matcher, roster)) {
-        cost += matcher.instructions() * countValues(matcher.label(), roster);
+      int instructions = count.applyAsInt(matcher);
+      if (instructions > 0 && !isLeftToSeries(matcher, roster)) {
+        cost += instructions * countValues(matcher.label(), roster);
       }
     }
     return cost;

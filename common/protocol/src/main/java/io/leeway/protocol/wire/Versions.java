@@ -14,6 +14,9 @@ public final class Versions {
   /** An earlier version refused any token's {@code every} once the whole budget was spent. */
   public static final int OLDEST_WITH_SHARES_OF_POLLING = 11;
 
+  /** An earlier version charged for a list in brackets as for any regular expression. */
+  public static final int OLDEST_WITH_BRACKETED_LISTS = 11;
+
   /** An agent of an earlier version gave server expressions another meaning. */
   public static final int OLDEST_AGENT_WITH_SERIES = 7;
 
