@@ -25,3 +25,4 @@ and must serve in the first, so they serve in the second. `MembershipTest.member
 
 **Cost.** A catalog that has lost writes gives no answers until the operator acts. A coordinator syncs a small file in the background after entries, and a member writes eight bytes, unsynced, after each commit.
 A running member asks its leader's status before it truncates or takes a snapshot. None of these was timed.
+A member that is killed just after an election may lack that epoch's ancestry, and a copy is then kept needlessly, with a warning. That happened 3 times in 150 quick kills.

@@ -1,10 +1,5 @@
 package io.leeway.server;
 
-import org.apache.zookeeper.data.Id;
-import org.apache.zookeeper.data.ACL;
-import org.apache.zookeeper.ZooDefs.Perms;
-import org.apache.zookeeper.ZKUtil;
-import java.util.Arrays;
 import static io.leeway.server.Cluster.ANY_PORT;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
@@ -26,9 +21,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.apache.zookeeper.ZKUtil;
+import org.apache.zookeeper.ZooDefs.Perms;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.junit.jupiter.api.Test;

@@ -1,21 +1,21 @@
 package io.leeway.catalog.old;
 
-import io.leeway.catalog.state.ReplayedOwners;
-import io.leeway.catalog.state.CoordinatorEntry;
-import io.leeway.catalog.state.Command;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import static io.leeway.catalog.old.Fields.BYTES;
 import static io.leeway.catalog.old.Fields.NUMBER;
 
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.catalog.state.ReplayedOwners;
 import io.leeway.protocol.wire.WireReader;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The coordinators and relays that an old catalog knew. The owners of zones are chosen anew. */
 public final class OldCluster {
@@ -102,7 +102,13 @@ public final class OldCluster {
       activeAt.put(coordinator.id, seenAt);
     }
     versionById.put(coordinator.id, version >= 5 ? in.index() : version);
-    return new CoordinatorEntry(coordinator.id, coordinator.address, coordinator.httpAddress, isActive, isDraining(coordinator.id), seenAt);
+    return new CoordinatorEntry(
+        coordinator.id,
+        coordinator.address,
+        coordinator.httpAddress,
+        isActive,
+        isDraining(coordinator.id),
+        seenAt);
   }
 
   /** Returns the newest version that every coordinator could read, or 0 if there is none. */
@@ -146,7 +152,8 @@ public final class OldCluster {
   boolean admit(List<Tenure> tenures) {
     if (owners != null) {
       List<Long> known = owners.tenures();
-      return tenures.stream().allMatch(one -> one.zone < known.size() && known.get(one.zone) == one.number);
+      return tenures.stream()
+          .allMatch(one -> one.zone < known.size() && known.get(one.zone) == one.number);
     }
     tenures.forEach(tenure -> tenureByZone.merge(tenure.zone, tenure.number, Math::max));
     return tenures.stream()

@@ -1,11 +1,11 @@
 package io.leeway.catalog.old;
 
-import io.leeway.catalog.state.Command;
 import static io.leeway.catalog.old.Fields.BYTES;
 import static io.leeway.catalog.old.Fields.NUMBER;
 import static io.leeway.catalog.old.OldCommand.certain;
 import static io.leeway.catalog.old.OldCommand.refusable;
 
+import io.leeway.catalog.state.Command;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
@@ -61,7 +61,11 @@ record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrite
       case 120 ->
           enrol(in.text(), readSources().stream().map(catalog.fleet()::restored).toList(), UNDATED);
       case 13 -> place(new Command.Adopt(in.text(), in.text(), in.index()));
-      case 20 -> place(new Command.Measure(in.text(), in.list(each -> new Command.Measure.Distance(each.index(), each.index()))));
+      case 20 ->
+          place(
+              new Command.Measure(
+                  in.text(),
+                  in.list(each -> new Command.Measure.Distance(each.index(), each.index()))));
       case 21 -> place(new Command.Move(in.text(), in.list(WireReader::index)));
       case 22 -> place(new Command.Avoid(in.index(), in.text()));
       case 16 -> place(new Command.DeclareHeap(in.text(), in.unsigned()));
@@ -274,7 +278,8 @@ record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrite
   }
 
   private OldCommand evict(String by, String target, long ifSeenAt, boolean isTakeover) {
-    return certain(NO_SUBJECT, now -> catalog.cluster().evict(by, target, ifSeenAt, isTakeover, now));
+    return certain(
+        NO_SUBJECT, now -> catalog.cluster().evict(by, target, ifSeenAt, isTakeover, now));
   }
 
   private OldCommand drain(String id, boolean isDraining) {

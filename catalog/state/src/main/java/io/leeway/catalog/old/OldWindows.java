@@ -84,11 +84,15 @@ public final class OldWindows {
   }
 
   boolean start(Start start, Occasion now) {
-    List<Matcher> matchers = start.selector == null ? null : Selector.parseStored(start.selector).matchers();
+    List<Matcher> matchers =
+        start.selector == null ? null : Selector.parseStored(start.selector).matchers();
     if (matchers != null && !fleet.isCheap(matchers, now)) {
       return false;
     }
-    Stream<String> selected = matchers == null ? Stream.empty() : fleet.select(matchers, now.version()).map(OldSource::id);
+    Stream<String> selected =
+        matchers == null
+            ? Stream.empty()
+            : fleet.select(matchers, now.version()).map(OldSource::id);
     List<String> sources = Stream.concat(start.sources.stream(), selected).distinct().toList();
     Window window =
         new Window(

@@ -1,7 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.model.query.Selector;
-import io.leeway.model.query.Matcher;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.catalog.state.Command.BeginWrite;
@@ -22,8 +20,10 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.RosterHistory.Effect;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
+import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
@@ -59,7 +59,8 @@ public final class Catalog {
   /** Every coordinator stops to match a new selector. This is 40 instructions for 60,000 ids. */
   static final long MAX_MATCHING_COST = 2_400_000;
 
-  private static final String FORMERLY_TOO_COSTLY = "the regular expressions cost too much for the release that took this write; send it again";
+  private static final String FORMERLY_TOO_COSTLY =
+      "the regular expressions cost too much for the release that took this write; send it again";
 
   private final RosterScanner scanner;
   private final Queries queries;
@@ -452,7 +453,8 @@ public final class Catalog {
   private boolean wasTooCostlyIn(int version, @Nullable Selector selector) {
     return version < Versions.OLDEST_WITH_BRACKETED_LISTS
         && selector != null
-        && scanner.matchingCost(selector, rosters.latest(), Matcher::formerInstructions) > MAX_MATCHING_COST;
+        && scanner.matchingCost(selector, rosters.latest(), Matcher::formerInstructions)
+            > MAX_MATCHING_COST;
   }
 
   private @Nullable String problemWith(PutQuery put, int version) {

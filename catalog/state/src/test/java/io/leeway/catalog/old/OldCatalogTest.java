@@ -151,9 +151,13 @@ class OldCatalogTest {
     enrol("a", 1, 1, "m");
     commit(SETTLE_ROSTER, out -> out.unsigned(2).signed(10_000_000));
 
-    commit(START_MAINTENANCE, out -> out.text("w").texts(List.of("a0")).flag(false).signed(60_000_000).text(""));
+    commit(
+        START_MAINTENANCE,
+        out -> out.text("w").texts(List.of("a0")).flag(false).signed(60_000_000).text(""));
 
-    assertThat(catalog.windows().all()).singleElement().matches(window -> window.untilUs() > 70_000_000);
+    assertThat(catalog.windows().all())
+        .singleElement()
+        .matches(window -> window.untilUs() > 70_000_000);
   }
 
   @Test
@@ -164,7 +168,10 @@ class OldCatalogTest {
 
     for (String window : List.of(selector, "{id=~'(a1|a2)'}")) {
       String name = window.equals(selector) ? "refused" : "accepted";
-      commit(START_MAINTENANCE, out -> out.text(name).texts(List.of()).flag(true).text(window).signed(60_000_000).text(""));
+      commit(
+          START_MAINTENANCE,
+          out ->
+              out.text(name).texts(List.of()).flag(true).text(window).signed(60_000_000).text(""));
     }
 
     assertThat(catalog.windows().all()).map(OldWindows.Window::name).containsExactly("accepted");

@@ -59,7 +59,9 @@ class ConversionTest {
         assertSame(fromStart, expected, where);
         for (OldCatalog replayed : List.of(fromSnapshot, fromStart)) {
           if (replayed.cluster().tenures().isPresent() && expected.hasRecords()) {
-            assertThat(replayed.cluster().tenures()).as(where).isEqualTo(expected.cluster().tenures());
+            assertThat(replayed.cluster().tenures())
+                .as(where)
+                .isEqualTo(expected.cluster().tenures());
             withOwners++;
           }
         }

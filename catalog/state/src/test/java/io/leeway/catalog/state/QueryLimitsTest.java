@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.model.query.Selector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command.DeclareMetric;
@@ -12,6 +11,7 @@ import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Selector;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Progress;
@@ -205,7 +205,8 @@ class QueryLimitsTest {
     for (Command command :
         List.of(
             new PutQuery("q", Query.parse("sum(load" + selector + ") within 1")),
-            new FleetChange.StartMaintenance("w", List.of(), Selector.parseStored(selector), 60_000_000, ""))) {
+            new FleetChange.StartMaintenance(
+                "w", List.of(), Selector.parseStored(selector), 60_000_000, ""))) {
       assertThat(catalog.apply(new Request(WriteKey.unchecked(""), command, 10), NOW_US).problem())
           .contains("cost too much");
       assertThat(apply(command).kind()).isEqualTo(Kind.DONE);

@@ -52,9 +52,10 @@ final class KeptHistories {
     disk.perform(
         () -> {
           long zxid = Math.min(committedZxid(), disk.durableZxid());
-          if (leader.holding(own, zxid) != Ancestry.Holding.HAS) {
+          Ancestry.Holding holding = leader.holding(own, zxid);
+          if (holding != Ancestry.Holding.HAS) {
             long epochId = own.ancestry().epochOf(zxid).map(Ancestry.Epoch::id).orElse(0L);
-            keepAs(files.resolveSibling("kept-%x-%x".formatted(zxid, epochId)));
+            keepAs(files.resolveSibling("kept-%x-%x".formatted(zxid, epochId)), holding);
           }
         });
   }
@@ -65,7 +66,7 @@ final class KeptHistories {
     return zxid > 0 ? zxid : Long.MAX_VALUE;
   }
 
-  private void keepAs(Path folder) throws IOException {
+  private void keepAs(Path folder, Ancestry.Holding holding) throws IOException {
     if (Files.exists(folder)) {
       return;
     }
@@ -83,8 +84,15 @@ final class KeptHistories {
     WholeFiles.sync(draft);
     Files.move(draft, folder);
     WholeFiles.sync(folder.resolveSibling(""));
+    if (holding == Ancestry.Holding.UNKNOWN) {
+      LOG.warn(
+          "This member cannot compare its history with the leader's, and has kept a copy in {}."
+              + " Delete that if the coordinators go on as usual.",
+          folder);
+      return;
+    }
     LOG.error(
-        "The leader may lack acknowledged writes that this member has. A copy of this member's"
+        "The leader lacks acknowledged writes that this member has. A copy of this member's"
             + " data is kept in {}. See \"If the catalog has lost writes\" in docs/operating.md",
         folder);
   }

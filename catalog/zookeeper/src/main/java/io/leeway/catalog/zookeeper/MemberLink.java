@@ -1,11 +1,8 @@
 package io.leeway.catalog.zookeeper;
 
-import org.apache.zookeeper.data.ACL;
-import java.util.List;
-import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -19,6 +16,7 @@ import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.FourLetterWordMain;
 import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.data.ACL;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -200,7 +198,8 @@ final class MemberLink implements AutoCloseable {
             default -> {}
           }
         };
-    return new InheritingClient(connectString, SESSION_TIMEOUT_MS, onStateChange, settings.forSession());
+    return new InheritingClient(
+        connectString, SESSION_TIMEOUT_MS, onStateChange, settings.forSession());
   }
 
   /**
@@ -208,7 +207,8 @@ final class MemberLink implements AutoCloseable {
    * far. The watch is set first, so that no entry is missed. A member handles a session's requests
    * in order, so they are all sent together, which saves round trips after an election.
    */
-  private OptionalLong prepare(Session session, InheritingClient zooKeeper, CompletableFuture<Void> end)
+  private OptionalLong prepare(
+      Session session, InheritingClient zooKeeper, CompletableFuture<Void> end)
       throws KeeperException, InterruptedException, IOException {
     Watcher watcher = event -> onLogEvent(session, event);
     CompletableFuture<String> watching = Request.watch(Nodes.LOG, watcher).sendTo(zooKeeper);
@@ -224,7 +224,8 @@ final class MemberLink implements AutoCloseable {
       lastIndex = historyCheck.lastIndexIfUnchanged(connectString, zooKeeper, onMark);
     }
     // Another link may have made the nodes just after the first request.
-    zooKeeper.inherit(acl.isCompletedExceptionally() ? zooKeeper.getACL(Nodes.ROOT, null) : Request.await(acl));
+    zooKeeper.inherit(
+        acl.isCompletedExceptionally() ? zooKeeper.getACL(Nodes.ROOT, null) : Request.await(acl));
     Request.await(watching);
     Request.await(watchingLater);
     return lastIndex;

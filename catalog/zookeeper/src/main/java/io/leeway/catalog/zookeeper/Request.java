@@ -1,9 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
-import org.apache.zookeeper.data.ACL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
-import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import io.leeway.catalog.zookeeper.Nodes.Volume;
 import java.util.List;
@@ -19,6 +17,7 @@ import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +107,8 @@ interface Request<T> {
 
   static Request<List<ACL>> acl(String path) {
     return (session, reply) ->
-        session.getACL(path, null, (code, at, context, acl, stat) -> settle(reply, code, at, acl), null);
+        session.getACL(
+            path, null, (code, at, context, acl, stat) -> settle(reply, code, at, acl), null);
   }
 
   static Request<List<String>> children(String path) {

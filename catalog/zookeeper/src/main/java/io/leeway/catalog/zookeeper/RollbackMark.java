@@ -1,7 +1,5 @@
 package io.leeway.catalog.zookeeper;
 
-import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
-
 import java.io.IOException;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -28,7 +26,8 @@ final class RollbackMark {
 
   static void set(ZooKeeper member) throws KeeperException, InterruptedException {
     try {
-      member.create(Nodes.ROLLED_BACK, new byte[0], member.getACL(Nodes.ROOT, null), CreateMode.PERSISTENT);
+      member.create(
+          Nodes.ROLLED_BACK, new byte[0], member.getACL(Nodes.ROOT, null), CreateMode.PERSISTENT);
     } catch (KeeperException.NodeExistsException e) {
       member.setData(Nodes.ROLLED_BACK, new byte[0], Nodes.ANY_VERSION);
     }

@@ -1,6 +1,5 @@
 package io.leeway.model.roster;
 
-import java.util.function.ToIntFunction;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.model.query.Matcher;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
