@@ -1,5 +1,7 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.model.keyed.RangeBasis.End;
+import io.leeway.model.keyed.RangeBasis;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
@@ -24,11 +26,6 @@ import java.util.stream.IntStream;
  * Only a relay can, since a tally hides its members' own values.
  */
 final class OutlierFinder {
-  /** The range of an expression, and the ends of declared ranges on which each end of it rests. */
-  private record Check(Range range, List<End> lowRestsOn, List<End> highRestsOn) {}
-
-  private record End(int metric, boolean isUpper) {}
-
   /** An agent rounds a value outwards by less than this share of it. */
   private static final double ROUNDING = Math.scalb(4.0, -RowCodec.COARSEST_BITS);
 
@@ -42,7 +39,7 @@ final class OutlierFinder {
   private final List<Enrolled> sources;
   private final Map<String, Integer> indexByName = new HashMap<>();
   private final Map<Integer, Outliers> found = new TreeMap<>();
-  private final Map<Case, Check> checks = new HashMap<>();
+  private final Map<Case, RangeBasis> checks = new HashMap<>();
 
   /** The declared metrics that each watched expression names. */
   private Map<Column, List<String>> watched = Map.of();
@@ -83,7 +80,7 @@ final class OutlierFinder {
   /** A value counts as outside if it may be so by more than rounding, as an infinite one is. */
   void inspect(int source, Column column, Rows values, int row) {
     List<String> names = requireNonNull(watched.get(column));
-    Check check = checkFor(column, names, sources.get(source).limits());
+    RangeBasis check = checkFor(column, names, sources.get(source).limits());
     double lo = check.range().lo();
     double hi = check.range().hi();
     for (int cell = values.start(row); cell < values.end(row); cell++) {
@@ -105,7 +102,7 @@ final class OutlierFinder {
   }
 
   private void note(int source, End end) {
-    Outliers outliers = found.computeIfAbsent(end.metric(), Outliers::none);
+    Outliers outliers = found.computeIfAbsent(indexOf(end.metric()), Outliers::none);
     (end.isUpper() ? outliers.above() : outliers.below()).set(source);
   }
 
@@ -114,7 +111,7 @@ final class OutlierFinder {
     return Math.max(lo, Double.isFinite(range.hi()) ? Math.abs(range.hi()) : 0);
   }
 
-  private Check checkFor(Column column, List<String> names, Limits limits) {
+  private RangeBasis checkFor(Column column, List<String> names, Limits limits) {
     Map<String, Double> own = Map.of();
     if (!limits.isEmpty()) {
       own = new HashMap<>(limits.byMetric());
@@ -128,31 +125,10 @@ final class OutlierFinder {
         absent -> checkOf(requireNonNull(column.expression()), names, limits));
   }
 
-  private Check checkOf(ServerExpression expression, List<String> names, Limits limits) {
+  private RangeBasis checkOf(ServerExpression expression, List<String> names, Limits limits) {
     Map<String, Range> declared = new HashMap<>();
     names.forEach(name -> declared.put(name, metrics.get(indexOf(name)).assumedRange(limits)));
-    Range range = ExpressionRange.of(expression, declared);
-    Check check = new Check(range, new ArrayList<>(), new ArrayList<>());
-    for (String name : names) {
-      for (boolean isUpper : List.of(false, true)) {
-        Map<String, Range> opened = new HashMap<>(declared);
-        opened.computeIfPresent(
-            name,
-            (same, closed) ->
-                isUpper
-                    ? new Range(closed.lo(), Range.ALL.hi())
-                    : new Range(Range.ALL.lo(), closed.hi()));
-        Range wider = ExpressionRange.of(expression, opened);
-        End end = new End(indexOf(name), isUpper);
-        if (wider.lo() < range.lo()) {
-          check.lowRestsOn().add(end);
-        }
-        if (wider.hi() > range.hi()) {
-          check.highRestsOn().add(end);
-        }
-      }
-    }
-    return check;
+    return RangeBasis.of(expression, declared);
   }
 
   private int indexOf(String metric) {

@@ -38,7 +38,7 @@ public final class OutlierMarks {
     UNCHECKED_ABOVE,
     /** The same for the minimum. */
     UNCHECKED_BELOW,
-    /** As {@link #UNCHECKED_ABOVE}, but a gauge's last value does not clear it for windows. */
+    /** As {@link #UNCHECKED_ABOVE}, for queries of series. A gauge's last value does not clear it, and it is also set while no query compares the source's series with the maximum. */
     UNHEARD_ABOVE,
     /** The same for the minimum. */
     UNHEARD_BELOW;
@@ -53,6 +53,11 @@ public final class OutlierMarks {
 
   /** Takes some marks from a source, and then gives it some. */
   public record Change(String source, BitSet cleared, BitSet set) {
+    /** Returns whether it says that the source was heard outside a range. */
+    public boolean setsBreach() {
+      return set.stream().anyMatch(bit -> bit % Mark.COUNT <= Mark.WAS_BELOW.bitFor(0));
+    }
+
     void write(WireWriter out) {
       out.text(source).bits(cleared).bits(set);
     }

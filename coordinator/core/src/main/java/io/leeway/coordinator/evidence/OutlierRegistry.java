@@ -111,15 +111,7 @@ public final class OutlierRegistry {
         BitSet measured = isLate(evidence) ? new BitSet() : check.measured();
         Outliers ofGauges = found.besides(withoutGauge(found, inSession, metrics.get(metric)));
         recorded.update(inSession, ofGauges, measured, found.and(check.inSeries()));
-        Metric declared = metrics.get(metric);
-        BitSet ofGaugesAlone = (BitSet) check.measured().clone();
-        ofGaugesAlone.or(check.remembered());
-        // A poll between beats covers only some subjects, and so shows nothing of the others.
-        Supplier<BitSet> heard =
-            recorded.isBeat(evidence.instantUs())
-                ? () -> heard(evidence, declared, check)
-                : BitSet::new;
-        recorded.onChecked(inSession, metric, declared, heard, ofGaugesAlone);
+        noteChecks(recorded, evidence, check);
       }
       if (inSession.version() != zone.version()) {
         found.above().or(aboveOldLimits(zone, inSession, metrics.get(metric), earlier));
@@ -130,6 +122,36 @@ public final class OutlierRegistry {
       }
     }
     return described;
+  }
+
+  private static void noteChecks(RecordedOutliers recorded, ZoneEvidence evidence, RangeCheck check) {
+        int index = check.outliers().metric();
+Metric declared = evidence.relaySession().metrics().get(index);
+        BitSet ofGaugesAlone = (BitSet) check.measured().clone();
+        ofGaugesAlone.or(check.remembered());
+        // A poll between beats covers only some subjects, and so shows nothing of the others.
+boolean isBeat = recorded.isBeat(evidence.instantUs());
+Supplier<BitSet> heard =
+            isBeat
+                ? () -> heard(evidence, declared, check)
+                : BitSet::new;
+        BitSet ofSeries = isBeat ? reportingSeries(evidence, declared) : new BitSet();
+        ComparedSeries series = evidence.relaySession().comparedSeries();
+        recorded.onChecked(
+            evidence.zone(),
+            declared,
+            new RecordedOutliers.Checks(
+                heard,
+                ofGaugesAlone,
+                series.unasked(ofSeries, index, declared.name()),
+                () -> series.untallied(ofSeries, index, declared.name(), evidence)));
+  }
+
+  /** Returns the sources that count, have reported, and may have a metric only as series. */
+  private static BitSet reportingSeries(ZoneEvidence evidence, Metric metric) {
+    BitSet sources = evidence.relaySession().comparedSeries().holdersOf(evidence.zone(), metric.name());
+    sources.and(evidence.present());
+    return sources;
   }
 
   /** Takes in the zones of a partial that was made under this roster. */

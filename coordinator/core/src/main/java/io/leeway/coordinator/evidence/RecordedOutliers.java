@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import java.util.stream.Stream;
 import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.AsOwner.Tenure;
 import io.leeway.catalog.state.CatalogReplica;
@@ -74,7 +75,8 @@ public final class RecordedOutliers {
       return;
     }
     forgetChecksOfOldRanges();
-    List<Change> batch = unsent.values().stream().limit(SOURCES_PER_COMMAND).toList();
+    // One query can change a whole fleet's marks, behind which no breach may wait.
+    List<Change> batch = Stream.concat(unsent.values().stream().filter(Change::setsBreach), unsent.values().stream().filter(change -> !change.setsBreach())).limit(SOURCES_PER_COMMAND).toList();
     batch.forEach(change -> unsent.remove(change.source()));
     List<Tenure> tenures =
         batch.stream()
@@ -165,22 +167,46 @@ public final class RecordedOutliers {
   }
 
   /**
-   * Notes that some sources have been compared with a range, unless it is no longer the latest at
-   * that index. Any that was outside gets its mark in the same change.
+   * What a digest shows of who has been compared with one metric's range.
    *
-   * @param ofGauges those whose gauge's present or last value has been
+   * @param heard those that have given all that was asked of the metric
+   * @param ofGauges those whose gauge's present or last value has been compared
+   * @param unasked those that report, and whose series no query compares with each end
+   * @param untallied those, and the ones whose queries the digest does not cover
    */
-  void onChecked(Zone zone, int index, Metric metric, Supplier<BitSet> heard, BitSet ofGauges) {
+  record Checks(
+      Supplier<BitSet> heard, BitSet ofGauges, Outliers unasked, Supplier<Outliers> untallied) {}
+
+  /**
+   * Notes who has been compared with a range and who has not, unless it is no longer the latest at
+   * its index. Any that was outside gets its mark in the same change.
+   */
+  void onChecked(Zone zone, Metric metric, Checks checks) {
     forgetChecksOfOldRanges();
-    if (checkedAgainst.indexOf(metric) == index
-        && NARROWINGS.stream().anyMatch(mark -> !having(zone, mark.bitFor(index)).isEmpty())) {
-      BitSet checked = heard.get();
-      update(zone, Mark.UNHEARD_ABOVE.bitFor(index), new BitSet(), checked);
-      update(zone, Mark.UNHEARD_BELOW.bitFor(index), new BitSet(), checked);
-      checked.or(ofGauges);
-      update(zone, Mark.UNCHECKED_ABOVE.bitFor(index), new BitSet(), checked);
-      update(zone, Mark.UNCHECKED_BELOW.bitFor(index), new BitSet(), checked);
+    Outliers unasked = checks.unasked();
+    int index = unasked.metric();
+    Outliers unheard = marked(zone, index, Mark.UNHEARD_ABOVE, Mark.UNHEARD_BELOW);
+    if (checkedAgainst.indexOf(metric) != index
+        || (marked(zone, index, Mark.UNCHECKED_ABOVE, Mark.UNCHECKED_BELOW).isEmpty()
+            && unheard.equals(unasked))) {
+      return;
     }
+    BitSet checked = checks.heard().get();
+    boolean mayClear =
+        without(unheard.above(), unasked.above()).intersects(checked)
+            || without(unheard.below(), unasked.below()).intersects(checked);
+    Outliers untallied = mayClear ? checks.untallied().get() : unasked;
+    update(zone, Mark.UNHEARD_ABOVE.bitFor(index), unasked.above(), without(checked, untallied.above()));
+    update(zone, Mark.UNHEARD_BELOW.bitFor(index), unasked.below(), without(checked, untallied.below()));
+    checked.or(checks.ofGauges());
+    update(zone, Mark.UNCHECKED_ABOVE.bitFor(index), new BitSet(), checked);
+    update(zone, Mark.UNCHECKED_BELOW.bitFor(index), new BitSet(), checked);
+  }
+
+  private static BitSet without(BitSet all, BitSet some) {
+    BitSet rest = (BitSet) all.clone();
+    rest.andNot(some);
+    return rest;
   }
 
   private void forgetChecksOfOldRanges() {

@@ -50,6 +50,7 @@ public final class RelaySession {
   private final Predicate<String> wasRetired;
   private final Layout layout;
   private final ZoneTerms terms;
+  private final ComparedSeries comparedSeries;
 
   /** A plan, or a new version of the zone, that is on its way to the relay. */
   private record Change(boolean changesSubjects, Runnable effect) {}
@@ -88,6 +89,7 @@ public final class RelaySession {
 
     this.digestedZone = zone;
     this.terms = new ZoneTerms(zone);
+    this.comparedSeries = new ComparedSeries(terms, metrics);
     this.layout = new Layout(zone.slots(), zone.size());
   }
 
@@ -176,6 +178,10 @@ public final class RelaySession {
 
   ZoneTerms terms() {
     return terms;
+  }
+
+  ComparedSeries comparedSeries() {
+    return comparedSeries;
   }
 
   boolean hasNoRoomFor(Subject subject) {

@@ -166,6 +166,11 @@ public final class ZoneEvidence {
     return overheard;
   }
 
+  /** The caller must not change the set. */
+  BitSet present() {
+    return latest.presence().present();
+  }
+
   /** Returns the sources that reported after their leases had run out. */
   BitSet late() {
     return (BitSet) latest.presence().late().clone();

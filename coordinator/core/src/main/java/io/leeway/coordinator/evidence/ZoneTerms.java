@@ -20,6 +20,7 @@ final class ZoneTerms {
   private Zone zone;
   private long serial;
   private long removals;
+  private long changes;
   private int size;
 
   /* These have one element for each term. */
@@ -48,10 +49,16 @@ final class ZoneTerms {
       index.addedSince(serial).forEach(term -> changed.set(term.number));
     }
     zone = next;
+    changes++;
     serial = index.lastSerial();
     keepUnchanged(index, changed);
     removals = index.removals();
     changed.stream().forEach(number -> add(requireNonNull(index.withNumber(number)), roster));
+  }
+
+  /** Returns a count that grows whenever the terms or their subjects may have changed. */
+  long changes() {
+    return changes;
   }
 
   int size() {

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.simulation.world.SourceHost;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,7 +52,6 @@ class UncheckedRangeTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1841: series that no query asks for are taken to have been compared")
   void seriesThatNoQueryAskedForMayBeOutside() {
     List.of("all", "b").forEach(query -> scene.put(query, "max(load{site='a'}) within 1"));
     var server = scene.startWithSeries("b3", "b", BEYOND_RANGE);
@@ -62,6 +62,49 @@ class UncheckedRangeTest {
     scene.run(4 * BEAT_US);
 
     assertThat(highestOf("q")).isInfinite();
+  }
+
+  /** A server may have any number of series, so their sum is above no maximum. */
+  @Test
+  void aSumOfSeriesIsNoCheckOfTheirMaximum() {
+    scene.put("b", "sum(load{site='b'}) within 1");
+
+    assertThat(highestAfterDeathOf(scene.startWithSeries("b3", "b", BEYOND_RANGE))).isInfinite();
+  }
+
+  @Test
+  void seriesAreAssumedInsideOnceAQueryHasComparedThem() {
+    scene.put("b", "sum(load{site='b'}) within 1");
+    SourceHost server = scene.startWithSeries("b3", "b", 100);
+    scene.run(5 * BEAT_US);
+    scene.put("b", "max(load{site='b'}) within 1");
+
+    assertThat(highestAfterDeathOf(server)).isEqualTo(1_000);
+  }
+
+  @Test
+  void aCheckLapsesOnceTheServerReportsWithoutIt() {
+    SourceHost server = scene.startWithSeries("b3", "b", 100);
+    scene.run(5 * BEAT_US);
+    scene.put("b", "sum(load{site='b'}) within 1");
+
+    assertThat(highestAfterDeathOf(server)).isInfinite();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1841: a query of some of a metric's series vouches for all of them")
+  void seriesThatEveryQueryFilteredOutMayBeOutside() {
+    scene.put("b", "max(load{site='b', disk='sda'}) within 1");
+
+    assertThat(highestAfterDeathOf(scene.startWithSeries("b3", "b", BEYOND_RANGE))).isInfinite();
+  }
+
+  private double highestAfterDeathOf(SourceHost server) {
+    scene.run(5 * BEAT_US);
+    server.kill();
+    scene.put("q", "max(load) within 1");
+    scene.run(4 * BEAT_US);
+    return highestOf("q");
   }
 
   @Test

@@ -1,0 +1,112 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Zone;
+import io.leeway.model.keyed.RangeBasis.End;
+import io.leeway.model.keyed.RangeBasis;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.model.metric.Metric;
+import io.leeway.protocol.number.Range;
+import io.leeway.link.evidence.Outliers;
+import io.leeway.link.evidence.Subject;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds whose series a session's relay compares with each end of a declared range. Unlike a gauge,
+ * a series is sent only through the expressions that queries ask for, and one of those shows a
+ * breach only if its own range rests on that end.
+ */
+final class ComparedSeries {
+  private final ZoneTerms terms;
+  private final Map<String, Range> declared = new HashMap<>();
+  private final Map<EncodedExpression, List<End>> ends = new WeakHashMap<>();
+
+  private Map<End, BitSet> asked = Map.of();
+  private long askedAtChange = -1;
+
+  private final Map<String, BitSet> holders = new HashMap<>();
+  private long holdersInVersion = -1;
+
+  ComparedSeries(ZoneTerms terms, List<Metric> metrics) {
+    this.terms = terms;
+    metrics.forEach(metric -> declared.put(metric.name(), new Range(metric.min(), metric.max())));
+  }
+
+  /** Returns a new set of the sources that count, and may have a metric only as series. */
+  BitSet holdersOf(Zone zone, String metric) {
+    if (holdersInVersion != zone.version()) {
+      holdersInVersion = zone.version();
+      holders.clear();
+    }
+    return (BitSet) holders.computeIfAbsent(metric, first -> findHolders(zone, metric)).clone();
+  }
+
+  private static BitSet findHolders(Zone zone, String metric) {
+    BitSet found = new BitSet();
+    for (int source : zone.occupied().stream().toArray()) {
+      Member member = zone.member(source);
+      found.set(
+          source,
+          member.metrics().inputs()
+              && !member.metrics().includes(metric)
+              && !zone.maintenance().containsKey(member.id()));
+    }
+    return found;
+  }
+
+  /** Returns those of some sources that no query has compared with each end of a metric's range. */
+  Outliers unasked(BitSet sources, int index, String metric) {
+    if (!sources.isEmpty() && askedAtChange != terms.changes()) {
+      askedAtChange = terms.changes();
+      asked = sourcesByEnd(entry -> true);
+    }
+    return besides(asked, sources, index, metric);
+  }
+
+  /** The same by one instant's tallies, which a query may not have yet. */
+  Outliers untallied(BitSet sources, int index, String metric, ZoneEvidence evidence) {
+    Map<End, BitSet> tallied =
+        sources.isEmpty() ? Map.of() : sourcesByEnd(entry -> terms.findTally(entry, evidence) >= 0);
+    return besides(tallied, sources, index, metric);
+  }
+
+  private static Outliers besides(
+      Map<End, BitSet> compared, BitSet sources, int index, String metric) {
+    Outliers rest = new Outliers(index, (BitSet) sources.clone(), (BitSet) sources.clone());
+    rest.above().andNot(compared.getOrDefault(new End(metric, true), new BitSet()));
+    rest.below().andNot(compared.getOrDefault(new End(metric, false), new BitSet()));
+    return rest;
+  }
+
+  private Map<End, BitSet> sourcesByEnd(IntPredicate counts) {
+    Map<End, BitSet> byEnd = new HashMap<>();
+    for (int entry = 0; entry < terms.size(); entry++) {
+      Subject subject = terms.subject(entry);
+      if (counts.test(entry)) {
+        add(subject.question().expression(), subject.usualSources(), byEnd);
+        subject.variants().forEach(one -> add(one.asked().expression(), one.sources(), byEnd));
+      }
+    }
+    return byEnd;
+  }
+
+  private void add(
+      @Nullable EncodedExpression expression, Positions sources, Map<End, BitSet> byEnd) {
+    if (expression != null) {
+      for (End end : ends.computeIfAbsent(expression, this::endsUnder)) {
+        sources.addTo(byEnd.computeIfAbsent(end, first -> new BitSet()));
+      }
+    }
+  }
+
+  private List<End> endsUnder(EncodedExpression expression) {
+    return RangeBasis.of(expression.decode(), declared).ends();
+  }
+}
