@@ -1,7 +1,21 @@
 # Bug 1617: an outlier is forgotten if every coordinator dies before its mark is committed
 
-**Open.** A server that was last heard outside its declared range is assumed inside it, if every coordinator dies before the catalog has recorded that. Declare ranges that values cannot leave.
+**Partly open.** A dead server that was last heard outside its declared range is assumed inside it, if its relay is replaced and every coordinator dies before the catalog has recorded that. Declare ranges that values cannot leave.
 
-It is what [bug 207](bug-207-forgotten-outliers.md) left. No fix has been tried.
+It is what [bug 207](bug-207-forgotten-outliers.md) left.
 
-**Test.** `UncheckedRangeTest.anOutlierOutlastsAllThatKnewOfItWhileTheCatalogStalled` is expected to fail.
+**Cause.** A coordinator that had just started took the catalog's marks to be complete. A relay compared gauges anew in each session, but forgot what series had shown.
+
+**Fix.** A coordinator assumes no range in a zone that is older than itself until it has heard the zone, or a peer says that the catalog has all its outliers (`RecordedZones`).
+A relay hands the outliers of series on to its next session, and tells of them while their servers are silent.
+
+**Failed attempt.** To forget a handed-on outlier once its server was present lost it, since a new session digests the last beat again before it has any query.
+
+**Tests.** `UncheckedRangeTest.anOutlierOutlastsAllThatKnewOfItWhileTheCatalogStalled`, `soDoesOneOfSeriesThatOnlyItsRelayRemembers` and `aSilentZoneKeepsItsRangesThroughARollingRestart`.
+`anOutlierOutlastsItsRelaysToo` is expected to fail.
+
+**Cost.** A zone that is silent through a restart of all coordinators at once, or through their upgrade, has open ranges until it is heard. Version 11 has one more frame.
+`OwnRanges` allows those open ends, in a silent zone that the answering coordinator has never counted.
+
+**Why the rest stays.** Once every process that heard the value has lost it, the cluster has just what it would have if the server had died inside its range.
+To allow for that, every dead server would be open after any restart of everything, which `OutlierTest` forbids. To withhold a value until its mark is committed would delay the very pages that matter.

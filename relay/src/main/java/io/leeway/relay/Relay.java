@@ -572,7 +572,9 @@ public final class Relay implements StateMachine, Link.Listener {
 
   private DigestChecker checkerFor(Assignment next, @Nullable Session continued) {
     if (continued != null) {
-      return continued.checker().reassigned(next);
+      DigestChecker checker = continued.checker().reassigned(next);
+ bequest = checker.bequest();
+ return checker;
     }
     DigestChecker checker = new DigestChecker(next, budget);
     bequest.accept(checker);

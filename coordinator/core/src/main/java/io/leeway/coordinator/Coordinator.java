@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.frame.RecordedZones;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -201,7 +202,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             spikeGate,
             statisticsRequests,
             surveyor,
-            pages);
+            pages, outliers);
     this.catalogChanges =
         new CatalogChangeRouter(
             replica,
@@ -322,7 +323,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
   private List<Frame> greeting(String peer) {
     List<Frame> published = sharing.greeting(peer, rounds.ownPartials(term -> true));
-    return Stream.concat(rounds.listsInForce(), published.stream()).toList();
+    Frame recorded = new RecordedZones(outliers.recordedZones(replica.catalog().rosters().latest()));
+    return Stream.concat(Stream.of(recorded), Stream.concat(rounds.listsInForce(), published.stream())).toList();
   }
 
   private void updateSubscription(TimeFix now) {

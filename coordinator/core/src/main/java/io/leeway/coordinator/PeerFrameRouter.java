@@ -1,5 +1,7 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.evidence.OutlierRegistry;
+import io.leeway.coordinator.frame.RecordedZones;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
@@ -44,7 +46,7 @@ record PeerFrameRouter(
     SpikeGate spikeGate,
     StatisticsRequests statisticsRequests,
     Surveyor surveyor,
-    PageKeeper pages) {
+    PageKeeper pages, OutlierRegistry outliers) {
   void onFrame(String peer, Frame frame, TimeFix now) {
     if (frame instanceof PeerHeartbeat heartbeat) {
       // After a step our time interval is so wide that it overlaps every peer's, and agreement
@@ -61,6 +63,10 @@ record PeerFrameRouter(
     } else if (frame instanceof ListOfRuns list) {
       if (replica.sharesHistory(peers.historyOf(peer))) {
         rounds.onListOfRuns(list, now);
+      }
+    } else if (frame instanceof RecordedZones recorded) {
+      if (replica.sharesHistory(peers.historyOf(peer))) {
+        outliers.onRecorded(recorded.zones());
       }
     } else if (frame instanceof Confirmation confirmation) {
       if (health.isHealthy() && replica.sharesHistory(peers.historyOf(peer))) {

@@ -82,13 +82,17 @@ public final class DigestChecker {
   public DigestChecker reassigned(Assignment next) {
     layout.reassign(next.sources().size(), next.occupied().cardinality());
     lastValues.reassign(next);
-    return new DigestChecker(next, layout, budget, this);
+    DigestChecker heir = new DigestChecker(next, layout, budget, this);
+    heir.outliers.inheritFrom(outliers);
+    return heir;
   }
 
   /** Returns what lets the checker of a later session know which series silent sources had. */
   public Consumer<DigestChecker> bequest() {
     LastValues own = lastValues;
-    return heir -> heir.lastValues.inheritFrom(own);
+    OutlierFinder findings = outliers.findings();
+    return heir -> {heir.lastValues.inheritFrom(own);
+heir.outliers.inheritFrom(findings);};
   }
 
   /** Returns what the coordinator has, once it has received every digest made so far. */
@@ -205,7 +209,7 @@ public final class DigestChecker {
         reports.instantUs(),
         first,
         presence,
-        checkRanges(reports),
+        checkRanges(reports, isBeat && presence.complete()),
         changes,
         covered);
   }
@@ -217,11 +221,14 @@ public final class DigestChecker {
                 changed -> changed.rule() != null && Columns.isPicked(changed.rule().listing()));
   }
 
-  private List<RangeCheck> checkRanges(InstantReports reports) {
+  private List<RangeCheck> checkRanges(InstantReports reports, boolean knowsWhoIsSilent) {
     List<RangeCheck> checks = new ArrayList<>();
     for (int metric = 0; metric < assignment.metrics().size(); metric++) {
       RangeCheck ofGauges = reports.rangeCheck(metric);
       Outliers inSeries = outliers.found(metric);
+      if (knowsWhoIsSilent) {
+ inSeries = inSeries.and(outliers.stillSilent(metric, reports.present()));
+}
       Outliers all = ofGauges.outliers().and(inSeries.besides(ofGauges.measured()));
       Outliers inMoves = moved.remaining(metric, ofGauges.measured(), reports.instantUs());
       BitSet measured = (BitSet) ofGauges.measured().clone();

@@ -58,6 +58,9 @@ public final class OutlierRegistry {
   /** By zone number. */
   private final Int2ObjectMap<Entry> entries = new Int2ObjectOpenHashMap<>();
 
+  /** The zones of which a peer has said that the catalog has every outlier. */
+  private final BitSet vouchedFor = new BitSet();
+
   private final Set<Metric> logged = new HashSet<>();
 
   private final @Nullable RecordedOutliers recorded;
@@ -167,6 +170,43 @@ Supplier<BitSet> heard =
     }
   }
 
+  /** Returns the numbers of the zones whose outliers are all known to be in the catalog. */
+  public BitSet recordedZones(Roster roster) {
+    BitSet zones = new BitSet();
+    for (Zone zone : roster.zones()) {
+      zones.set(
+          zone.number(),
+          !mayHaveLostOutliers(zone)
+              && roster.declaredMetrics().stream().allMatch(metric -> isRecorded(zone, metric, roster)));
+    }
+    return zones;
+  }
+
+  /** Takes a peer's {@link #recordedZones}. */
+  public void onRecorded(BitSet zones) {
+    vouchedFor.or(zones);
+    changes++;
+  }
+
+  /** All that had heard of an outlier may have died before the catalog had its mark. */
+  private boolean mayHaveLostOutliers(Zone zone) {
+    return recorded != null
+        && recorded.isOlderThanSelf(zone)
+        && !entries.containsKey(zone.number())
+        && !vouchedFor.get(zone.number());
+  }
+
+  private boolean isRecorded(Zone zone, Metric metric, Roster roster) {
+    Outliers inMemory = remembered(zone, metric);
+    if (inMemory == null || recorded == null) {
+      return inMemory == null;
+    }
+    int index = roster.metricIndex(metric.name());
+    Outliers ofGauges = inMemory.besides(withoutGauge(inMemory, zone, metric));
+    return recorded.everHeard(zone, index).includes(inMemory)
+        && recorded.lastHeard(zone, index).includes(ofGauges);
+  }
+
   /**
    * Returns where each of a zone's sources is taken to be if it is missing: in its range, but for
    * what is known here.
@@ -221,6 +261,9 @@ Supplier<BitSet> heard =
 
   /** Returns the known outliers and those that nobody has checked, or null if there are none. */
   private @Nullable Outliers doubted(Zone zone, Metric metric, Scope scope) {
+    if (mayHaveLostOutliers(zone)) {
+      return new Outliers(scope.roster().metricIndex(metric.name()), zone.occupied(), zone.occupied());
+    }
     Outliers known = known(zone, metric, scope);
     Outliers unchecked = recorded == null ? null : recorded.unchecked(zone, scope, metric.name());
     if (unchecked == null || unchecked.isEmpty()) {

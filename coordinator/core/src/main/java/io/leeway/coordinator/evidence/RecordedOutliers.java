@@ -59,6 +59,11 @@ public final class RecordedOutliers {
   private List<Metric> checkedAgainst = List.of();
   private boolean isProposing;
 
+  /** How many zones the catalog had when this coordinator first caught up with it. */
+  private int zonesAtStart = Integer.MAX_VALUE;
+
+  private boolean hasAskedForZones;
+
   public RecordedOutliers(String self, CatalogReplica replica, long nowUs) {
     this.self = self;
     this.replica = replica;
@@ -67,6 +72,7 @@ public final class RecordedOutliers {
 
   /** Proposes some of the changes that are waiting, unless others are under way. */
   public void poll(long nowUs) {
+    countZonesAtStart();
     if (!joiningOutliers.isEmpty()) {
       joiningOutliers.values().forEach(runs -> runs.removeIf(this::markIfRecorded));
       joiningOutliers.values().removeIf(List::isEmpty);
@@ -94,6 +100,25 @@ public final class RecordedOutliers {
             batch.forEach(change -> changeOf(change.source()).set().or(change.set()));
           }
         });
+  }
+
+  private void countZonesAtStart() {
+    if (!hasAskedForZones) {
+      hasAskedForZones = true;
+      replica.whenCurrent(
+          isCurrent -> {
+            hasAskedForZones = isCurrent;
+            if (isCurrent) {
+              zonesAtStart = replica.catalog().rosters().latest().zones().size();
+              changes++;
+            }
+          });
+    }
+  }
+
+  /** Returns whether a zone may have been heard before this coordinator started. */
+  boolean isOlderThanSelf(Zone zone) {
+    return zone.number() < zonesAtStart && !zone.isOfUnenrolled();
   }
 
   /** Takes a zone's list, whose outliers are marked as soon as the catalog has their records. */

@@ -22,7 +22,8 @@ public final class CoordinatorFrames {
           .with(62, AnswerCounts.class, AnswerCounts::read)
           .with(69, Confirmation.class, Confirmation::read)
           .with(70, SurveyRequest.class, SurveyRequest::read)
-          .with(71, SurveyReply.class, SurveyReply::read);
+          .with(71, SurveyReply.class, SurveyReply::read)
+          .with(72, RecordedZones.class, RecordedZones::read);
 
   private CoordinatorFrames() {}
 }

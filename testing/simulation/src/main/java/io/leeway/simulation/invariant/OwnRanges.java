@@ -1,5 +1,7 @@
 package io.leeway.simulation.invariant;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
@@ -25,6 +27,9 @@ import java.util.stream.Stream;
 final class OwnRanges implements Invariant {
   private final Truth truth;
   private final NarrowedRanges narrowed;
+
+  /** The zones whose values this run of a coordinator has counted. */
+  private final Set<String> counted = new HashSet<>();
 
   OwnRanges(Truth truth) {
     this.truth = truth;
@@ -55,6 +60,13 @@ final class OwnRanges implements Invariant {
               .toList();
       require(
           excesses.contains(List.of()), "it assumes more than the limits of " + excesses, claim);
+    }
+    if (claim.isBounded() && claim.moments().size() == 1) {
+      Set<String> ids = claim.moments().get(0).values().keySet();
+      claim.rosters().get(0).zones().stream()
+          .filter(zone -> !counted.contains(zone.name()))
+          .filter(zone -> zone.members().stream().map(Member::id).anyMatch(ids::contains))
+          .forEach(zone -> counted.add(zone.name()));
     }
   }
 
@@ -98,6 +110,10 @@ final class OwnRanges implements Invariant {
     Range assumed = part.assumed().rangeOf(member);
     String id = ClaimedMembers.idOf(part.id(member));
     if (mayHaveRunWithSeries(part.zone().member(part.sources().get(member)), metric, instantUs)) {
+      return true;
+    }
+    if (part.reason() == Reason.ZONE_SILENT && assumed.equals(Range.ALL) && !counted.contains(part.zone().name())) {
+      // Those that last heard the zone may have died with what they knew.
       return true;
     }
     TimeInterval soFar = new TimeInterval(0, truth.nowUs());

@@ -61,6 +61,7 @@ final class ScenarioCluster {
   private final Writes writes = new Writes(world);
   private final Map<String, SourceHost> sources = new HashMap<>();
   private final Map<String, Values.Series> series = new HashMap<>();
+  private final Map<String, Scrape> scrapes = new HashMap<>();
   private final Map<Host, AnswerListener> listeners = new HashMap<>();
   private final List<Told> told = new ArrayList<>();
   private final List<Notice> notices = new ArrayList<>();
@@ -249,10 +250,16 @@ final class ScenarioCluster {
     host.addInput();
     host.start();
     truth.pages().noteSeriesOf(LOAD.name());
-    Scrape page = new Scrape.Builder(name -> true).add(LOAD.name(), Labels.NONE, value).build();
-    world.timeline().every(SECOND_US, () -> host.publish(page));
-    truth.values().open(id, nowUs()).add(LOAD.name(), nowUs(), value);
+    series.put(id, truth.values().open(id, nowUs()));
+    setSeries(id, value);
+    world.timeline().every(SECOND_US, () -> host.publish(requireNonNull(scrapes.get(id))));
     return host;
+  }
+
+  /** Changes the series of a server that has no gauge, from its next scrape on. */
+  void setSeries(String id, double value) {
+    scrapes.put(id, new Scrape.Builder(name -> true).add(LOAD.name(), Labels.NONE, value).build());
+    requireNonNull(series.get(id)).add(LOAD.name(), nowUs(), value);
   }
 
   private SourceHost start(String id, String site, SourceConfig.Builder config, double value) {

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static java.util.Objects.requireNonNull;
@@ -108,21 +109,70 @@ class UncheckedRangeTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1617: only memory has a mark until the catalog has committed it")
   void anOutlierOutlastsAllThatKnewOfItWhileTheCatalogStalled() {
-    Runnable endStall =
-        scene.world.log().impair((host, way) -> way == SimulatedLog.Way.WRITING, Conditions.CUT);
+    Runnable endStall = loseAnOutlierInAStall();
+    scene.impairUplink("b", Conditions.CUT);
+    restartCoordinators(endStall);
+
+    assertThat(highestOf("all")).isInfinite();
+  }
+
+  @Test
+  void soDoesOneOfSeriesThatOnlyItsRelayRemembers() {
+    SourceHost server = scene.startWithSeries("b3", "b", 100);
+    scene.run(5 * BEAT_US);
+    scene.runPastBeat(BEAT_US / 4);
+    Runnable endStall = stallCatalog();
+    scene.setSeries("b3", BEYOND_RANGE);
+    scene.run(2 * BEAT_US);
+    assertThat(scene.ownerOf("b").coordinatorApi().overview().outOfRange()).isNotEmpty();
+    server.kill();
+    restartCoordinators(endStall);
+
+    assertThat(highestOf("b")).isInfinite();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1617: nothing is left of a mark once its relay has died too")
+  void anOutlierOutlastsItsRelaysToo() {
+    Runnable endStall = loseAnOutlierInAStall();
+    scene.world.relaysOf("b").forEach(Host::kill);
+    scene.world.relaysOf("b").forEach(Host::start);
+    restartCoordinators(endStall);
+
+    assertThat(highestOf("all")).isInfinite();
+  }
+
+  @Test
+  void aSilentZoneKeepsItsRangesThroughARollingRestart() {
+    scene.impairUplink("b", Conditions.CUT);
+    for (CoordinatorHost host : scene.world.coordinators()) {
+      host.kill();
+      host.start();
+      scene.run(6 * BEAT_US);
+    }
+
+    assertThat(highestOf("all")).isFinite();
+  }
+
+  private Runnable loseAnOutlierInAStall() {
+    Runnable endStall = stallCatalog();
     scene.runPastBeat(BEAT_US - 100_000);
     scene.set("b1", BEYOND_RANGE);
     scene.run(700_000);
     scene.source("b1").kill();
-    scene.impairUplink("b", Conditions.CUT);
+    return endStall;
+  }
+
+  private Runnable stallCatalog() {
+    return scene.world.log().impair((host, way) -> way == SimulatedLog.Way.WRITING, Conditions.CUT);
+  }
+
+  private void restartCoordinators(Runnable whileAllAreDead) {
     scene.world.coordinators().forEach(CoordinatorHost::kill);
-    endStall.run();
+    whileAllAreDead.run();
     scene.world.coordinators().forEach(CoordinatorHost::start);
     scene.run(10 * BEAT_US);
-
-    assertThat(highestOf("all")).isInfinite();
   }
 
   @Test
