@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.link.SoughtSources;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -714,6 +715,8 @@ public final class Relay implements StateMachine, Link.Listener {
         sourceTable.learn(addresses, clock.monotonicUs());
       } else if (frame instanceof Twins told) {
         twins.onTold(told);
+      } else if (frame instanceof SoughtSources silent) {
+ standbyCheck.seek(silent, sourceTable, uplink::send);
       } else if (frame instanceof RunRecords records) {
         runs.onRecords(records, now, clock.monotonicUs());
         records.restored().forEach(id -> tellIfRestored(id, now));

@@ -1,5 +1,9 @@
 package io.leeway.relay;
 
+import java.util.Objects;
+import io.leeway.link.Frame;
+import java.util.function.Consumer;
+import io.leeway.link.SoughtSources;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Report;
@@ -40,6 +44,11 @@ final class StandbyCheck {
   private int nextPosition;
   private @Nullable SourceState lastHeard;
 
+  /** The ids that the zone's owner last sought, and those of them that have answered since. */
+  private Set<String> sought = Set.of();
+
+  private final Set<String> found = new LinkedHashSet<>();
+
   /** Only agents of version 5 give no dating. */
   private long undatedReportsInARow;
 
@@ -64,7 +73,20 @@ final class StandbyCheck {
 
   void onAgentHeard(SourceState source, long nowUs, Timetable timetable) {
     lastHeard = source;
+    if (sought.contains(source.id())) {
+ found.add(source.id());
+}
     onHello(nowUs, timetable);
+  }
+
+  /** Tells the owner who has answered since it last sought any, and asks those that it seeks now. */
+  void seek(SoughtSources silent, SourceTable sources, Consumer<Frame> owner) {
+    if (!found.isEmpty()) {
+      owner.accept(new SoughtSources(List.copyOf(found)));
+      found.clear();
+    }
+    sought = new LinkedHashSet<>(silent.sources());
+    sought.stream().map(sources::find).filter(Objects::nonNull).forEach(this::ask);
   }
 
   /** Any agent shows that the key and the port work, even one that is not enrolled. */

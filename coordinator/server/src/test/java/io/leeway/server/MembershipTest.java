@@ -251,9 +251,6 @@ class MembershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 2053: an agent turns to the standby only when it next asks the time",
-      withExceptions = AssertionError.class)
   void anInventoryDoesNotRetireAServerThatCouldReachTheStandby() throws Exception {
     try (Cluster cluster = new Cluster(dir)) {
       DatagramSocket gate = cluster.own(new DatagramSocket(0, InetAddress.getLoopbackAddress()));

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import java.util.List;
 import io.leeway.link.OverheardRuns;
 import io.leeway.model.membership.RunId;
 import io.leeway.model.roster.Zone;
@@ -13,30 +14,32 @@ import java.util.Map;
  * they have not gone, so they are not retired for that.
  */
 final class OverheardSources {
-  private final Map<String, Long> heardAtUs = new HashMap<>();
-  private final long ownedSinceUs;
-  private long prunedAtUs;
+  /** For each silent member, since when the standbys have sought it and heard nothing of it. */
+  private Map<String, Long> unheardSinceUs = new HashMap<>();
 
-  OverheardSources(long nowUs) {
-    this.ownedSinceUs = nowUs;
-    this.prunedAtUs = nowUs;
+  /** Takes all the members that the standbys are now asked to seek. */
+  void onSought(List<String> silent, long nowUs) {
+    Map<String, Long> before = unheardSinceUs;
+    unheardSinceUs = new HashMap<>();
+    silent.forEach(id -> unheardSinceUs.put(id, before.getOrDefault(id, nowUs)));
   }
 
-  void add(OverheardRuns ofStandby, Zone zone, Timetable timetable, long nowUs) {
-    if (nowUs - prunedAtUs > keptForUs(timetable)) {
-      heardAtUs.values().removeIf(atUs -> nowUs - atUs > keptForUs(timetable));
-      prunedAtUs = nowUs;
-    }
-    ofStandby.runs().stream()
-        .filter(run -> run.number() != RunId.UNKNOWN)
-        .map(run -> run.member().id())
-        .filter(id -> zone.positionOf(id) >= 0)
-        .forEach(id -> heardAtUs.put(id, nowUs));
+  void add(OverheardRuns ofStandby, long nowUs) {
+    onHeard(
+        ofStandby.runs().stream()
+            .filter(run -> run.number() != RunId.UNKNOWN)
+            .map(run -> run.member().id())
+            .toList(),
+        nowUs);
   }
 
-  /** It may be any member until a standby has had the time to tell a new owner. */
+  void onHeard(List<String> ids, long nowUs) {
+    ids.forEach(id -> unheardSinceUs.replace(id, nowUs));
+  }
+
+  /** It may be any member that has not been sought for long enough. */
   boolean mayInclude(String id, Timetable timetable, long nowUs) {
-    return nowUs - heardAtUs.getOrDefault(id, ownedSinceUs) <= keptForUs(timetable);
+    return nowUs - unheardSinceUs.getOrDefault(id, nowUs) <= keptForUs(timetable);
   }
 
   /** A standby passes on a hello once a lease, and one hello may be lost. */

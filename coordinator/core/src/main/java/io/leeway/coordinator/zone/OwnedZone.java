@@ -1,5 +1,7 @@
 package io.leeway.coordinator.zone;
 
+import java.util.BitSet;
+import io.leeway.link.SoughtSources;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
@@ -75,7 +77,7 @@ public final class OwnedZone {
   private final long ownedSinceUs;
   private final RelayChoice choice;
 
-  private final OverheardSources overheard;
+  private final OverheardSources overheard = new OverheardSources();
   private final Set<RelayConnection> assigned = new HashSet<>();
 
   /** The relays that have been sent all the zone's records, and every change since. */
@@ -90,6 +92,7 @@ public final class OwnedZone {
   private Timetable timetable = Timetable.DEFAULT;
 
   private long assignedAtUs;
+  private long soughtAtBeatUs;
   private long agentsFoundAtUs = Long.MIN_VALUE / 2;
 
   /** When the active relay last found an agent while the zone had no members. */
@@ -113,7 +116,6 @@ public final class OwnedZone {
     this.sessionNumbers = sessionNumbers;
     this.choice = new RelayChoice(decisions);
     this.ownedSinceUs = nowUs;
-    this.overheard = new OverheardSources(nowUs);
   }
 
   /** Null while no relay is active. */
@@ -159,9 +161,32 @@ public final class OwnedZone {
   }
 
   /** Notes whom a standby hears, and tells the active relay. */
-  void onOverheard(OverheardRuns runs, Zone zone, long nowUs) {
-    overheard.add(runs, zone, timetable, nowUs);
+  void onOverheard(OverheardRuns runs, long nowUs) {
+    overheard.add(runs, nowUs);
     send(runs);
+  }
+
+  /** Notes which silent sources have answered a standby. */
+  void onFound(SoughtSources found, long nowUs) {
+    overheard.onHeard(found.sources(), nowUs);
+  }
+
+  /** An agent would otherwise turn to a standby only when it next asks the time. */
+  private void seekSilent(Claims claims, long nowUs) {
+    Digest digest = claims.digest();
+    if (!digest.presence().complete() || !timetable.isBeat(digest.instantUs()) || digest.instantUs() == soughtAtBeatUs) {
+      return;
+    }
+    soughtAtBeatUs = digest.instantUs();
+    BitSet positions = relays().size() > 1 ? claims.zone().occupied() : new BitSet();
+    positions.andNot(digest.presence().present());
+    positions.andNot(digest.presence().twins());
+    SoughtSources silent =
+        new SoughtSources(positions.stream().mapToObj(claims.zone()::member).map(Member::id).toList());
+    overheard.onSought(silent.sources(), nowUs);
+    if (!positions.isEmpty()) {
+      relays().stream().filter(relay -> relay != active).forEach(relay -> relay.link().send(silent));
+    }
   }
 
   /** Returns the pins of the active relay, or null if there is none or its link does not tell. */
@@ -263,6 +288,7 @@ public final class OwnedZone {
     require(digestBudget.tryTake(nowUs), "the zone's digests take too much work");
     long stepsBefore = session.steps();
     Claims claims = session.apply(digest);
+    seekSilent(claims, nowUs);
     session.noteOverheard(source -> mayStandbyHear(source, nowUs));
     digestBudget.take(session.steps() - stepsBefore, nowUs);
     // No other relay can do better for a zone of twins, and each change would renew the doubt.

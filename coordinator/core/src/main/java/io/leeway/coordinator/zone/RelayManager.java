@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.link.SoughtSources;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -452,7 +453,9 @@ public final class RelayManager {
     } else if (frame instanceof RunClaims claims) {
       onClaims(ownedZone, connection, claims.claims(), now);
     } else if (frame instanceof OverheardRuns runs) {
-      ownedZone.onOverheard(runs, latest(ownedZone), nowUs);
+      ownedZone.onOverheard(runs, nowUs);
+    } else if (frame instanceof SoughtSources found) {
+ ownedZone.onFound(found, nowUs);
     } else if (frame instanceof Recalled reply) {
       RelaySession relaySession = ownedZone.sessionOf(connection, reply.session());
       if (relaySession != null && relaySession.zone().number() == reply.zone()) {
