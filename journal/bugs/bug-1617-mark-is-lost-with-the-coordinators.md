@@ -9,7 +9,7 @@ It is what [bug 207](bug-207-forgotten-outliers.md) left.
 **Fix.** A coordinator assumes no range in a zone that is older than itself until it has heard the zone, or a peer says that the catalog has all its outliers (`RecordedZones`).
 A relay hands the outliers of series on to its next session, and tells of them while their servers are silent.
 
-**Failed attempt.** To forget a handed-on outlier once its server was present lost it, since a new session digests the last beat again before it has any query.
+**Failed attempt.** To hand outliers from each session only to the next lost them, since a coordinator that has just started can first open a session that lacks the metric. They are now kept by id.
 
 **Tests.** `UncheckedRangeTest.anOutlierOutlastsAllThatKnewOfItWhileTheCatalogStalled`, `soDoesOneOfSeriesThatOnlyItsRelayRemembers` and `aSilentZoneKeepsItsRangesThroughARollingRestart`.
 `anOutlierOutlastsItsRelaysToo` is expected to fail.

@@ -573,9 +573,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   private DigestChecker checkerFor(Assignment next, @Nullable Session continued) {
     if (continued != null) {
-      DigestChecker checker = continued.checker().reassigned(next);
- bequest = checker.bequest();
- return checker;
+      return continued.checker().reassigned(next);
     }
     DigestChecker checker = new DigestChecker(next, budget);
     bequest.accept(checker);

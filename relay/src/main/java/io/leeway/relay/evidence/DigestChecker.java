@@ -41,6 +41,7 @@ public final class DigestChecker {
 
   private final Assignment assignment;
   private final Layout layout;
+  private final SeriesBreaches breaches;
   private final OutlierFinder outliers;
   private final MovedOutliers moved;
   private final ZoneBudget budget;
@@ -66,7 +67,8 @@ public final class DigestChecker {
     this.assignment = assignment;
     this.moved = new MovedOutliers(assignment);
     this.layout = layout;
-    this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources());
+    this.breaches = earlier == null ? new SeriesBreaches() : earlier.breaches;
+    this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources(), breaches);
     this.columns =
         new Columns(
             layout, assignment.sources().size(), budget, earlier == null ? null : earlier.columns);
@@ -82,17 +84,16 @@ public final class DigestChecker {
   public DigestChecker reassigned(Assignment next) {
     layout.reassign(next.sources().size(), next.occupied().cardinality());
     lastValues.reassign(next);
-    DigestChecker heir = new DigestChecker(next, layout, budget, this);
-    heir.outliers.inheritFrom(outliers);
-    return heir;
+    breaches.onReassigned(assignment.sources(), next.sources());
+    return new DigestChecker(next, layout, budget, this);
   }
 
   /** Returns what lets the checker of a later session know which series silent sources had. */
   public Consumer<DigestChecker> bequest() {
     LastValues own = lastValues;
-    OutlierFinder findings = outliers.findings();
+    SeriesBreaches found = breaches;
     return heir -> {heir.lastValues.inheritFrom(own);
-heir.outliers.inheritFrom(findings);};
+heir.breaches.inheritFrom(found);};
   }
 
   /** Returns what the coordinator has, once it has received every digest made so far. */
@@ -227,7 +228,8 @@ heir.outliers.inheritFrom(findings);};
       RangeCheck ofGauges = reports.rangeCheck(metric);
       Outliers inSeries = outliers.found(metric);
       if (knowsWhoIsSilent) {
- inSeries = inSeries.and(outliers.stillSilent(metric, reports.present()));
+ String name = assignment.metrics().get(metric).name();
+ inSeries = inSeries.and(breaches.among(assignment.sources(), metric, name).besides(reports.present()));
 }
       Outliers all = ofGauges.outliers().and(inSeries.besides(ofGauges.measured()));
       Outliers inMoves = moved.remaining(metric, ofGauges.measured(), reports.instantUs());

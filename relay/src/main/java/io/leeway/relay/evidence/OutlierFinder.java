@@ -1,8 +1,5 @@
 package io.leeway.relay.evidence;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.BitSet;
 import io.leeway.model.keyed.RangeBasis.End;
 import io.leeway.model.keyed.RangeBasis;
 import static java.util.Objects.requireNonNull;
@@ -40,12 +37,9 @@ final class OutlierFinder {
 
   private final List<Metric> metrics;
   private final List<Enrolled> sources;
+  private final SeriesBreaches breaches;
   private final Map<String, Integer> indexByName = new HashMap<>();
-  private final Map<Integer, Outliers> found;
-
-  /** Those that earlier finders found, and that have not been compared since. */
-  private final Map<Integer, Outliers> inherited;
-
+  private final Map<Integer, Outliers> found = new TreeMap<>();
   private final Map<Case, RangeBasis> checks = new HashMap<>();
 
   /** The declared metrics that each watched expression names. */
@@ -53,13 +47,8 @@ final class OutlierFinder {
 
   private int[] watchedColumns = {};
 
-  OutlierFinder(List<Metric> metrics, List<Enrolled> sources) {
-    this(metrics, sources, new TreeMap<>(), new TreeMap<>());
-  }
-
-  private OutlierFinder(List<Metric> metrics, List<Enrolled> sources, Map<Integer, Outliers> found, Map<Integer, Outliers> inherited) {
-    this.found = found;
-    this.inherited = inherited;
+  OutlierFinder(List<Metric> metrics, List<Enrolled> sources, SeriesBreaches breaches) {
+    this.breaches = breaches;
     this.metrics = metrics;
     this.sources = sources;
     for (int index = 0; index < metrics.size(); index++) {
@@ -94,8 +83,8 @@ final class OutlierFinder {
   void inspect(int source, Column column, Rows values, int row) {
     List<String> names = requireNonNull(watched.get(column));
     RangeBasis check = checkFor(column, names, sources.get(source).limits());
-    if (!inherited.isEmpty()) {
-      check.ends().forEach(end -> sideOf(inherited, end).clear(source));
+    if (breaches.hasAnyOf(sources.get(source).id())) {
+      breaches.remove(sources.get(source).id(), check.ends());
     }
     double lo = check.range().lo();
     double hi = check.range().hi();
@@ -117,42 +106,10 @@ final class OutlierFinder {
     return found.getOrDefault(metric, Outliers.none(metric));
   }
 
-  /** Returns a finder that shares what this one finds, and holds on to no column. */
-  OutlierFinder findings() {
-    return new OutlierFinder(metrics, sources, found, inherited);
-  }
-
-  /** Takes over what was found before, which the coordinators may have died without recording. */
-  void inheritFrom(OutlierFinder earlier) {
-    for (int metric = 0; metric < metrics.size(); metric++) {
-      int before = earlier.metrics.indexOf(metrics.get(metric));
-      Outliers all = earlier.found(before).and(earlier.inherited.getOrDefault(before, Outliers.none(before)));
-      if (!all.isEmpty()) {
-        inherited.put(
-            metric, new Outliers(metric, positionsOf(all.above(), earlier), positionsOf(all.below(), earlier)));
-      }
-    }
-  }
-
-  /** Returns the inherited outliers that are not among those present. */
-  Outliers stillSilent(int metric, BitSet present) {
-    return inherited.getOrDefault(metric, Outliers.none(metric)).besides(present);
-  }
-
-  private BitSet positionsOf(BitSet some, OutlierFinder earlier) {
-    Set<String> ids = some.stream().mapToObj(source -> earlier.sources.get(source).id()).collect(Collectors.toSet());
-    BitSet positions = new BitSet();
-    IntStream.range(0, sources.size()).filter(source -> ids.contains(sources.get(source).id())).forEach(positions::set);
-    return positions;
-  }
-
   private void note(int source, End end) {
-    sideOf(found, end).set(source);
-  }
-
-  private BitSet sideOf(Map<Integer, Outliers> byMetric, End end) {
-    Outliers outliers = byMetric.computeIfAbsent(indexOf(end.metric()), Outliers::none);
-    return end.isUpper() ? outliers.above() : outliers.below();
+    breaches.add(sources.get(source).id(), end);
+    Outliers outliers = found.computeIfAbsent(indexOf(end.metric()), Outliers::none);
+    (end.isUpper() ? outliers.above() : outliers.below()).set(source);
   }
 
   private static double magnitudeOf(Range range) {
