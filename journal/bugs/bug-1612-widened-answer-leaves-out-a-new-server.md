@@ -7,4 +7,9 @@ Found by the bench. The cause and the fix are those of [bug 1611](bug-1611-late-
 **Why the rest stays.** A zone that is cut off sends the same, nothing, whether it has gained no server or a thousand. So a sum that allowed for them would be open whenever any zone is silent,
 against the promise that a missing member costs its own range and no more.
 
+The promise cannot be kept for late zones alone either: every zone of a coordinator that dies is late for up to three beats, so each failover would open every sum.
+
+**The bench's judge** had been eased for this bug, and excused a new server wherever an answer's unnamed missing might have covered its site. It now excuses only the zones that a widened answer names
+(`ZoneSites`, `LivingJudgeTest.aNewServerMayBeLeftOutOnlyIfItsZoneIsNamedAsUnheard`). The run of seed 44012 cannot be judged again, since its answers named no zones.
+
 **Test.** `LateListTest.aWidenedAnswerThatLacksItNamesItsZone`. `noIntervalLeavesItOut` is expected to fail.

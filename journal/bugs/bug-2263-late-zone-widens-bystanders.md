@@ -11,6 +11,7 @@ bounded.
 **Cause.** It is the cost of that fix: the zone may have a new server of that pool. The old bug gave wrong bounded answers, so the fix
 stays.
 
-**Fix.** None has been tried.
+**Why it stays.** Until the deadline, a zone that is cut off and one whose list with a new server is on a slow link have sent the same: nothing.
+A bounded answer in the first case would be a wrong one in the second. Only a pin tells them apart.
 
-**Test.** It has no marked test. `LateListTest` shows the widening.
+**Test.** `LateListTest.aQueryWithNoMemberInAZoneThatIsCutOffStaysBounded` is expected to fail.

@@ -55,6 +55,7 @@ record RoleLauncher(
           arguments("clients")
               .with("--server", cluster.urlsForClients())
               .with("--index", index)
+              .with("--zone-size", cluster.zoneSize())
               .with("--processes", hosts.size());
       String name = "clients-" + index;
       roles.add(

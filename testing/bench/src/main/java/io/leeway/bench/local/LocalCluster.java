@@ -173,6 +173,10 @@ public final class LocalCluster {
     return addresses.http().stream().map(this::url).toList();
   }
 
+  public int zoneSize() {
+    return shape.zoneSize();
+  }
+
   /** The options with which a process of agents or of relays finds its place. */
   public Arguments withLayout(Arguments arguments) {
     List<String> regions = placement.relayRegions();

@@ -1,5 +1,6 @@
 package io.leeway.bench.role;
 
+import io.leeway.workload.ZoneSites;
 import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.Timeline;
@@ -35,6 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public record ClientsRole(
     Workload workload,
+ ZoneSites sites,
     Timeline timeline,
     List<URI> coordinators,
     Share share,
@@ -86,7 +88,7 @@ public record ClientsRole(
     Map<Integer, LeewayClient> clients = clients();
     LeewayClient first = Objects.requireNonNull(clients.get(share.index()));
     Map<String, Integer> clientByQuery = workload.clientByQuery();
-    Recorder recorder = new Recorder(workload);
+    Recorder recorder = new Recorder(workload, sites);
     Retirements retirements = new Retirements(workload.fleet(), timeline, first, share);
     try (Background<?> writing =
             Background.run("recorder", () -> recorder.write(part, timeline.endUs() + LINGER_US));

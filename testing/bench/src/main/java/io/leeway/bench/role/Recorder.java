@@ -1,5 +1,6 @@
 package io.leeway.bench.role;
 
+import io.leeway.workload.ZoneSites;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.Answer;
 import io.leeway.client.Estimate;
@@ -38,8 +39,10 @@ final class Recorder {
   private final BlockingQueue<Record> backlog = new ArrayBlockingQueue<>(BACKLOG);
 
   private final boolean keepsDetails;
+  private final ZoneSites sites;
 
-  Recorder(Workload workload) {
+  Recorder(Workload workload, ZoneSites sites) {
+ this.sites = sites;
     this.keepsDetails = workload.exporters().isPresent();
   }
 
@@ -99,15 +102,15 @@ final class Recorder {
     }
   }
 
-  private static AnswerDetails detailsOf(Answer answer) {
+  private AnswerDetails detailsOf(Answer answer) {
     return detailsOf(
         answer,
-        Map.of(),
-        answer.groups().stream().map(it -> detailsOf(it, it.labels(), List.of())).toList());
+        Map.of(), sites.of(answer.unheardZones()),
+        answer.groups().stream().map(it -> detailsOf(it, it.labels(), List.of(), List.of())).toList());
   }
 
   private static AnswerDetails detailsOf(
-      Result result, Map<String, String> labels, List<AnswerDetails> groups) {
+      Result result, Map<String, String> labels, List<String> unheardSites, List<AnswerDetails> groups) {
 
     return new AnswerDetails(
         labels,
@@ -120,7 +123,7 @@ final class Recorder {
             result.missingSources(),
             endsOf(result.reported()),
             result.actOn() != null,
-            "catalog_unconfirmed".equals(result.reason())),
+            "catalog_unconfirmed".equals(result.reason()), unheardSites),
         endsOf(result.bucket()),
         result.reason(),
         Objects.toString(result.alert(), null),

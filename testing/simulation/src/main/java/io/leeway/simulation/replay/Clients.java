@@ -1,5 +1,7 @@
 package io.leeway.simulation.replay;
 
+import io.leeway.workload.Zone;
+import io.leeway.workload.ZoneSites;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -38,6 +40,7 @@ final class Clients {
 
   private final World world;
   private final boolean keepsDetails;
+  private final ZoneSites sites;
   private final Map<String, Integer> clientByQuery;
   private final Map<String, Answer> shown = new HashMap<>();
   private final List<AnswerRow> answers = new ArrayList<>();
@@ -48,6 +51,7 @@ final class Clients {
 
   Clients(World world, Workload workload) {
     this.world = world;
+ this.sites = new ZoneSites(workload.fleet(), workload.zones(Zone.DEFAULT_LEAST_SOURCES));
     this.keepsDetails = workload.exporters().isPresent();
     this.clientByQuery = workload.clientByQuery();
   }
@@ -157,7 +161,7 @@ final class Clients {
             answer.revision(),
             nowUs(),
             answer.timestampUs(),
-            Details.of(answer),
+            Details.of(answer, sites),
             keepsDetails));
     if (range != null) {
       world.timeline().at(answer.expiresUs(), () -> expire(answer));

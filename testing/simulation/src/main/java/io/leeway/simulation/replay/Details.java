@@ -1,5 +1,6 @@
 package io.leeway.simulation.replay;
 
+import io.leeway.workload.ZoneSites;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
@@ -18,15 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class Details {
   private Details() {}
 
-  static AnswerDetails of(Answer answer) {
+  static AnswerDetails of(Answer answer, ZoneSites sites) {
     return of(
         answer.result(),
-        Map.of(),
-        answer.groups().stream().map(it -> of(it.result(), it.labels(), List.of())).toList());
+        Map.of(), sites.of(answer.unheardZones()),
+        answer.groups().stream().map(it -> of(it.result(), it.labels(), List.of(), List.of())).toList());
   }
 
   private static AnswerDetails of(
-      Result result, Map<String, String> labels, List<AnswerDetails> groups) {
+      Result result, Map<String, String> labels, List<String> unheardSites, List<AnswerDetails> groups) {
     Range range = result.range();
 
     return new AnswerDetails(
@@ -40,7 +41,7 @@ final class Details {
             result.missingSources(),
             endsOf(result.reported()),
             result.actOn() != null,
-            "catalog_unconfirmed".equals(wordFor(result.reason()))),
+            "catalog_unconfirmed".equals(wordFor(result.reason())), unheardSites),
         endsOf(result.bucket()),
         wordFor(result.reason()),
         wordFor(result.alert()),

@@ -41,6 +41,17 @@ class LateListTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 2263: a zone that is cut off looks like one whose new server is on its way")
+  void aQueryWithNoMemberInAZoneThatIsCutOffStaysBounded() {
+    scene.startRun("a3", "a", 1);
+    scene.put("q", "sum(load{run='r1'}) within 1");
+    scene.run(5 * BEAT_US);
+    scene.impairUplink("b", Conditions.CUT);
+
+    assertThat(answersTo("q", scene.run(4 * BEAT_US))).extracting(Answer::status).containsOnly(Status.BOUNDED);
+  }
+
+  @Test
   void aQueryThatIsAnsweredAfterTheListHasComeMissesIt() {
     scene.put("q", "sum(load) within 1% tolerate 1 missing");
     // A query that already lacks a member waits for the catalog.

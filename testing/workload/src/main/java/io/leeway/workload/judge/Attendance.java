@@ -29,8 +29,6 @@ record Attendance(
     BOUNDED,
     /** It counts or misses every member. */
     CURRENT,
-    /** It claims as much, but says that a zone is silent and does not name all its missing. */
-    WITH_UNNAMED_ZONES,
     /** It goes by an old list, and so has open ends and is not to be acted on. */
     UNCONFIRMED
   }
@@ -52,27 +50,22 @@ record Attendance(
     return of(
         row.headcount(),
         row.status(),
-        row.lo() == null && row.hi() == null,
-        row.headcount() != null && row.headcount().zoneSilent());
+        row.lo() == null && row.hi() == null);
   }
 
   static Attendance of(AnswerDetails part) {
     return of(
         part.headcount(),
         part.status(),
-        part.lo() == null && part.hi() == null,
-        part.hasSilentZone());
+        part.lo() == null && part.hi() == null);
   }
 
   private static Attendance of(
-      @Nullable Headcount count, AnswerRow.Status status, boolean isOpen, boolean hasSilentZone) {
+      @Nullable Headcount count, AnswerRow.Status status, boolean isOpen) {
     Claim claim = status == AnswerRow.Status.BOUNDED ? Claim.BOUNDED : Claim.CURRENT;
     if (count == null) {
       return new Attendance(
           UNSAID, claim == Claim.BOUNDED ? 0 : UNSAID, List.of(), null, claim, /* actOn= */ true);
-    }
-    if (claim == Claim.CURRENT && hasSilentZone && count.missing() > count.named().size()) {
-      claim = Claim.WITH_UNNAMED_ZONES;
     }
     Ends reported = count.reported();
     return new Attendance(

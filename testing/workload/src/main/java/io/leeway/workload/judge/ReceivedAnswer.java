@@ -1,5 +1,6 @@
 package io.leeway.workload.judge;
 
+import io.leeway.workload.record.Headcount;
 import io.leeway.workload.record.AnswerRow;
 import io.leeway.workload.record.AnswerRow.Status;
 import java.util.List;
@@ -65,5 +66,10 @@ record ReceivedAnswer(AnswerRow row) {
             row.timestampUs(),
             row.client(),
             row.receivedUs());
+  }
+
+  List<String> unheardSites() {
+    Headcount count = row.details() == null ? row.headcount() : row.details().headcount();
+    return count == null ? List.of() : count.unheardSites();
   }
 }

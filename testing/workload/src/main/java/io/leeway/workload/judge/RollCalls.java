@@ -1,5 +1,6 @@
 package io.leeway.workload.judge;
 
+import java.util.List;
 import io.leeway.workload.record.AnswerDetails;
 import java.util.BitSet;
 import java.util.Map;
@@ -12,7 +13,7 @@ import java.util.function.Predicate;
  */
 final class RollCalls {
   private record Key(
-      Cohort cohort, long instantUs, long windowUs, Attendance said, BitSet silenced) {}
+      Cohort cohort, long instantUs, long windowUs, Attendance said, BitSet silenced, List<String> unheardSites) {}
 
   private final History history;
   private final Map<Key, RollCall> made = new ConcurrentHashMap<>();
@@ -35,25 +36,17 @@ final class RollCalls {
             answer.timestampUs(),
             windowUs,
             said.withoutValues(),
-            Absences.silencedMembers(history, query, answer)),
+            Absences.silencedMembers(history, query, answer),
+ said.claim() == Attendance.Claim.BOUNDED ? List.of() : answer.unheardSites()),
         this::call);
   }
 
-  /** An answer is excused the new servers of its unnamed zones only if it fails otherwise. */
+  /** A widened answer is excused only the unready servers of the zones that it names as unheard. */
   private RollCall call(Key key) {
     Predicate<Tenure> isRequired =
-        run -> history.membership.requires(run, key.instantUs(), key.said().claim());
-    RollCall strict = call(key, isRequired);
-    if (key.said().claim() != Attendance.Claim.WITH_UNNAMED_ZONES
-        || strict.passes((offence, why) -> {})) {
-      return strict;
-    }
-    Predicate<Tenure> isExcused =
-        history.membership.mayBeInUnnamedZone(key.cohort(), key.instantUs(), key.said());
-    return call(key, isRequired.and(isExcused.negate()));
-  }
-
-  private RollCall call(Key key, Predicate<Tenure> isRequired) {
+        run ->
+            history.membership.requires(run, key.instantUs(), key.said().claim())
+                && (run.listed().holds(key.instantUs()) || !key.unheardSites().contains(run.server().site()));
     return new RollCall(
         history.membership,
         key.cohort(),

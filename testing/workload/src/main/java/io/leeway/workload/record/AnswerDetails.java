@@ -43,8 +43,4 @@ public record AnswerDetails(
     ranking = ranking == null ? List.of() : ranking;
     groups = groups == null ? List.of() : groups;
   }
-
-  public boolean hasSilentZone() {
-    return "zone_silent".equals(reason);
-  }
 }

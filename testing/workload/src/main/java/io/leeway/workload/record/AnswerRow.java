@@ -77,7 +77,7 @@ public record AnswerRow(
         details.lo(),
         details.hi(),
         headcount == null ? null : headcount.inCommonFormat(),
-        headcount == null ? null : headcount.withZoneSilent(details.hasSilentZone()),
+        headcount,
         keepsDetails ? details : null);
   }
 

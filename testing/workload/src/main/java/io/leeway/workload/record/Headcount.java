@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param reported its interval over the members that are not missing
  * @param actOn whether it says that it may be acted on
  * @param unconfirmed whether it says that it goes by an old list of members
- * @param zoneSilent whether an answer about gauges gives a silent zone as its reason. One about
- *     series keeps its reason in its details
+ * @param unheardSites the sites of the zones that a whole answer names as unheard
  */
 public record Headcount(
     int members,
@@ -21,9 +20,10 @@ public record Headcount(
     @Nullable Ends reported,
     boolean actOn,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean zoneSilent) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheardSites) {
   public Headcount {
     named = named == null ? List.of() : named;
+    unheardSites = unheardSites == null ? List.of() : unheardSites;
   }
 
   public Headcount(
@@ -38,11 +38,7 @@ public record Headcount(
       @Nullable Ends reported,
       boolean actOn,
       boolean unconfirmed) {
-    this(members, missing, named, reported, actOn, unconfirmed, /* zoneSilent= */ false);
-  }
-
-  Headcount withZoneSilent(boolean isSilent) {
-    return new Headcount(members, missing, named, reported, actOn, unconfirmed, isSilent);
+    this(members, missing, named, reported, actOn, unconfirmed, List.of());
   }
 
   /**

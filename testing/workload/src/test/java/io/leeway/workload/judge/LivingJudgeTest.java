@@ -59,16 +59,16 @@ class LivingJudgeTest {
 
   @ParameterizedTest
   @EnumSource
-  void aNewServerMayBeLeftOutIfItsSiteMayBeAmongUnnamedSilentZones(Input input) throws IOException {
-    passes(ofPool("a", input).answer(5.5, ofFour("zone_silent", 2)));
-    commits(Offence.MEMBERS, ofPool("a", input).answer(5.5, ofFour("source_silent", 2)));
-    commits(Offence.MEMBERS, ofPool("a", input).answer(5.5, ofFour("zone_silent", 1)));
-    commits(Offence.MEMBERS, ofPool("a", input).answer(6.5, ofFour("zone_silent", 2)));
+  void aNewServerMayBeLeftOutOnlyIfItsZoneIsNamedAsUnheard(Input input) throws IOException {
+    passes(ofPool("a", input).answer(5.5, ofFour(List.of("steady"))));
+    commits(Offence.MEMBERS, ofPool("a", input).answer(5.5, ofFour(List.of())));
+    commits(Offence.MEMBERS, ofPool("a", input).answer(5.5, ofFour(List.of("elsewhere"))));
+    commits(Offence.MEMBERS, ofPool("a", input).answer(6.5, ofFour(List.of("steady"))));
   }
 
-  /** Returns an open answer with four members, of whose missing it names only the crasher. */
-  private static AnswerDetails ofFour(String reason, int missing) {
-    Headcount count = new Headcount(4, missing, List.of("crasher"), null, /* actOn= */ false);
+  /** Returns an open answer with four members, of whose two missing it names only the crasher. */
+  private static AnswerDetails ofFour(List<String> unheardSites) {
+    Headcount count = new Headcount(4, 2, List.of("crasher"), null, /* actOn= */ false, /* unconfirmed= */ false, unheardSites);
     return new AnswerDetails(
         Map.of(),
         AnswerRow.Status.WIDENED,
@@ -76,7 +76,7 @@ class LivingJudgeTest {
         null,
         count,
         null,
-        reason,
+        "zone_silent",
         null,
         null,
         List.of(),
