@@ -352,6 +352,7 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     source.detectDuplicate(hello.incarnation(), nowUs, assigned.timetable());
     if (!source.isCurrent(hello.incarnation()) || source.saidHelloWithOtherKey(salt)) {
+      seekTwin(source, from, assigned.timetable(), now);
       Incarnation newcomer =
           Incarnation.of(hello, memberOf(hello, salt), sourceTable.intern(hello.gauges()));
       source.replaceIncarnation(newcomer, nowUs, assigned.timetable());
@@ -368,6 +369,17 @@ public final class Relay implements StateMachine, Link.Listener {
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     source.lease().renew(now, assigned.timetable());
     order(source, assigned, now);
+  }
+
+  /** A twin looks like a restart until the agent that it replaces speaks, so that one is asked to. */
+  private void seekTwin(SourceState source, InetSocketAddress newcomer, Timetable timetable, TimeFix now) {
+    if (source.incarnation() != null
+        && !newcomer.equals(source.address())
+        && now.monotonicUs() - source.heardAtUs() <= timetable.leaseUs()
+        && !source.isLeaving()
+        && !source.isTwinned(now.monotonicUs())) {
+      collectors.askToIntroduce(source, timetable.beatAfter(now.time().earliestUs()));
+    }
   }
 
   private void onReport(

@@ -377,6 +377,10 @@ final class SourceState {
     return nowUs < awaitedUntilUs;
   }
 
+  boolean isLeaving() {
+    return leaving;
+  }
+
   /** An agent cannot cancel leaving, so a later message without the flag was sent earlier. */
   void noteLeaving(boolean flagged) {
     leaving |= flagged;

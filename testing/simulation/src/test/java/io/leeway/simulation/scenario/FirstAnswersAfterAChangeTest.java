@@ -22,7 +22,6 @@ class FirstAnswersAfterAChangeTest {
   private final ScenarioCluster scene = new ScenarioCluster();
 
   @Test
-  @ExpectedToFail("Bug 1661: a twin is taken for a restart until the first agent is heard again")
   void noneIsBoundedOnceATwinHasGreeted() {
     for (int phase = 0; phase < 8; phase++) {
       scene.runPastBeat(phase * BEAT_US / 8);
