@@ -64,6 +64,12 @@ public final class RosterHistory {
     return schedule.isSettledAt(instantUs);
   }
 
+  /** Whether an instant is sure to go by this version of the roster. */
+  public boolean isSettledOn(long version, long instantUs) {
+    Roster settled = isSettledAt(instantUs) ? at(instantUs) : null;
+    return settled != null && settled.version() == version;
+  }
+
   /** Whether every change up to this revision of the catalog has been settled. */
   public boolean isSettledUpTo(long revision) {
     return schedule.isSettledUpTo(revision);

@@ -216,9 +216,7 @@ final class Round {
   }
 
   private boolean isSettledOn(long rosterVersion) {
-    RosterHistory rosters = context.catalog().rosters();
-    Roster settled = isBeat() && rosters.isSettledAt(instantUs) ? rosters.at(instantUs) : null;
-    return settled != null && settled.version() == rosterVersion;
+    return isBeat() && context.catalog().rosters().isSettledOn(rosterVersion, instantUs);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.round;
 
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -96,7 +97,21 @@ public final class Rounds {
     Round round = open(partial.instantUs(), now);
     if (round != null) {
       round.onPartial(sender, partial);
+    } else if (mayHaveCome(partial.instantUs(), now)) {
+      // The beat may yet be answered, once this coordinator is sure of the time again.
+      boolean isCertain = context.catalog().rosters().isSettledOn(partial.rosterVersion(), partial.instantUs());
+      for (Partial.Covered covered : partial.zones()) {
+        UndescribedRuns list = isCertain ? covered.undescribed() : covered.undescribed().asAddition();
+        context.zoneLists().learn(covered.zone(), partial.instantUs(), list, timetable());
+      }
     }
+  }
+
+  /** Returns whether an instant is a beat of which the clock cannot tell that it has passed. */
+  private boolean mayHaveCome(long instantUs, TimeFix now) {
+    return timetable().isBeat(instantUs)
+        && instantUs > now.time().earliestUs()
+        && instantUs < now.time().latestUs() + AnswerTimes.LEAD_US;
   }
 
   public void onListOfRuns(ListOfRuns list, TimeFix now) {

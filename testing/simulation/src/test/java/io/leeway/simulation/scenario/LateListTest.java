@@ -74,6 +74,21 @@ class LateListTest {
   }
 
   @Test
+  void aCoordinatorKeepsTheListsThatCameWhileItWasUnsureOfTheTime() {
+    CoordinatorHost unsure =
+        scene.world.coordinators().stream().filter(host -> host != scene.ownerOf("b")).findAny().orElseThrow();
+    unsure.clock().stepWall(-4_500_000);
+    scene.run(2 * BEAT_US);
+    scene.startRun("a1", "b", 1);
+    scene.run(3 * BEAT_US);
+    unsure.clock().stepWall(4_500_000);
+
+    assertThat(answersTo("all", scene.run(25 * BEAT_US)))
+        .filteredOn(answer -> answer.status() != Status.UNAVAILABLE)
+        .extracting(Answer::members).containsOnly(9);
+  }
+
+  @Test
   void aListThatMissesTheDeadlineLeavesNothingToActOn() {
     scene.startRun("a3", "a", 1);
     scene.put("q", "sum(load{run='r1'}) > 150");
