@@ -1,9 +1,10 @@
 # Bug 2032: a silent server's range was open above, although it had kept to its limit
 
-**Open.** While its zone is silent, a server that has lost a gauge and regained it may be assumed to have any value. The answer is true, but wider than it need be, so give the query a tolerance.
-
 Found by the simulation, in seed 6104029 with `--hardship RULES`.
 
-**Cause.** It was not traced. An earlier run of the server lacked the gauge and had an input of series, so the silent zone's last list of runs may still have had that run.
+**Cause.** It is that of [bug 1523](bug-1523-late-answer-lacks-a-relabelled-server.md). The coordinator had dropped every partial for over half a minute, and then answered by its last list of runs.
+That still had an earlier run of the server, which lacked the gauge and had an input of series. It also had two servers that had since left.
 
-**Test.** `UnmendedSeedsTest.aSilentServerIsAssumedWithinItsLimit`, which is expected to fail.
+**Fix.** That of bug 1523. The seed fails at f11e97ad5, and passes there with that change alone.
+
+**Tests.** `UnmendedSeedsTest.aSilentServerIsAssumedWithinItsLimit`, and that of bug 1523.

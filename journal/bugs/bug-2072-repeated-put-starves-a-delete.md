@@ -10,4 +10,4 @@ Found by an independent check of a record against the promises.
 
 **Test.** `AccessTest.aTokenThatRepeatsOneWriteLeavesTimeForOthersToMakeTheirs`.
 
-**Cost.** Such writes are slower. An admin with a long round trip could still be starved, which is [bug 2113](bug-2113-writes-within-the-limit-starve.md).
+**Cost.** Such writes are slower. This fix alone could still starve an admin with a long round trip, which that of [bug 2113](bug-2113-writes-within-the-limit-starve.md) has mended.

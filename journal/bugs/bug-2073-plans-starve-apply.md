@@ -10,4 +10,4 @@ Found by an independent check of a record against the promises.
 
 **Test.** `AccessTest.aTokenThatRepeatsOneWriteLeavesTimeForOthersToMakeTheirs`.
 
-**Cost.** A command that needs over a second to read the cluster and plan could still be starved, which is [bug 2113](bug-2113-writes-within-the-limit-starve.md).
+**Cost.** This fix alone could still starve a command that needs over a second to read the cluster and plan, which that of [bug 2113](bug-2113-writes-within-the-limit-starve.md) has mended.

@@ -34,7 +34,6 @@ class UnmendedSeedsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2032: a silent server's range is open above, although it kept to its limit")
   void aSilentServerIsAssumedWithinItsLimit() {
     assertPasses(6_104_029, ClusterSize.SMALL, Inputs.GAUGES, Hardship.RULES);
   }
