@@ -462,7 +462,7 @@ public final class QueryEvaluator {
           draft(standing, groups.get(), builder)
               .lacking(unheard.namesFor(query, context.catalog()));
       if (draft.answer().claimsAllMembers() && unheard.isAnyLateFor(query, context.catalog())) {
-        awaitOrLackAList(query, draft.answer());
+        awaitOrLackAList(query, draft.answer(), unheard);
         return;
       }
       draft = withLateGroups(query, draft, unheard);
@@ -494,13 +494,13 @@ public final class QueryEvaluator {
   }
 
   /** A late list is awaited until the deadline, and improves the answer if it comes afterwards. */
-  private void awaitOrLackAList(LiveQuery query, Answer answer) {
+  private void awaitOrLackAList(LiveQuery query, Answer answer, UnheardZones unheard) {
     lackingLists.set(query.number());
     if (!deadline.isClosed()) {
       queue.markHeld(query.number());
     } else {
       latestAnswers.offer(
-          answer.withLateZone(query.standing().query().tolerance(), labels -> true));
+          answer.withLateZone(query.standing().query().tolerance(), unheard.lateGroupsOf(query, context.catalog())));
     }
   }
 

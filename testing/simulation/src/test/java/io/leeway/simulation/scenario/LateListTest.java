@@ -161,6 +161,19 @@ class LateListTest {
   }
 
   @Test
+  void aGroupOfAnotherPlaceStaysBoundedThoughTheQueryMayGainAGroup() {
+    scene.startRun("a3", "a", 1);
+    scene.put("q", "sum by (site) (load{run='r1'}) within 1");
+
+    assertThat(answersAsItJoins("q", 5_000_000))
+        .allMatch(answer -> answer.status() == Status.WIDENED)
+        .flatExtracting(Answer::groups)
+        .filteredOn(group -> group.labels().containsValue("a"))
+        .extracting(group -> group.result().status())
+        .containsOnly(Status.BOUNDED);
+  }
+
+  @Test
   void anEmptyZoneWidensNoQueryOfAnotherSite() {
     scene.put("q", "sum(load{site='a'}) within 1%");
     List<String> ofB = List.of("b1", "b2");

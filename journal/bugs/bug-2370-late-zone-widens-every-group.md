@@ -1,0 +1,13 @@
+# Bug 2370: a late zone widened the groups of other sites
+
+Found by the audit, in a storm on crowded cores (seed 22103).
+
+**How it showed.** The group `site="z3"` of a query of one rack was widened, with nobody missing, while only zone z4 was unheard.
+
+**Cause.** An answer that had waited for a late list until the deadline widened all its groups. Only one that already lacked a member judged each group by its labels.
+
+**Fix.** Both judge each group by its labels. The whole answer is still widened, since the zone may add a group.
+
+**Test.** `LateListTest.aGroupOfAnotherPlaceStaysBoundedThoughTheQueryMayGainAGroup`.
+
+**Cost.** None.
