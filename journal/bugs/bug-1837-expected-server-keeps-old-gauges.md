@@ -10,4 +10,6 @@ Found by an independent test of membership and clocks, with real processes.
 
 **Test.** `UnheardServerTest.anExpectedServerMayHaveAGaugeThatItsRetiredAgentLacked`.
 
-**Cost.** As for [bug 1831](bug-1831-unheard-server-has-no-series.md). An entry in a snapshot of an earlier release is opened only when its listing changes.
+**Cost.** As for [bug 1831](bug-1831-unheard-server-has-no-series.md).
+
+**Entries of earlier releases** were at first opened only when their listing changed. They are now opened as a snapshot is read (`FleetTest.aStoredEntryOfARetiredServerThatIsExpectedMayHaveAnyMetric`).

@@ -300,7 +300,7 @@ public final class Fleet {
   private Member entryFor(Member expected) {
     Member retired = retiredButExpected(expected.id());
     if (retired == null) {
-      return expected;
+      return expected.opened();
     }
     SortedMap<String, String> own = new TreeMap<>(retired.labels());
     Member listed = requireNonNull(inventory.get(expected.id()));

@@ -1,5 +1,9 @@
 package io.leeway.catalog.state;
 
+import java.nio.ByteBuffer;
+import io.leeway.model.roster.RosterCodec;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -479,5 +483,16 @@ class FleetTest {
 
   private static Member agent(String id, String site, String... gauges) {
     return listed(id, site).withMetrics(MemberMetrics.of(List.of(gauges)));
+  }
+
+  /** Releases before version 10 stored such an entry with only the metrics of its last agent. */
+  @Test
+  void aStoredEntryOfARetiredServerThatIsExpectedMayHaveAnyMetric() {
+    WireWriter out = new WireWriter();
+    RosterCodec.write(Roster.EMPTY.withZone(1, 0, Zone.NOT_ENROLLED, List.of(agent("spare", "z0", "load"))), out);
+
+    Roster stored = WireReader.decode(ByteBuffer.wrap(out.toBytes()), Integer.MAX_VALUE, RosterCodec::read);
+
+    assertThat(stored.zones().get(0).members()).singleElement().matches(spare -> spare.metrics().mayHave("gpu"));
   }
 }

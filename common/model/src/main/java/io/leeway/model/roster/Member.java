@@ -54,6 +54,11 @@ public record Member(
     return withMetrics(metrics.reopened());
   }
 
+  /** Returns the same, unless it may have any metric already. */
+  public Member opened() {
+    return metrics.open() ? this : reopened();
+  }
+
   /** Gives it these labels. It keeps its others, in order of name, for as long as there is room. */
   public Member withLabels(Map<String, String> others) {
     SortedMap<String, String> both = new TreeMap<>(others);

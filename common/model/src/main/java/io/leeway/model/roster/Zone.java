@@ -599,7 +599,9 @@ public final class Zone {
     int number = in.index();
     String name = in.text();
     long version = in.unsigned();
-    List<Member> members = in.list(reader::read);
+    // Before version 10, a retired server that was still expected kept its last agent's metrics.
+    List<Member> members =
+        in.list(name.startsWith(NOT_ENROLLED) ? one -> reader.read(one).opened() : reader::read);
     int slots = in.index();
     int[] slotsById = in.list(WireReader::index).stream().mapToInt(slot -> slot).toArray();
     WireReader.require(
