@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.coordinator.answer.Answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Evaluation;
@@ -45,6 +46,25 @@ class CountsAndReasonsTest {
     assertThat(fleet.latest("mean").groups())
         .extracting(group -> group.result().missing())
         .containsExactly(1);
+  }
+
+  @Test
+  void aServerWithNoneOfOneTermIsAMemberIfAnotherTermMissesItsTwin() {
+    ExporterFleet fleet = fleetWithLoad();
+    fleet.show(addToPool(fleet, "a", "x"), "load", "core", Map.of("0", 1.0));
+    fleet.show(addToPool(fleet, "b", "y"), "load", "core", Map.of("0", 1.0));
+    fleet.show(addToPool(fleet, "c", "x"), "other", "core", Map.of("0", 1.0));
+    fleet.put("both", "sum(load{pool='x'}) + sum(load{pool='y'}) within 1");
+    fleet.runBeats(6);
+    SourceHost twin = addToPool(fleet, "c", "y");
+    fleet.runBeats(2);
+    twin.kill();
+
+    assertThat(fleet.answers("both", 10))
+        .filteredOn(answer -> answer.missing() > 0)
+        .isNotEmpty()
+        .extracting(Answer::members)
+        .containsOnly(3);
   }
 
   @Test
