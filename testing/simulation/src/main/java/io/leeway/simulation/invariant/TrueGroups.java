@@ -1,5 +1,6 @@
 package io.leeway.simulation.invariant;
 
+import io.leeway.simulation.truth.FleetModel;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
@@ -15,6 +16,12 @@ import java.util.Set;
 
 /** An answer has exactly the roster's groups, and its status is no better than theirs allow. */
 final class TrueGroups {
+  private final FleetModel fleet;
+
+  TrueGroups(FleetModel fleet) {
+ this.fleet = fleet;
+}
+
   /** For a query with "by", and the rosters that its answer may go by. */
   void check(Answer answer, Query query, List<Roster> rosters) {
     List<Map<String, String>> labels =
@@ -29,7 +36,7 @@ final class TrueGroups {
     // newcomer's.
     boolean mayHaveMore =
         (answer.members() == 0 && answer.status() == Status.UNAVAILABLE)
-            || GaugesAsSeries.missesSeries(answer, query);
+            || GaugesAsSeries.missesSeries(answer, query, fleet);
     require(
         rosters.stream()
             .map(roster -> TrueValue.groups(query, roster))

@@ -86,7 +86,7 @@ final class LivingWithMissing {
         && !value.withinBound()
         && !isAnyOutlier(value)
         && ClaimedMembers.missingIn(answer).stream()
-            .noneMatch(dead -> TrueValue.mayHaveSeries(dead, query))
+            .noneMatch(dead -> TrueValue.mayHaveSeries(dead, query, context.truth().fleet()))
         && !doubts.explain(
             context,
             query,

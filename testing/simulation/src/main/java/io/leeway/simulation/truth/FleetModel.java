@@ -1,5 +1,6 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.model.roster.Member;
 import static io.leeway.simulation.truth.Biography.NEVER;
 
 import io.leeway.agent.SourceConfig;
@@ -229,6 +230,22 @@ public final class FleetModel implements Wiretap {
 
   public List<Biography> runsOf(String id) {
     return byId.getOrDefault(id, List.of());
+  }
+
+  /** Returns the runs that have a record's id, labels and gauges. An open record names none. */
+  List<Biography> runsNamedBy(Member record) {
+    return record.metrics().open()
+        ? List.of()
+        : runsOf(ClaimedMembers.idOf(record.id())).stream()
+            .filter(one -> one.labels().equals(record.labels()))
+            .filter(one -> Set.copyOf(one.run.config().gauges()).equals(Set.copyOf(record.metrics().declared())))
+            .toList();
+  }
+
+  /** Returns whether a record keeps a gauge, and a run of its id has really had that. */
+  boolean countsWithGauge(Member record, String gauge) {
+    return record.metrics().names().contains(gauge)
+        && runsOf(ClaimedMembers.idOf(record.id())).stream().anyMatch(one -> one.run.config().gauges().contains(gauge));
   }
 
   /** Returns whether any run has been refused this id. */

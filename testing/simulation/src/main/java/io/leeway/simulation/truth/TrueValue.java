@@ -65,24 +65,26 @@ public final class TrueValue {
   }
 
   /** Returns the servers whose series a query of gauges must ask for. None of them has any. */
-  public static Stream<Member> mayHaveSeries(Query query, Roster roster) {
+  public static Stream<Member> mayHaveSeries(Query query, Roster roster, FleetModel fleet) {
     return roster.zones().stream()
         .flatMap(
             zone ->
                 zone.members().stream()
                     .filter(member -> !zone.maintenance().containsKey(member.id())))
-        .filter(member -> mayHaveSeries(member, query));
+        .filter(member -> mayHaveSeries(member, query, fleet));
   }
 
   /**
    * Such a server has inputs, lacks a gauge or a label, and fails no test of a label that it has.
+   * Its inputs and gauges are the model's. One for which no run has spoken may have anything.
    */
-  public static boolean mayHaveSeries(Member member, Query query) {
+  public static boolean mayHaveSeries(Member member, Query query, FleetModel fleet) {
+    List<Biography> runs = fleet.runsNamedBy(member);
     boolean lacksLabel =
         query.expression().labels().stream().anyMatch(label -> member.label(label).isEmpty());
-    return member.metrics().inputs()
+    return (runs.isEmpty() || runs.stream().anyMatch(Biography::hasInputs))
         && query.expression().terms().stream()
-            .filter(term -> lacksLabel || !hasStatedGauge(member, term.metric()))
+            .filter(term -> lacksLabel || runs.isEmpty() || !fleet.countsWithGauge(member, term.metric()))
             .anyMatch(
                 term ->
                     term.selector().matchers().stream()
@@ -213,12 +215,6 @@ public final class TrueValue {
         .filter(index -> new BigDecimal(index + 1).compareTo(needed) >= 0)
         .mapToObj(index -> new BigDecimal(sorted.get(index)))
         .findFirst();
-  }
-
-  private static boolean hasStatedGauge(Member member, String gauge) {
-    return member.metrics().open()
-        ? member.metrics().declared().contains(gauge)
-        : hasMetric(member, gauge);
   }
 
   private static boolean hasMetric(Member member, String gauge) {

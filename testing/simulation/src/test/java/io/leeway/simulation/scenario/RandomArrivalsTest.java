@@ -1,5 +1,18 @@
 package io.leeway.simulation.scenario;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import io.leeway.relay.Relay;
+import io.leeway.protocol.join.SourceStatus;
+import io.leeway.protocol.join.JoinExchange.Outcome;
+import io.leeway.protocol.join.JoinExchange;
+import io.leeway.protocol.join.JoinServer;
+import io.leeway.protocol.join.JoinToken;
+import io.leeway.protocol.join.Credential;
+import io.leeway.protocol.seal.KeyRing;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,6 +42,10 @@ class RandomArrivalsTest {
     CLAIMS_AN_ID,
     RUNS_UNHEARD
   }
+
+  private static final KeyRing ZONE_KEYS = KeyRing.random();
+  private static final Credential VALID = tokenUntil(ZONE_KEYS.inUse().expiresAt());
+  private static final Credential EXPIRED = tokenUntil(Instant.parse("2000-01-01T00:00:00Z"));
 
   private final ScenarioCluster scene = new ScenarioCluster();
 
@@ -64,9 +81,12 @@ class RandomArrivalsTest {
     String id = "new" + pool;
     SortedMap<String, String> labels = new TreeMap<>(Map.of("site", "b", "run", "r" + pool));
     switch (how) {
-      case ENROLS -> scene.startRun(id, "b", pool, 700);
-      case IS_REFUSED -> askForAKey(id, labels, Verdict.TOKEN_EXPIRED);
-      case CLAIMS_AN_ID -> askForAKey("b1", labels, Verdict.ID_IN_USE);
+      case ENROLS -> {
+ assertThat(askForAKey(id, labels, VALID)).anyMatch(outcome -> outcome.keys() != null);
+ scene.startRun(id, "b", pool, 700);
+}
+      case IS_REFUSED -> keepAsking(id, labels, EXPIRED, Verdict.TOKEN_EXPIRED);
+      case CLAIMS_AN_ID -> keepAsking("b1", labels, VALID, Verdict.ID_IN_USE);
       case RUNS_UNHEARD -> {
         scene.submit(new FleetChange.Expect(List.of(Member.unheard(id, labels))));
         scene.run(3 * BEAT_US);
@@ -76,15 +96,46 @@ class RandomArrivalsTest {
     return series * 700.0;
   }
 
-  private void askForAKey(String id, SortedMap<String, String> labels, Verdict verdict) {
+  private void keepAsking(String id, SortedMap<String, String> labels, Credential token, Verdict refusal) {
+    assertThat(askForAKey(id, labels, token)).contains(Outcome.of(refusal));
+    scene.world.timeline().every(BEAT_US / 4, () -> askForAKey(id, labels, token));
+  }
+
+  /** Makes an agent's exchange with each relay of site b. */
+  private List<Outcome> askForAKey(String id, SortedMap<String, String> labels, Credential token) {
     var metrics = new StatedMetrics(List.of("load"), false);
-    Runnable ask =
-        () ->
-            scene
-                .world
-                .relaysOf("b")
-                .forEach(host -> host.relay().onKeyRequest(id, labels, metrics, verdict));
-    ask.run();
-    scene.world.timeline().every(BEAT_US / 4, ask);
+    var exchange = new JoinExchange(id, labels, metrics, token, JoinExchange.Purpose.GET_KEYS);
+    List<Outcome> outcomes = new ArrayList<>();
+    for (var host : scene.world.relaysOf("b")) {
+      new JoinServer(
+              () -> ZONE_KEYS,
+              new ServedZone(host.relay()),
+              host.clock(),
+              (to, reply) -> outcomes.add(exchange.read(ByteBuffer.wrap(reply))))
+          .receive(host.address(), ByteBuffer.wrap(exchange.request()));
+    }
+    return outcomes;
+  }
+
+  private static Credential tokenUntil(Instant expiry) {
+    return Credential.of(JoinToken.issue(ZONE_KEYS, expiry, null));
+  }
+
+  /** A zone without pins. */
+  private record ServedZone(Relay relay) implements JoinServer.Zone {
+    @Override
+    public @Nullable SourceStatus statusOf(String source) {
+      return relay.statusOf(source);
+    }
+
+    @Override
+    public Optional<String> refusedLabel(Map<String, String> labels) {
+      return Optional.empty();
+    }
+
+    @Override
+    public void onKeyRequest(String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
+      relay.onKeyRequest(source, labels, metrics, verdict);
+    }
   }
 }
