@@ -209,6 +209,11 @@ final class Installation {
         .toList();
   }
 
+  void restartRelays() {
+    world.relays().forEach(Host::kill);
+    world.relays().forEach(Host::start);
+  }
+
   void restartCoordinators() {
     world.coordinators().forEach(Host::kill);
     world.coordinators().forEach(Host::start);

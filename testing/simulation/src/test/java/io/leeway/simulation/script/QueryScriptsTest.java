@@ -281,6 +281,33 @@ class QueryScriptsTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 2035: a new relay has no record of a server that is still silent")
+  void aPageEndsWhenItsCulpritReturnsFirstToANewRelay() {
+    run(
+        "shared silence and a new relay",
+        """
+        page a errors=5
+        page b other=1
+        page c other=1
+        source a site=ams
+        source b site=ams
+        source c site=ams
+        query failing sum(errors) > 0 tolerate 2 missing allow no series
+        beat 12
+        pages failing
+        cut a b
+        beat 6
+        restart-relays
+        beat 6
+        page a other=1
+        mend a
+        beat 20
+        expect failing: clear, missing b
+        pages none
+        """);
+  }
+
+  @Test
   void pagesOfSeveralGroupsEndWhenTheirCulpritReturnsFirst() {
     run(
         "shared silence",

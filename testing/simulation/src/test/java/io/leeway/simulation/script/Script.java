@@ -60,6 +60,7 @@ final class Script {
       case "pages" ->
           assertThat(cluster.paged()).isEqualTo(rest.equals("none") ? List.of() : arguments);
       case "restart" -> cluster.restartCoordinators();
+      case "restart-relays" -> cluster.restartRelays();
       case "beat" -> cluster.runBeats(arguments.isEmpty() ? 1 : Integer.parseInt(words[1]));
       case "expect" -> expect(rest);
       case "notices" ->
