@@ -91,7 +91,7 @@ public final class JoinServer {
     for (SecretKey secret : secretsFor(claimed, keys)) {
       if (envelope.isSealedWith(secret)) {
         JoinRequest request = JoinRequest.open(envelope, secret);
-        JoinReply reply = reply(from, request, envelope.tag(), keys);
+        JoinReply reply = reply(from, request, envelope.tag(), keys, secret);
         if (wantsFirstKey) {
           zone.onKeyRequest(request.source(), request.labels(), request.metrics(), reply.verdict());
         }
@@ -124,7 +124,7 @@ public final class JoinServer {
   }
 
   private JoinReply reply(
-      InetSocketAddress from, JoinRequest request, byte[] tag, @Nullable KeyRing keys) {
+      InetSocketAddress from, JoinRequest request, byte[] tag, @Nullable KeyRing keys, SecretKey proved) {
     SourceStatus status = zone.statusOf(request.source());
     if (status == null) {
       return new JoinReply(tag, Verdict.NO_COORDINATOR, "", null);
@@ -137,14 +137,18 @@ public final class JoinServer {
     String label = verdict == Verdict.LABELS_REFUSED ? refusedLabel : "";
     byte[] publicKey = request.publicKey();
     boolean joining = verdict == Verdict.TOKEN_ACCEPTED;
-    if (keys == null || publicKey == null || !(joining || isRenewalDue(request, status, keys))) {
+    if (keys == null || publicKey == null) {
+      return new JoinReply(tag, verdict, label, null);
+    }
+    boolean getsAll = joining || isRenewalDue(request, status, keys);
+    if (!getsAll && !sealsWithDroppedKey(request, keys)) {
       return new JoinReply(tag, verdict, label, null);
     }
     if (!(joining ? joins : renewals).tryTake(request.source(), clock.monotonicUs())) {
       return new JoinReply(tag, Verdict.BUSY, "", null);
     }
     KeyRing ring = keys.forSource(request.source(), saltToGrant(request));
-    EncryptedKeys granted = EncryptedKeys.encrypt(ring, publicKey, tag);
+    EncryptedKeys granted = EncryptedKeys.encrypt(getsAll ? ring : ring.withOnly(proved), publicKey, tag);
     if (joining) {
       LOG.log(Level.INFO, "Gave {0} at {1} its key, for a join token", request.source(), from);
     }
@@ -189,6 +193,11 @@ public final class JoinServer {
     return request.token() == null
         && status.enrolled()
         && request.rotationStep() < keys.rotationStep();
+  }
+
+  /** Such a source cannot enrol until it uses the newer key that it holds, so it gets that back. */
+  private static boolean sealsWithDroppedKey(JoinRequest request, KeyRing keys) {
+    return request.token() == null && keys.hasDroppedKeyUsedAt(request.rotationStep());
   }
 
   private void send(InetSocketAddress to, JoinReply reply, SecretKey secret) {

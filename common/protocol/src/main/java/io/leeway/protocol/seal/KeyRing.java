@@ -144,6 +144,16 @@ public record KeyRing(List<Key> keys, Map<String, Integer> revocations, long sal
     return switched ? settled - 1 : settled + 1;
   }
 
+  /** Returns whether a ring at some {@link #rotationStep} seals with a key older than all these. */
+  public boolean hasDroppedKeyUsedAt(int step) {
+    return step > 0 && keys.stream().allMatch(key -> key.generation() > (step + 1L) / 3);
+  }
+
+  /** Returns the same ring with just one of its keys. */
+  public KeyRing withOnly(SecretKey secret) {
+    return new KeyRing(keys.stream().filter(key -> key.secret().equals(secret)).toList(), revocations, salt);
+  }
+
   /**
    * From a zone's keys, those of one of its sources. They reveal nothing about other sources' keys.
    */

@@ -272,6 +272,21 @@ class JoinServerTest implements JoinServer.Zone, Clock {
   }
 
   @Test
+  void aServerThatWasOffFromAfterAddIsLeftWithOnlyTheNewerOfItsOwnKeys() {
+    KeyRing.Key second = KeyRing.Key.random(2);
+    KeyRing added = new KeyRing(List.of(zoneKeys.inUse(), second));
+    Credential newer = Credential.of(added.forSource("hidden")).get(1);
+    KeyRing dropped = new KeyRing(List.of(second));
+
+    for (KeyRing later : List.of(dropped, new KeyRing(List.of(second, KeyRing.Key.random(3))))) {
+      zoneKeys = later;
+      nowUs += 60_000_000;
+      assertThat(ask("hidden", newer).keys()).isEqualTo(dropped.forSource("hidden"));
+      assertRefused("hidden", keyOf(dropped, "hidden"), Verdict.NOT_ENROLLED);
+    }
+  }
+
+  @Test
   void aRevokedKeyAndTheTokensForItsIdAreWorthlessAndOtherKeysAreUnchanged() {
     KeyRing before = zoneKeys;
     zoneKeys = KeyRing.parse(before.revoking("old").text());
