@@ -280,6 +280,17 @@ class MembershipTest {
   }
 
   @Test
+  void aMaintenanceSelectorMayNameOnlyLabelsOfServers() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      LeewayClient client = populate(cluster, cluster.coordinator("c1"));
+      var spared = MaintenanceWindow.Scope.ofSelector("{job!='db'}");
+
+      assertThatThrownBy(() -> client.fleet().startMaintenance("w", spared, Duration.ofMinutes(1)))
+          .hasMessageContaining("no server has the label job");
+    }
+  }
+
+  @Test
   void aDeclarationThatWouldChangeWhatAQueryMeansByIdIsRefused() throws Exception {
     try (Cluster cluster = new Cluster(dir)) {
       LeewayClient client = cluster.client(cluster.coordinator("c1"));

@@ -1,5 +1,7 @@
 package io.leeway.server.http.catalog;
 
+import io.leeway.catalog.state.Catalog;
+import io.leeway.model.query.Matcher;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
@@ -51,6 +53,7 @@ public final class MaintenanceEndpoints {
     return request
         .body("duration_ms", "sources", "selector")
         .compose(body -> routes.offLoop(request, () -> command(name, body, request.owner())))
+        .compose(this::checkLabels)
         .compose(command -> write(request, command))
         .compose(
             done ->
@@ -60,6 +63,30 @@ public final class MaintenanceEndpoints {
                             gateway
                                 .awaitEffect(done)
                                 .map(Reply.json(new Started(window, done.effectiveUs())))));
+  }
+
+  /** Every server passes {@code !=} on a label that only series have, or that is misspelt. */
+  private Future<StartMaintenance> checkLabels(StartMaintenance start) {
+    Selector selector = start.selector();
+    if (selector == null) {
+      return Future.succeededFuture(start);
+    }
+    // A label that the local copy lacks may be that of a server which has just enrolled.
+    return gateway
+        .ask(api -> unknownLabel(selector, api.catalog()))
+        .compose(local -> local.isEmpty() ? Future.succeededFuture(local) : gateway.read(catalog -> unknownLabel(selector, catalog)))
+        .map(
+            unknown -> {
+              if (unknown.isPresent()) {
+                throw ApiException.badRequest(
+                    "no server has the label %s; select by the servers' own labels, not by those of their series".formatted(unknown.get()));
+              }
+              return start;
+            });
+  }
+
+  private static Optional<String> unknownLabel(Selector selector, Catalog catalog) {
+    return selector.matchers().stream().map(Matcher::label).filter(catalog.rosters().latest()::lacksLabel).findFirst();
   }
 
   /** A window of more than one source may involve every zone. */
