@@ -12,7 +12,10 @@ Found by a review of the documents and the journal.
 **Fix.** Four were worked out, and none was built, since each is wrong about real servers. To ignore a token some time after its expiry
 leaves out every server of an image that has it. To drop the requests beyond the 500th leaves some out of bounded answers. To limit the ids
 at one address leaves out containers behind one host, and addresses can be forged. To widen over the known servers, and name the zone, gives
-an interval that is known to lack members. A true interval over any number of unknown servers says no more than `unavailable` does. What is
-left to try is to count the unnamed as missing members, which needs their number by label.
+an interval that is known to lack members. A true interval over any number of unknown servers says no more than `unavailable` does.
+
+To count the unnamed as missing members was worked out too. It needs their number for each set of labels, and the sender chooses the labels, so over 500 sets overflow that list as
+well. Nor is there always a number: a relay keeps a limited count of ids, and says only that it is crowded beyond that. It would help only an honest image with an expired token, whose 500
+missing servers are already beyond an ordinary tolerance.
 
 **Test.** `HeardRunsTest.anExpiredTokenLeavesNoServerUnnamed` is expected to fail.
