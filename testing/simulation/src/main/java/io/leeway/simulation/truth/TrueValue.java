@@ -70,7 +70,9 @@ public final class TrueValue {
         .flatMap(
             zone ->
                 zone.members().stream()
-                    .filter(member -> !zone.maintenance().containsKey(member.id())))
+                    .filter(member -> !zone.maintenance().containsKey(member.id()))
+   // A hostile relay can enrol a server that does not exist.
+   .filter(member -> zone.isOfUnenrolled() || !fleet.runsOf(member.id()).isEmpty()))
         .filter(member -> mayHaveSeries(member, query, fleet));
   }
 
