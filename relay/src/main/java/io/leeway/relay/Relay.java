@@ -1,6 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.link.SoughtSources;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -12,6 +11,7 @@ import io.leeway.link.OverheardRuns;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.RunRecords;
+import io.leeway.link.SoughtSources;
 import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
@@ -371,8 +371,11 @@ public final class Relay implements StateMachine, Link.Listener {
     order(source, assigned, now);
   }
 
-  /** A twin looks like a restart until the agent that it replaces speaks, so that one is asked to. */
-  private void seekTwin(SourceState source, InetSocketAddress newcomer, Timetable timetable, TimeFix now) {
+  /**
+   * A twin looks like a restart until the agent that it replaces speaks, so that one is asked to.
+   */
+  private void seekTwin(
+      SourceState source, InetSocketAddress newcomer, Timetable timetable, TimeFix now) {
     if (source.incarnation() != null
         && !newcomer.equals(source.address())
         && now.monotonicUs() - source.heardAtUs() <= timetable.leaseUs()
@@ -726,7 +729,7 @@ public final class Relay implements StateMachine, Link.Listener {
       } else if (frame instanceof Twins told) {
         twins.onTold(told);
       } else if (frame instanceof SoughtSources silent) {
- standbyCheck.seek(silent, sourceTable, uplink::send);
+        standbyCheck.seek(silent, sourceTable, uplink::send);
       } else if (frame instanceof RunRecords records) {
         runs.onRecords(records, now, clock.monotonicUs());
         records.restored().forEach(id -> tellIfRestored(id, now));

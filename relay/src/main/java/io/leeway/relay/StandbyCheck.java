@@ -1,10 +1,8 @@
 package io.leeway.relay;
 
-import java.util.Objects;
 import io.leeway.link.Frame;
-import java.util.function.Consumer;
-import io.leeway.link.SoughtSources;
 import io.leeway.link.RelayHeartbeat.Hearing;
+import io.leeway.link.SoughtSources;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.StandbyReply;
@@ -12,7 +10,9 @@ import io.leeway.protocol.time.Timetable;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,12 +74,14 @@ final class StandbyCheck {
   void onAgentHeard(SourceState source, long nowUs, Timetable timetable) {
     lastHeard = source;
     if (sought.contains(source.id())) {
- found.add(source.id());
-}
+      found.add(source.id());
+    }
     onHello(nowUs, timetable);
   }
 
-  /** Tells the owner who has answered since it last sought any, and asks those that it seeks now. */
+  /**
+   * Tells the owner who has answered since it last sought any, and asks those that it seeks now.
+   */
   void seek(SoughtSources silent, SourceTable sources, Consumer<Frame> owner) {
     if (!found.isEmpty()) {
       owner.accept(new SoughtSources(List.copyOf(found)));

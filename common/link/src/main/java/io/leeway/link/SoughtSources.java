@@ -1,7 +1,7 @@
 package io.leeway.link;
 
-import io.leeway.protocol.datagram.Names;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;

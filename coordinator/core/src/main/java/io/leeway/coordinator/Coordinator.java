@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.frame.RecordedZones;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -32,6 +31,7 @@ import io.leeway.coordinator.evidence.RecordedOutliers;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.frame.RecordedZones;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.notice.CatalogConfirmations;
 import io.leeway.coordinator.notice.SpikeNotifier;
@@ -202,7 +202,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             spikeGate,
             statisticsRequests,
             surveyor,
-            pages, outliers);
+            pages,
+            outliers);
     this.catalogChanges =
         new CatalogChangeRouter(
             replica,
@@ -323,8 +324,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
   private List<Frame> greeting(String peer) {
     List<Frame> published = sharing.greeting(peer, rounds.ownPartials(term -> true));
-    Frame recorded = new RecordedZones(outliers.recordedZones(replica.catalog().rosters().latest()));
-    return Stream.concat(Stream.of(recorded), Stream.concat(rounds.listsInForce(), published.stream())).toList();
+    Frame recorded =
+        new RecordedZones(outliers.recordedZones(replica.catalog().rosters().latest()));
+    return Stream.concat(
+            Stream.of(recorded), Stream.concat(rounds.listsInForce(), published.stream()))
+        .toList();
   }
 
   private void updateSubscription(TimeFix now) {

@@ -1,11 +1,10 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.evidence.OutlierRegistry;
-import io.leeway.coordinator.frame.RecordedZones;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.estimate.Estimator;
+import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.frame.AnswerCounts;
@@ -15,6 +14,7 @@ import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.ListOfRuns;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.coordinator.frame.PeerMoves;
+import io.leeway.coordinator.frame.RecordedZones;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.frame.StatisticsReply;
 import io.leeway.coordinator.frame.StatisticsRequest;
@@ -46,7 +46,8 @@ record PeerFrameRouter(
     SpikeGate spikeGate,
     StatisticsRequests statisticsRequests,
     Surveyor surveyor,
-    PageKeeper pages, OutlierRegistry outliers) {
+    PageKeeper pages,
+    OutlierRegistry outliers) {
   void onFrame(String peer, Frame frame, TimeFix now) {
     if (frame instanceof PeerHeartbeat heartbeat) {
       // After a step our time interval is so wide that it overlaps every peer's, and agreement

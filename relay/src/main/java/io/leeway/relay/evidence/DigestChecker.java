@@ -92,8 +92,10 @@ public final class DigestChecker {
   public Consumer<DigestChecker> bequest() {
     LastValues own = lastValues;
     SeriesBreaches found = breaches;
-    return heir -> {heir.lastValues.inheritFrom(own);
-heir.breaches.inheritFrom(found);};
+    return heir -> {
+      heir.lastValues.inheritFrom(own);
+      heir.breaches.inheritFrom(found);
+    };
   }
 
   /** Returns what the coordinator has, once it has received every digest made so far. */
@@ -228,9 +230,11 @@ heir.breaches.inheritFrom(found);};
       RangeCheck ofGauges = reports.rangeCheck(metric);
       Outliers inSeries = outliers.found(metric);
       if (knowsWhoIsSilent) {
- String name = assignment.metrics().get(metric).name();
- inSeries = inSeries.and(breaches.among(assignment.sources(), metric, name).besides(reports.present()));
-}
+        String name = assignment.metrics().get(metric).name();
+        inSeries =
+            inSeries.and(
+                breaches.among(assignment.sources(), metric, name).besides(reports.present()));
+      }
       Outliers all = ofGauges.outliers().and(inSeries.besides(ofGauges.measured()));
       Outliers inMoves = moved.remaining(metric, ofGauges.measured(), reports.instantUs());
       BitSet measured = (BitSet) ofGauges.measured().clone();

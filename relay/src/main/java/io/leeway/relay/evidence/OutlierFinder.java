@@ -1,19 +1,17 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.model.keyed.RangeBasis.End;
-import io.leeway.model.keyed.RangeBasis;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.evidence.Outliers;
-import io.leeway.model.keyed.ExpressionRange;
+import io.leeway.model.keyed.RangeBasis;
+import io.leeway.model.keyed.RangeBasis.End;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;

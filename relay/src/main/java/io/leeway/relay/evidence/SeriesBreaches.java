@@ -55,7 +55,8 @@ final class SeriesBreaches {
   /** Forgets the sources that leave. Those that left between sessions go once they are many. */
   void onReassigned(List<Enrolled> before, List<Enrolled> after) {
     if (!byId.isEmpty()) {
-      Set<String> gone = byId.size() > Zone.MAX_SLOTS ? new HashSet<>(byId.keySet()) : idsOf(before);
+      Set<String> gone =
+          byId.size() > Zone.MAX_SLOTS ? new HashSet<>(byId.keySet()) : idsOf(before);
       gone.removeAll(idsOf(after));
       byId.keySet().removeAll(gone);
     }

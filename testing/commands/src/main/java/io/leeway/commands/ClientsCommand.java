@@ -1,10 +1,10 @@
 package io.leeway.commands;
 
-import io.leeway.workload.Zone;
-import io.leeway.workload.ZoneSites;
 import io.leeway.bench.role.ClientsRole;
 import io.leeway.cli.Exit;
 import io.leeway.workload.Workload;
+import io.leeway.workload.Zone;
+import io.leeway.workload.ZoneSites;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -54,7 +54,10 @@ final class ClientsCommand implements Callable<Integer> {
           "Put no query before the first step. Until then every member is missing, which swells a large record.")
   boolean putsAtStart;
 
-  @Option(names = "--zone-size", paramLabel = "N", description = "That of the fleet. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--zone-size",
+      paramLabel = "N",
+      description = "That of the fleet. Default: ${DEFAULT-VALUE}.")
   int zoneSize = Zone.DEFAULT_LEAST_SOURCES;
 
   @Override
@@ -62,7 +65,7 @@ final class ClientsCommand implements Callable<Integer> {
     Workload workload = asSeries.applyTo(role.workload.read());
     new ClientsRole(
             workload,
- new ZoneSites(workload.fleet(), workload.zones(zoneSize)),
+            new ZoneSites(workload.fleet(), workload.zones(zoneSize)),
             role.timeline(),
             coordinators,
             new ClientsRole.Share(index, processes),

@@ -15,14 +15,18 @@ public final class ZoneSites {
 
   public ZoneSites(Fleet fleet, List<Zone> zones) {
     for (Zone zone : zones) {
-      byZone.put(zone.name(), zone.sources().stream().map(fleet::server).map(Server::site).distinct().toList());
+      byZone.put(
+          zone.name(),
+          zone.sources().stream().map(fleet::server).map(Server::site).distinct().toList());
     }
   }
 
   /** Returns the sites of the named zones, and of any for which a full list had no room. */
   public List<String> of(List<String> named) {
     Stream<String> beyond =
-        named.size() == MOST_NAMED ? byZone.tailMap(Collections.max(named), false).keySet().stream() : Stream.empty();
+        named.size() == MOST_NAMED
+            ? byZone.tailMap(Collections.max(named), false).keySet().stream()
+            : Stream.empty();
     return Stream.concat(named.stream(), beyond)
         .flatMap(zone -> byZone.getOrDefault(zone, List.of()).stream())
         .toList();

@@ -8,13 +8,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ZoneSitesTest {
-  private static final List<String> SITES = IntStream.range(0, 120).mapToObj("s%03d"::formatted).toList();
+  private static final List<String> SITES =
+      IntStream.range(0, 120).mapToObj("s%03d"::formatted).toList();
   private static final Fleet FLEET =
-      new Fleet(SITES.stream().map(site -> new Server(site, 0, Map.of(Server.SITE, site))).toList());
+      new Fleet(
+          SITES.stream().map(site -> new Server(site, 0, Map.of(Server.SITE, site))).toList());
 
   @Test
   void aSharedZoneStandsForEachOfItsSitesAndNoOther() {
-    assertThat(new ZoneSites(FLEET, Zone.group(FLEET, 2)).of(List.of("s002-and-1"))).containsExactly("s002", "s003");
+    assertThat(new ZoneSites(FLEET, Zone.group(FLEET, 2)).of(List.of("s002-and-1")))
+        .containsExactly("s002", "s003");
   }
 
   @Test
@@ -22,6 +25,7 @@ class ZoneSitesTest {
     ZoneSites sites = new ZoneSites(FLEET, Zone.group(FLEET, 1));
 
     assertThat(sites.of(SITES.subList(1, ZoneSites.MOST_NAMED))).hasSize(ZoneSites.MOST_NAMED - 1);
-    assertThat(sites.of(SITES.subList(1, ZoneSites.MOST_NAMED + 1))).isEqualTo(SITES.subList(1, SITES.size()));
+    assertThat(sites.of(SITES.subList(1, ZoneSites.MOST_NAMED + 1)))
+        .isEqualTo(SITES.subList(1, SITES.size()));
   }
 }

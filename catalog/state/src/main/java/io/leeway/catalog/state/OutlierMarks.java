@@ -38,7 +38,10 @@ public final class OutlierMarks {
     UNCHECKED_ABOVE,
     /** The same for the minimum. */
     UNCHECKED_BELOW,
-    /** As {@link #UNCHECKED_ABOVE}, for queries of series. A gauge's last value does not clear it, and it is also set while no query compares the source's series with the maximum. */
+    /**
+     * As {@link #UNCHECKED_ABOVE}, for queries of series. A gauge's last value does not clear it,
+     * and it is also set while no query compares the source's series with the maximum.
+     */
     UNHEARD_ABOVE,
     /** The same for the minimum. */
     UNHEARD_BELOW;

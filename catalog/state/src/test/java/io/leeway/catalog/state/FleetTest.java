@@ -1,9 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.nio.ByteBuffer;
-import io.leeway.model.roster.RosterCodec;
-import io.leeway.protocol.wire.WireReader;
-import io.leeway.protocol.wire.WireWriter;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,9 +23,13 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterCodec;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -489,10 +489,14 @@ class FleetTest {
   @Test
   void aStoredEntryOfARetiredServerThatIsExpectedMayHaveAnyMetric() {
     WireWriter out = new WireWriter();
-    RosterCodec.write(Roster.EMPTY.withZone(1, 0, Zone.NOT_ENROLLED, List.of(agent("spare", "z0", "load"))), out);
+    RosterCodec.write(
+        Roster.EMPTY.withZone(1, 0, Zone.NOT_ENROLLED, List.of(agent("spare", "z0", "load"))), out);
 
-    Roster stored = WireReader.decode(ByteBuffer.wrap(out.toBytes()), Integer.MAX_VALUE, RosterCodec::read);
+    Roster stored =
+        WireReader.decode(ByteBuffer.wrap(out.toBytes()), Integer.MAX_VALUE, RosterCodec::read);
 
-    assertThat(stored.zones().get(0).members()).singleElement().matches(spare -> spare.metrics().mayHave("gpu"));
+    assertThat(stored.zones().get(0).members())
+        .singleElement()
+        .matches(spare -> spare.metrics().mayHave("gpu"));
   }
 }

@@ -124,7 +124,11 @@ public final class JoinServer {
   }
 
   private JoinReply reply(
-      InetSocketAddress from, JoinRequest request, byte[] tag, @Nullable KeyRing keys, SecretKey proved) {
+      InetSocketAddress from,
+      JoinRequest request,
+      byte[] tag,
+      @Nullable KeyRing keys,
+      SecretKey proved) {
     SourceStatus status = zone.statusOf(request.source());
     if (status == null) {
       return new JoinReply(tag, Verdict.NO_COORDINATOR, "", null);
@@ -148,7 +152,8 @@ public final class JoinServer {
       return new JoinReply(tag, Verdict.BUSY, "", null);
     }
     KeyRing ring = keys.forSource(request.source(), saltToGrant(request));
-    EncryptedKeys granted = EncryptedKeys.encrypt(getsAll ? ring : ring.withOnly(proved), publicKey, tag);
+    EncryptedKeys granted =
+        EncryptedKeys.encrypt(getsAll ? ring : ring.withOnly(proved), publicKey, tag);
     if (joining) {
       LOG.log(Level.INFO, "Gave {0} at {1} its key, for a join token", request.source(), from);
     }

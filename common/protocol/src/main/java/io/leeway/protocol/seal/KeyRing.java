@@ -151,7 +151,8 @@ public record KeyRing(List<Key> keys, Map<String, Integer> revocations, long sal
 
   /** Returns the same ring with just one of its keys. */
   public KeyRing withOnly(SecretKey secret) {
-    return new KeyRing(keys.stream().filter(key -> key.secret().equals(secret)).toList(), revocations, salt);
+    return new KeyRing(
+        keys.stream().filter(key -> key.secret().equals(secret)).toList(), revocations, salt);
   }
 
   /**

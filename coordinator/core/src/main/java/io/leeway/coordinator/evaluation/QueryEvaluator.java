@@ -500,7 +500,9 @@ public final class QueryEvaluator {
       queue.markHeld(query.number());
     } else {
       latestAnswers.offer(
-          answer.withLateZone(query.standing().query().tolerance(), unheard.lateGroupsOf(query, context.catalog())));
+          answer.withLateZone(
+              query.standing().query().tolerance(),
+              unheard.lateGroupsOf(query, context.catalog())));
     }
   }
 

@@ -1,15 +1,15 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.roster.Member;
-import io.leeway.model.roster.Zone;
-import io.leeway.model.keyed.RangeBasis.End;
-import io.leeway.model.keyed.RangeBasis;
-import io.leeway.model.roster.Positions;
-import io.leeway.protocol.keyed.EncodedExpression;
-import io.leeway.model.metric.Metric;
-import io.leeway.protocol.number.Range;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Subject;
+import io.leeway.model.keyed.RangeBasis;
+import io.leeway.model.keyed.RangeBasis.End;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.number.Range;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

@@ -127,32 +127,31 @@ public final class OutlierRegistry {
     return described;
   }
 
-  private static void noteChecks(RecordedOutliers recorded, ZoneEvidence evidence, RangeCheck check) {
-        int index = check.outliers().metric();
-Metric declared = evidence.relaySession().metrics().get(index);
-        BitSet ofGaugesAlone = (BitSet) check.measured().clone();
-        ofGaugesAlone.or(check.remembered());
-        // A poll between beats covers only some subjects, and so shows nothing of the others.
-boolean isBeat = recorded.isBeat(evidence.instantUs());
-Supplier<BitSet> heard =
-            isBeat
-                ? () -> heard(evidence, declared, check)
-                : BitSet::new;
-        BitSet ofSeries = isBeat ? reportingSeries(evidence, declared) : new BitSet();
-        ComparedSeries series = evidence.relaySession().comparedSeries();
-        recorded.onChecked(
-            evidence.zone(),
-            declared,
-            new RecordedOutliers.Checks(
-                heard,
-                ofGaugesAlone,
-                series.unasked(ofSeries, index, declared.name()),
-                () -> series.untallied(ofSeries, index, declared.name(), evidence)));
+  private static void noteChecks(
+      RecordedOutliers recorded, ZoneEvidence evidence, RangeCheck check) {
+    int index = check.outliers().metric();
+    Metric declared = evidence.relaySession().metrics().get(index);
+    BitSet ofGaugesAlone = (BitSet) check.measured().clone();
+    ofGaugesAlone.or(check.remembered());
+    // A poll between beats covers only some subjects, and so shows nothing of the others.
+    boolean isBeat = recorded.isBeat(evidence.instantUs());
+    Supplier<BitSet> heard = isBeat ? () -> heard(evidence, declared, check) : BitSet::new;
+    BitSet ofSeries = isBeat ? reportingSeries(evidence, declared) : new BitSet();
+    ComparedSeries series = evidence.relaySession().comparedSeries();
+    recorded.onChecked(
+        evidence.zone(),
+        declared,
+        new RecordedOutliers.Checks(
+            heard,
+            ofGaugesAlone,
+            series.unasked(ofSeries, index, declared.name()),
+            () -> series.untallied(ofSeries, index, declared.name(), evidence)));
   }
 
   /** Returns the sources that count, have reported, and may have a metric only as series. */
   private static BitSet reportingSeries(ZoneEvidence evidence, Metric metric) {
-    BitSet sources = evidence.relaySession().comparedSeries().holdersOf(evidence.zone(), metric.name());
+    BitSet sources =
+        evidence.relaySession().comparedSeries().holdersOf(evidence.zone(), metric.name());
     sources.and(evidence.present());
     return sources;
   }
@@ -177,7 +176,8 @@ Supplier<BitSet> heard =
       zones.set(
           zone.number(),
           !mayHaveLostOutliers(zone)
-              && roster.declaredMetrics().stream().allMatch(metric -> isRecorded(zone, metric, roster)));
+              && roster.declaredMetrics().stream()
+                  .allMatch(metric -> isRecorded(zone, metric, roster)));
     }
     return zones;
   }
@@ -262,7 +262,8 @@ Supplier<BitSet> heard =
   /** Returns the known outliers and those that nobody has checked, or null if there are none. */
   private @Nullable Outliers doubted(Zone zone, Metric metric, Scope scope) {
     if (mayHaveLostOutliers(zone)) {
-      return new Outliers(scope.roster().metricIndex(metric.name()), zone.occupied(), zone.occupied());
+      return new Outliers(
+          scope.roster().metricIndex(metric.name()), zone.occupied(), zone.occupied());
     }
     Outliers known = known(zone, metric, scope);
     Outliers unchecked = recorded == null ? null : recorded.unchecked(zone, scope, metric.name());

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import java.util.stream.Stream;
 import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.AsOwner.Tenure;
 import io.leeway.catalog.state.CatalogReplica;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the catalog's {@link OutlierMarks} by zone and position, and proposes changes to them. */
@@ -82,7 +82,12 @@ public final class RecordedOutliers {
     }
     forgetChecksOfOldRanges();
     // One query can change a whole fleet's marks, behind which no breach may wait.
-    List<Change> batch = Stream.concat(unsent.values().stream().filter(Change::setsBreach), unsent.values().stream().filter(change -> !change.setsBreach())).limit(SOURCES_PER_COMMAND).toList();
+    List<Change> batch =
+        Stream.concat(
+                unsent.values().stream().filter(Change::setsBreach),
+                unsent.values().stream().filter(change -> !change.setsBreach()))
+            .limit(SOURCES_PER_COMMAND)
+            .toList();
     batch.forEach(change -> unsent.remove(change.source()));
     List<Tenure> tenures =
         batch.stream()
@@ -221,8 +226,16 @@ public final class RecordedOutliers {
         without(unheard.above(), unasked.above()).intersects(checked)
             || without(unheard.below(), unasked.below()).intersects(checked);
     Outliers untallied = mayClear ? checks.untallied().get() : unasked;
-    update(zone, Mark.UNHEARD_ABOVE.bitFor(index), unasked.above(), without(checked, untallied.above()));
-    update(zone, Mark.UNHEARD_BELOW.bitFor(index), unasked.below(), without(checked, untallied.below()));
+    update(
+        zone,
+        Mark.UNHEARD_ABOVE.bitFor(index),
+        unasked.above(),
+        without(checked, untallied.above()));
+    update(
+        zone,
+        Mark.UNHEARD_BELOW.bitFor(index),
+        unasked.below(),
+        without(checked, untallied.below()));
     checked.or(checks.ofGauges());
     update(zone, Mark.UNCHECKED_ABOVE.bitFor(index), new BitSet(), checked);
     update(zone, Mark.UNCHECKED_BELOW.bitFor(index), new BitSet(), checked);

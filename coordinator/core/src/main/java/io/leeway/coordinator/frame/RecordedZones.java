@@ -1,7 +1,7 @@
 package io.leeway.coordinator.frame;
 
-import io.leeway.model.roster.Roster;
 import io.leeway.link.Frame;
+import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;

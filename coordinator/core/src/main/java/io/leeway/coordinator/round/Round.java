@@ -2,7 +2,6 @@ package io.leeway.coordinator.round;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.leeway.catalog.state.RosterHistory;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evaluation.AnswerDeadline;

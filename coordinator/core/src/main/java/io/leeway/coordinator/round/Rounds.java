@@ -1,6 +1,5 @@
 package io.leeway.coordinator.round;
 
-import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -18,6 +17,7 @@ import io.leeway.coordinator.frame.UnservedZones;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.AnswerTimes;
@@ -99,9 +99,11 @@ public final class Rounds {
       round.onPartial(sender, partial);
     } else if (mayHaveCome(partial.instantUs(), now)) {
       // The beat may yet be answered, once this coordinator is sure of the time again.
-      boolean isCertain = context.catalog().rosters().isSettledOn(partial.rosterVersion(), partial.instantUs());
+      boolean isCertain =
+          context.catalog().rosters().isSettledOn(partial.rosterVersion(), partial.instantUs());
       for (Partial.Covered covered : partial.zones()) {
-        UndescribedRuns list = isCertain ? covered.undescribed() : covered.undescribed().asAddition();
+        UndescribedRuns list =
+            isCertain ? covered.undescribed() : covered.undescribed().asAddition();
         context.zoneLists().learn(covered.zone(), partial.instantUs(), list, timetable());
       }
     }

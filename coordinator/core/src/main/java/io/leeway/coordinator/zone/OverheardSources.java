@@ -1,12 +1,11 @@
 package io.leeway.coordinator.zone;
 
-import java.util.List;
 import io.leeway.link.OverheardRuns;
 import io.leeway.model.membership.RunId;
-import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**

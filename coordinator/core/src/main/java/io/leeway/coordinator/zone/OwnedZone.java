@@ -1,7 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import java.util.BitSet;
-import io.leeway.link.SoughtSources;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +19,7 @@ import io.leeway.link.Reassignment;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RunRecords;
 import io.leeway.link.ShortAssignment;
+import io.leeway.link.SoughtSources;
 import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
@@ -32,6 +31,7 @@ import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -174,7 +174,9 @@ public final class OwnedZone {
   /** An agent would otherwise turn to a standby only when it next asks the time. */
   private void seekSilent(Claims claims, long nowUs) {
     Digest digest = claims.digest();
-    if (!digest.presence().complete() || !timetable.isBeat(digest.instantUs()) || digest.instantUs() == soughtAtBeatUs) {
+    if (!digest.presence().complete()
+        || !timetable.isBeat(digest.instantUs())
+        || digest.instantUs() == soughtAtBeatUs) {
       return;
     }
     soughtAtBeatUs = digest.instantUs();
@@ -182,10 +184,13 @@ public final class OwnedZone {
     positions.andNot(digest.presence().present());
     positions.andNot(digest.presence().twins());
     SoughtSources silent =
-        new SoughtSources(positions.stream().mapToObj(claims.zone()::member).map(Member::id).toList());
+        new SoughtSources(
+            positions.stream().mapToObj(claims.zone()::member).map(Member::id).toList());
     overheard.onSought(silent.sources(), nowUs);
     if (!positions.isEmpty()) {
-      relays().stream().filter(relay -> relay != active).forEach(relay -> relay.link().send(silent));
+      relays().stream()
+          .filter(relay -> relay != active)
+          .forEach(relay -> relay.link().send(silent));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.link.SoughtSources;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -29,6 +28,7 @@ import io.leeway.link.RelayKeys;
 import io.leeway.link.Route;
 import io.leeway.link.RunClaims;
 import io.leeway.link.RunRecords;
+import io.leeway.link.SoughtSources;
 import io.leeway.link.Stamp;
 import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
@@ -455,7 +455,7 @@ public final class RelayManager {
     } else if (frame instanceof OverheardRuns runs) {
       ownedZone.onOverheard(runs, nowUs);
     } else if (frame instanceof SoughtSources found) {
- ownedZone.onFound(found, nowUs);
+      ownedZone.onFound(found, nowUs);
     } else if (frame instanceof Recalled reply) {
       RelaySession relaySession = ownedZone.sessionOf(connection, reply.session());
       if (relaySession != null && relaySession.zone().number() == reply.zone()) {

@@ -1,11 +1,11 @@
 package io.leeway.bench.role;
 
-import io.leeway.workload.ZoneSites;
 import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.LeewayClient;
 import io.leeway.workload.Workload;
+import io.leeway.workload.ZoneSites;
 import io.leeway.workload.files.Json;
 import io.leeway.workload.record.CatalogRow;
 import io.leeway.workload.record.RecordFolder;
@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public record ClientsRole(
     Workload workload,
- ZoneSites sites,
+    ZoneSites sites,
     Timeline timeline,
     List<URI> coordinators,
     Share share,

@@ -1,6 +1,5 @@
 package io.leeway.bench.role;
 
-import io.leeway.workload.ZoneSites;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.Answer;
 import io.leeway.client.Estimate;
@@ -9,6 +8,7 @@ import io.leeway.client.Notice;
 import io.leeway.client.Result;
 import io.leeway.client.WatchListener;
 import io.leeway.workload.Workload;
+import io.leeway.workload.ZoneSites;
 import io.leeway.workload.files.JsonLines;
 import io.leeway.workload.record.AnswerDetails;
 import io.leeway.workload.record.AnswerDetails.Leader;
@@ -42,7 +42,7 @@ final class Recorder {
   private final ZoneSites sites;
 
   Recorder(Workload workload, ZoneSites sites) {
- this.sites = sites;
+    this.sites = sites;
     this.keepsDetails = workload.exporters().isPresent();
   }
 
@@ -105,12 +105,18 @@ final class Recorder {
   private AnswerDetails detailsOf(Answer answer) {
     return detailsOf(
         answer,
-        Map.of(), sites.of(answer.unheardZones()),
-        answer.groups().stream().map(it -> detailsOf(it, it.labels(), List.of(), List.of())).toList());
+        Map.of(),
+        sites.of(answer.unheardZones()),
+        answer.groups().stream()
+            .map(it -> detailsOf(it, it.labels(), List.of(), List.of()))
+            .toList());
   }
 
   private static AnswerDetails detailsOf(
-      Result result, Map<String, String> labels, List<String> unheardSites, List<AnswerDetails> groups) {
+      Result result,
+      Map<String, String> labels,
+      List<String> unheardSites,
+      List<AnswerDetails> groups) {
 
     return new AnswerDetails(
         labels,
@@ -123,7 +129,8 @@ final class Recorder {
             result.missingSources(),
             endsOf(result.reported()),
             result.actOn() != null,
-            "catalog_unconfirmed".equals(result.reason()), unheardSites),
+            "catalog_unconfirmed".equals(result.reason()),
+            unheardSites),
         endsOf(result.bucket()),
         result.reason(),
         Objects.toString(result.alert(), null),

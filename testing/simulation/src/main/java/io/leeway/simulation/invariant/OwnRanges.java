@@ -1,7 +1,5 @@
 package io.leeway.simulation.invariant;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
@@ -16,7 +14,9 @@ import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.NarrowedRanges;
 import io.leeway.simulation.truth.Truth;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -112,7 +112,9 @@ final class OwnRanges implements Invariant {
     if (mayHaveRunWithSeries(part.zone().member(part.sources().get(member)), metric, instantUs)) {
       return true;
     }
-    if (part.reason() == Reason.ZONE_SILENT && assumed.equals(Range.ALL) && !counted.contains(part.zone().name())) {
+    if (part.reason() == Reason.ZONE_SILENT
+        && assumed.equals(Range.ALL)
+        && !counted.contains(part.zone().name())) {
       // Those that last heard the zone may have died with what they knew.
       return true;
     }

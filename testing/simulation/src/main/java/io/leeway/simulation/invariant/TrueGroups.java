@@ -1,6 +1,5 @@
 package io.leeway.simulation.invariant;
 
-import io.leeway.simulation.truth.FleetModel;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
@@ -8,6 +7,7 @@ import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
+import io.leeway.simulation.truth.FleetModel;
 import io.leeway.simulation.truth.TrueValue;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +19,8 @@ final class TrueGroups {
   private final FleetModel fleet;
 
   TrueGroups(FleetModel fleet) {
- this.fleet = fleet;
-}
+    this.fleet = fleet;
+  }
 
   /** For a query with "by", and the rosters that its answer may go by. */
   void check(Answer answer, Query query, List<Roster> rosters) {

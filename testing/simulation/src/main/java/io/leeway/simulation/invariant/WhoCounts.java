@@ -66,7 +66,8 @@ final class WhoCounts {
     // A missing server whose series may have any labels is missing from every term and group.
     Set<String> missingEverywhere =
         ClaimedMembers.missingIn(answer).stream()
-            .filter(member -> expression.isOfGauges() && TrueValue.mayHaveSeries(member, query, fleet))
+            .filter(
+                member -> expression.isOfGauges() && TrueValue.mayHaveSeries(member, query, fleet))
             .map(member -> ClaimedMembers.idOf(member.id()))
             .collect(Collectors.toSet());
     boolean listsAll = answer.result().coverage().missing().areAllListed();

@@ -1,7 +1,5 @@
 package io.leeway.simulation.replay;
 
-import io.leeway.workload.Zone;
-import io.leeway.workload.ZoneSites;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -15,6 +13,8 @@ import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.World;
 import io.leeway.workload.Workload;
+import io.leeway.workload.Zone;
+import io.leeway.workload.ZoneSites;
 import io.leeway.workload.record.AnswerRow;
 import io.leeway.workload.record.EstimateRow;
 import io.leeway.workload.record.NoticeRow;
@@ -51,7 +51,7 @@ final class Clients {
 
   Clients(World world, Workload workload) {
     this.world = world;
- this.sites = new ZoneSites(workload.fleet(), workload.zones(Zone.DEFAULT_LEAST_SOURCES));
+    this.sites = new ZoneSites(workload.fleet(), workload.zones(Zone.DEFAULT_LEAST_SOURCES));
     this.keepsDetails = workload.exporters().isPresent();
     this.clientByQuery = workload.clientByQuery();
   }

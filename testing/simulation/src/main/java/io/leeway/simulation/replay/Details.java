@@ -1,10 +1,10 @@
 package io.leeway.simulation.replay;
 
-import io.leeway.workload.ZoneSites;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.protocol.number.Range;
+import io.leeway.workload.ZoneSites;
 import io.leeway.workload.record.AnswerDetails;
 import io.leeway.workload.record.AnswerDetails.Leader;
 import io.leeway.workload.record.AnswerRow;
@@ -22,12 +22,18 @@ final class Details {
   static AnswerDetails of(Answer answer, ZoneSites sites) {
     return of(
         answer.result(),
-        Map.of(), sites.of(answer.unheardZones()),
-        answer.groups().stream().map(it -> of(it.result(), it.labels(), List.of(), List.of())).toList());
+        Map.of(),
+        sites.of(answer.unheardZones()),
+        answer.groups().stream()
+            .map(it -> of(it.result(), it.labels(), List.of(), List.of()))
+            .toList());
   }
 
   private static AnswerDetails of(
-      Result result, Map<String, String> labels, List<String> unheardSites, List<AnswerDetails> groups) {
+      Result result,
+      Map<String, String> labels,
+      List<String> unheardSites,
+      List<AnswerDetails> groups) {
     Range range = result.range();
 
     return new AnswerDetails(
@@ -41,7 +47,8 @@ final class Details {
             result.missingSources(),
             endsOf(result.reported()),
             result.actOn() != null,
-            "catalog_unconfirmed".equals(wordFor(result.reason())), unheardSites),
+            "catalog_unconfirmed".equals(wordFor(result.reason())),
+            unheardSites),
         endsOf(result.bucket()),
         wordFor(result.reason()),
         wordFor(result.alert()),

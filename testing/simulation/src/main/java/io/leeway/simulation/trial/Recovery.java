@@ -273,7 +273,8 @@ final class Recovery {
 
   /** A gauge that is read as a series is rounded as one, so the finest bounds cannot be met. */
   private boolean isTooWideByRounding(Result result, Query query, Roster roster, long instantUs) {
-    List<String> rounded = TrueValue.mayHaveSeries(query, roster, context.truth().fleet()).map(Member::id).toList();
+    List<String> rounded =
+        TrueValue.mayHaveSeries(query, roster, context.truth().fleet()).map(Member::id).toList();
     Range range = result.range();
     return range != null
         && !rounded.isEmpty()

@@ -1,6 +1,5 @@
 package io.leeway.simulation.truth;
 
-import io.leeway.model.roster.Member;
 import static io.leeway.simulation.truth.Biography.NEVER;
 
 import io.leeway.agent.SourceConfig;
@@ -9,6 +8,7 @@ import io.leeway.catalog.state.FleetChange;
 import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.membership.RunState;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Order;
@@ -238,14 +238,18 @@ public final class FleetModel implements Wiretap {
         ? List.of()
         : runsOf(ClaimedMembers.idOf(record.id())).stream()
             .filter(one -> one.labels().equals(record.labels()))
-            .filter(one -> Set.copyOf(one.run.config().gauges()).equals(Set.copyOf(record.metrics().declared())))
+            .filter(
+                one ->
+                    Set.copyOf(one.run.config().gauges())
+                        .equals(Set.copyOf(record.metrics().declared())))
             .toList();
   }
 
   /** Returns whether a record keeps a gauge, and a run of its id has really had that. */
   boolean countsWithGauge(Member record, String gauge) {
     return record.metrics().names().contains(gauge)
-        && runsOf(ClaimedMembers.idOf(record.id())).stream().anyMatch(one -> one.run.config().gauges().contains(gauge));
+        && runsOf(ClaimedMembers.idOf(record.id())).stream()
+            .anyMatch(one -> one.run.config().gauges().contains(gauge));
   }
 
   /** Returns whether any run has been refused this id. */

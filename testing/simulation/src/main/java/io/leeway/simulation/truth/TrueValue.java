@@ -71,8 +71,9 @@ public final class TrueValue {
             zone ->
                 zone.members().stream()
                     .filter(member -> !zone.maintenance().containsKey(member.id()))
-   // A hostile relay can enrol a server that does not exist.
-   .filter(member -> zone.isOfUnenrolled() || !fleet.runsOf(member.id()).isEmpty()))
+                    // A hostile relay can enrol a server that does not exist.
+                    .filter(
+                        member -> zone.isOfUnenrolled() || !fleet.runsOf(member.id()).isEmpty()))
         .filter(member -> mayHaveSeries(member, query, fleet));
   }
 
@@ -86,7 +87,9 @@ public final class TrueValue {
         query.expression().labels().stream().anyMatch(label -> member.label(label).isEmpty());
     return (runs.isEmpty() || runs.stream().anyMatch(Biography::hasInputs))
         && query.expression().terms().stream()
-            .filter(term -> lacksLabel || runs.isEmpty() || !fleet.countsWithGauge(member, term.metric()))
+            .filter(
+                term ->
+                    lacksLabel || runs.isEmpty() || !fleet.countsWithGauge(member, term.metric()))
             .anyMatch(
                 term ->
                     term.selector().matchers().stream()

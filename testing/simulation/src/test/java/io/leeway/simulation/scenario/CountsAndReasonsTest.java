@@ -1,8 +1,8 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.coordinator.answer.Answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;

@@ -48,7 +48,9 @@ class LateListTest {
     scene.run(5 * BEAT_US);
     scene.impairUplink("b", Conditions.CUT);
 
-    assertThat(answersTo("q", scene.run(4 * BEAT_US))).extracting(Answer::status).containsOnly(Status.BOUNDED);
+    assertThat(answersTo("q", scene.run(4 * BEAT_US)))
+        .extracting(Answer::status)
+        .containsOnly(Status.BOUNDED);
   }
 
   @Test
@@ -76,7 +78,10 @@ class LateListTest {
   @Test
   void aCoordinatorKeepsTheListsThatCameWhileItWasUnsureOfTheTime() {
     CoordinatorHost unsure =
-        scene.world.coordinators().stream().filter(host -> host != scene.ownerOf("b")).findAny().orElseThrow();
+        scene.world.coordinators().stream()
+            .filter(host -> host != scene.ownerOf("b"))
+            .findAny()
+            .orElseThrow();
     unsure.clock().stepWall(-4_500_000);
     scene.run(2 * BEAT_US);
     scene.startRun("a1", "b", 1);
@@ -85,7 +90,8 @@ class LateListTest {
 
     assertThat(answersTo("all", scene.run(25 * BEAT_US)))
         .filteredOn(answer -> answer.status() != Status.UNAVAILABLE)
-        .extracting(Answer::members).containsOnly(9);
+        .extracting(Answer::members)
+        .containsOnly(9);
   }
 
   @Test

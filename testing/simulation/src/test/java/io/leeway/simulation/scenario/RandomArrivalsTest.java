@@ -1,18 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.time.Instant;
-import io.leeway.relay.Relay;
-import io.leeway.protocol.join.SourceStatus;
-import io.leeway.protocol.join.JoinExchange.Outcome;
-import io.leeway.protocol.join.JoinExchange;
-import io.leeway.protocol.join.JoinServer;
-import io.leeway.protocol.join.JoinToken;
-import io.leeway.protocol.join.Credential;
-import io.leeway.protocol.seal.KeyRing;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,14 +7,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.roster.Member;
+import io.leeway.protocol.join.Credential;
+import io.leeway.protocol.join.JoinExchange;
+import io.leeway.protocol.join.JoinExchange.Outcome;
+import io.leeway.protocol.join.JoinServer;
+import io.leeway.protocol.join.JoinToken;
+import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
+import io.leeway.protocol.seal.KeyRing;
+import io.leeway.relay.Relay;
 import io.leeway.simulation.world.Conditions;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -82,9 +82,9 @@ class RandomArrivalsTest {
     SortedMap<String, String> labels = new TreeMap<>(Map.of("site", "b", "run", "r" + pool));
     switch (how) {
       case ENROLS -> {
- assertThat(askForAKey(id, labels, VALID)).anyMatch(outcome -> outcome.keys() != null);
- scene.startRun(id, "b", pool, 700);
-}
+        assertThat(askForAKey(id, labels, VALID)).anyMatch(outcome -> outcome.keys() != null);
+        scene.startRun(id, "b", pool, 700);
+      }
       case IS_REFUSED -> keepAsking(id, labels, EXPIRED, Verdict.TOKEN_EXPIRED);
       case CLAIMS_AN_ID -> keepAsking("b1", labels, VALID, Verdict.ID_IN_USE);
       case RUNS_UNHEARD -> {
@@ -96,7 +96,8 @@ class RandomArrivalsTest {
     return series * 700.0;
   }
 
-  private void keepAsking(String id, SortedMap<String, String> labels, Credential token, Verdict refusal) {
+  private void keepAsking(
+      String id, SortedMap<String, String> labels, Credential token, Verdict refusal) {
     assertThat(askForAKey(id, labels, token)).contains(Outcome.of(refusal));
     scene.world.timeline().every(BEAT_US / 4, () -> askForAKey(id, labels, token));
   }
@@ -134,7 +135,8 @@ class RandomArrivalsTest {
     }
 
     @Override
-    public void onKeyRequest(String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
+    public void onKeyRequest(
+        String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
       relay.onKeyRequest(source, labels, metrics, verdict);
     }
   }

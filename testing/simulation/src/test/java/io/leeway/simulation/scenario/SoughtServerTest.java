@@ -1,12 +1,12 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.simulation.world.Conditions;
-import io.leeway.simulation.world.RelayHost;
-import io.leeway.simulation.world.SourceHost;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.model.roster.Member;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.RelayHost;
+import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,9 +18,16 @@ class SoughtServerTest {
   void oneThatHasLostOnlyItsActiveRelayIsNeverGone() {
     SourceHost server = scene.source("b1");
     RelayHost active =
-        scene.world.relaysOf("b").stream().filter(host -> host.relay().state().active()).findAny().orElseThrow();
-    scene.world.network().impair(
-        (from, to) -> (from == server && to == active) || (from == active && to == server), Conditions.CUT);
+        scene.world.relaysOf("b").stream()
+            .filter(host -> host.relay().state().active())
+            .findAny()
+            .orElseThrow();
+    scene
+        .world
+        .network()
+        .impair(
+            (from, to) -> (from == server && to == active) || (from == active && to == server),
+            Conditions.CUT);
 
     for (int beat = 0; beat < 50; beat++) {
       scene.run(BEAT_US);

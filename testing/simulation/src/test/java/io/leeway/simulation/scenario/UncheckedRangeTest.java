@@ -1,7 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.simulation.world.Host;
-import io.leeway.simulation.world.SourceHost;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +8,9 @@ import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SimulatedLog;
+import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Seeds whose values or bounds fail a check. One that starts to pass may only have a new run, since
@@ -12,13 +11,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class UnmendedSeedsTest {
   @Test
-  @ExpectedToFail("Bug 1655: a median stays too wide after the faults have ended")
   void aMedianIsBoundedAgain() {
     assertPasses(4_111_032, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES);
   }
 
   @Test
-  @ExpectedToFail("Bug 1655: a read between beats blames clocks that have no fault")
   void aReadBetweenBeatsIsBounded() {
     assertPasses(4_002_625, ClusterSize.LARGE, Inputs.GAUGES);
   }

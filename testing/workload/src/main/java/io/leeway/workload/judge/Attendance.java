@@ -47,21 +47,14 @@ record Attendance(
           Claim.CURRENT,
           /* actOn= */ true);
     }
-    return of(
-        row.headcount(),
-        row.status(),
-        row.lo() == null && row.hi() == null);
+    return of(row.headcount(), row.status(), row.lo() == null && row.hi() == null);
   }
 
   static Attendance of(AnswerDetails part) {
-    return of(
-        part.headcount(),
-        part.status(),
-        part.lo() == null && part.hi() == null);
+    return of(part.headcount(), part.status(), part.lo() == null && part.hi() == null);
   }
 
-  private static Attendance of(
-      @Nullable Headcount count, AnswerRow.Status status, boolean isOpen) {
+  private static Attendance of(@Nullable Headcount count, AnswerRow.Status status, boolean isOpen) {
     Claim claim = status == AnswerRow.Status.BOUNDED ? Claim.BOUNDED : Claim.CURRENT;
     if (count == null) {
       return new Attendance(

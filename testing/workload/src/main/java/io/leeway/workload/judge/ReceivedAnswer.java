@@ -1,8 +1,8 @@
 package io.leeway.workload.judge;
 
-import io.leeway.workload.record.Headcount;
 import io.leeway.workload.record.AnswerRow;
 import io.leeway.workload.record.AnswerRow.Status;
+import io.leeway.workload.record.Headcount;
 import java.util.List;
 
 /** An answer in the record, with defaults for the fields that it may lack. */

@@ -1,8 +1,8 @@
 package io.leeway.workload.judge;
 
-import java.util.List;
 import io.leeway.workload.record.AnswerDetails;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -13,7 +13,12 @@ import java.util.function.Predicate;
  */
 final class RollCalls {
   private record Key(
-      Cohort cohort, long instantUs, long windowUs, Attendance said, BitSet silenced, List<String> unheardSites) {}
+      Cohort cohort,
+      long instantUs,
+      long windowUs,
+      Attendance said,
+      BitSet silenced,
+      List<String> unheardSites) {}
 
   private final History history;
   private final Map<Key, RollCall> made = new ConcurrentHashMap<>();
@@ -37,7 +42,7 @@ final class RollCalls {
             windowUs,
             said.withoutValues(),
             Absences.silencedMembers(history, query, answer),
- said.claim() == Attendance.Claim.BOUNDED ? List.of() : answer.unheardSites()),
+            said.claim() == Attendance.Claim.BOUNDED ? List.of() : answer.unheardSites()),
         this::call);
   }
 
@@ -46,7 +51,8 @@ final class RollCalls {
     Predicate<Tenure> isRequired =
         run ->
             history.membership.requires(run, key.instantUs(), key.said().claim())
-                && (run.listed().holds(key.instantUs()) || !key.unheardSites().contains(run.server().site()));
+                && (run.listed().holds(key.instantUs())
+                    || !key.unheardSites().contains(run.server().site()));
     return new RollCall(
         history.membership,
         key.cohort(),

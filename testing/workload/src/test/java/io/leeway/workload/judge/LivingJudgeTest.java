@@ -68,7 +68,15 @@ class LivingJudgeTest {
 
   /** Returns an open answer with four members, of whose two missing it names only the crasher. */
   private static AnswerDetails ofFour(List<String> unheardSites) {
-    Headcount count = new Headcount(4, 2, List.of("crasher"), null, /* actOn= */ false, /* unconfirmed= */ false, unheardSites);
+    Headcount count =
+        new Headcount(
+            4,
+            2,
+            List.of("crasher"),
+            null,
+            /* actOn= */ false,
+            /* unconfirmed= */ false,
+            unheardSites);
     return new AnswerDetails(
         Map.of(),
         AnswerRow.Status.WIDENED,

@@ -1,16 +1,16 @@
 package io.leeway.server.http.catalog;
 
-import io.leeway.catalog.state.Catalog;
-import io.leeway.model.query.Matcher;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.FleetChange.EndMaintenance;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.MaintenanceWindow;
 import io.leeway.catalog.state.Outcome;
+import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
@@ -74,19 +74,27 @@ public final class MaintenanceEndpoints {
     // A label that the local copy lacks may be that of a server which has just enrolled.
     return gateway
         .ask(api -> unknownLabel(selector, api.catalog()))
-        .compose(local -> local.isEmpty() ? Future.succeededFuture(local) : gateway.read(catalog -> unknownLabel(selector, catalog)))
+        .compose(
+            local ->
+                local.isEmpty()
+                    ? Future.succeededFuture(local)
+                    : gateway.read(catalog -> unknownLabel(selector, catalog)))
         .map(
             unknown -> {
               if (unknown.isPresent()) {
                 throw ApiException.badRequest(
-                    "no server has the label %s; select by the servers' own labels, not by those of their series".formatted(unknown.get()));
+                    "no server has the label %s; select by the servers' own labels, not by those of their series"
+                        .formatted(unknown.get()));
               }
               return start;
             });
   }
 
   private static Optional<String> unknownLabel(Selector selector, Catalog catalog) {
-    return selector.matchers().stream().map(Matcher::label).filter(catalog.rosters().latest()::lacksLabel).findFirst();
+    return selector.matchers().stream()
+        .map(Matcher::label)
+        .filter(catalog.rosters().latest()::lacksLabel)
+        .findFirst();
   }
 
   /** A window of more than one source may involve every zone. */
