@@ -9,11 +9,11 @@ A `for` leaves out beats that lack evidence. So it could fire across a failure (
 | option | outcome |
 | --- | --- |
 | Allow no pause. | A stall in every window keeps an alert from paging, and a restart costs the whole wait (1413, 1414). |
-| Agents keep their reports, and past beats are evaluated again. | Not built. Rosters, layouts, last values and partials all take a report to be of the present, so it needs a second path through every tier. After a restart of the coordinators, the whole fleet would send every missed beat. |
+| **Agents keep their reports, and past beats are evaluated again.** | It was first rejected as a second path through every tier. It needs none: the coordinator adds the missing members' values to what it had heard, as it does with last values. It serves every other condition. |
 | Agents give the least and greatest value over the gap. | Not built. It cannot show that a noisy sum held, or a max whose culprit moved, so 1413 would return for those. |
 | **An agent remembers two times for each series at fault:** the last failure, and the start of the unbroken run. | It takes no memory for each beat, and covers a gap of any length. It serves only conditions that one agent judges. |
 
-Aggregates need the second option, since no agent knows whether their condition holds. They keep the old rule, and so does the simulation's check of them, `TrueAlerts.hasHeldAroundGaps`.
+Aggregates need the second option, since no agent knows whether their condition holds. Beyond its limits they keep the old rule, which is all that the simulation's `TrueAlerts.hasHeldAroundGaps` checks.
 
 ## Choices
 
@@ -29,3 +29,15 @@ Without the request, all 28 generated runs of `WaitsAcrossGapsTest` failed, 15 o
 ## A wrong guess
 
 At first the agent was asked only once the alert was no longer clear. Its reply counts from the next answer, so 16 of the 28 runs fired a beat late. It is now asked when the gap ends.
+
+## Replays
+
+- Only the members that a beat lacked are asked, so a stalled zone costs its own servers. Everybody is asked if the coordinator missed the beat, or if what it had heard is too wide to decide it.
+- A coordinator asks for 8,000 readings at once and 200 a second, and open pages get a quarter of that. A gap beyond this is left out as before. To wait for it would hold up every page after a large outage. Relays could add up their agents' replies, which would lift the limit. That was not built.
+- A member with no reading of a beat counts as it was when the condition held again. Counted as absent, an agent's restart would break the wait (1414).
+- A beat that fails over too few members used to break the wait at once. It now does unless the others tell that it held.
+- Agents that share a thread share the 4 MB, so those of the bench keep nothing.
+
+With replays turned off, 22 of the 24 runs of `AggregateWaitsAcrossGapsTest` failed, 10 of them by firing too early. The cost has not been timed.
+
+That test also caught two wrong guesses. A first answer that was too wide made the wait drop its gaps, though the next answer to the same beat held, and the alert fired across a dip. And a `max` that held in another zone had the gap judged while the stalled zone was still silent.

@@ -1,6 +1,6 @@
 # Bug 1620: a long `for` can fire across beats at which its condition failed
 
-**Partly open.** An alert on an aggregate with a `for` of over 10 s can fire although its condition failed during a stall or a silence. So can one on each series whose agent is outdated or has restarted since. Such an answer has `alert_on: reported`, so a program that needs every beat should act only on `all`.
+**Partly open.** A `for` of over 10 s can still fire across a failure during a gap that agents cannot replay, as when an aggregate lacks thousands of servers, or any for four minutes, or is on `leeway_source_up`. Such an answer has `alert_on: reported`, so a program that needs every beat should act only on `all`.
 
 Found by a review of what the manual admits.
 
@@ -8,8 +8,8 @@ Found by a review of what the manual admits.
 
 **Cause.** A beat without evidence pauses the wait. Only the agents saw it, and they were not asked for it later.
 
-**Fix.** An agent remembers when each condition that it judges last failed. An alert on each series asks for that after a gap, and is unknown until it is told. [The design](../gaps-in-a-wait.md) says why that does not reach aggregates.
+**Fix.** An agent remembers when each condition that it judges last failed, and keeps its last 128 reports. An alert on each series asks for the first. Any other evaluates the beats of the gap again from the second. Either is unknown until it is told. See [the design](../gaps-in-a-wait.md).
 
-**Test.** `PagesStartOnEvidenceTest.anAlertDoesNotFireAcrossADipThatOnlyItsAgentSaw` and `WaitsAcrossGapsTest`. `PagesStartOnEvidenceTest.anAggregateDoesNotFireAcrossADipThatOnlyItsAgentSaw` is expected to fail.
+**Test.** `PagesStartOnEvidenceTest.anAlertDoesNotFireAcrossADipThatOnlyItsAgentSaw`, `PagesStartOnEvidenceTest.anAggregateDoesNotFireAcrossADipThatOnlyItsAgentSaw`, `WaitsAcrossGapsTest` and `AggregateWaitsAcrossGapsTest`. `PagesStartOnEvidenceTest.anAggregateDoesNotFireAcrossADipEarlyInALongSilence` is expected to fail.
 
-**Cost.** After a gap, one round trip to the agent for each waiting series and coordinator. An agent keeps one entry for each series at fault.
+**Cost.** After a gap, one round trip to each agent that it lacked, for each waiting term and coordinator. An agent keeps one entry for each series at fault, and up to 4 MB of reports.

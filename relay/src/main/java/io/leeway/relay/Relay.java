@@ -16,6 +16,8 @@ import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.ReplaysAsked;
+import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.StreakAsked;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.membership.RunId;
@@ -30,6 +32,7 @@ import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.datagram.ReplayPiece;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
@@ -78,6 +81,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ClockSync time;
   private final ProvableTime provable;
   private final Uplink uplink;
+  private final ReplayCourier replays;
   private final SourceTable sourceTable = new SourceTable();
   private final TwinHandover twins = new TwinHandover(sourceTable);
   private final ReportCollectors collectors;
@@ -113,6 +117,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.budget = ZoneBudget.ofHeap(config.heapBytes());
     this.clock = clock;
     this.port = port;
+    this.replays = new ReplayCourier(port, this::tellReplays);
     this.time = new ClockSync(clock, config.clockError());
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
     this.provable = new ProvableTime(clock, time, uplink);
@@ -192,9 +197,11 @@ public final class Relay implements StateMachine, Link.Listener {
       failingInputs.onHeard(failing, now.monotonicUs());
     } else if (datagram instanceof Streak streak && sender != null) {
       if (sender.isTrusted(streak.incarnation(), now.monotonicUs())
-          && sender.limits().mayTellStreak(clock.monotonicUs())) {
+          && sender.limits().mayTellOfThePast(clock.monotonicUs())) {
         tell(streak);
       }
+    } else if (datagram instanceof ReplayPiece piece && sender != null) {
+      replays.onReply(sender, piece, clock.monotonicUs());
     } else if (datagram instanceof Move move) {
       onMove(move, assignment, now);
     }
@@ -213,6 +220,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   @Override
   public long poll() {
+    replays.flush();
     TimeFix now = provable.read();
     long nowUs = clock.monotonicUs();
     if (stalls.mustReadFirst(nowUs)) {
@@ -622,6 +630,10 @@ public final class Relay implements StateMachine, Link.Listener {
       uplink.send(current.checker().recall(asked));
     } else if (frame instanceof StreakAsked asked) {
       askAgent(asked.request());
+    } else if (frame instanceof ReplaysAsked asked) {
+      asked
+          .requests()
+          .forEach(one -> replays.ask(sourceTable.find(one.source()), one, clock.monotonicUs()));
     } else if (frame instanceof GaugeRequest request) {
       uplink.send(requireNonNull(moves).statistics(request));
     } else if (frame instanceof Poll poll && now != null) {
@@ -635,10 +647,16 @@ public final class Relay implements StateMachine, Link.Listener {
     if (source == null || agent == null) {
       return;
     }
-    if (!agent.expressions().keepsStreaks()) {
+    if (!agent.expressions().remembersBeats()) {
       tell(Streak.unknown(request, agent.incarnation()));
-    } else if (source.limits().mayAskForStreak(clock.monotonicUs())) {
+    } else if (source.limits().mayAskOfThePast(clock.monotonicUs())) {
       port.send(agent.address(), request);
+    }
+  }
+
+  private void tellReplays(List<ReplayPiece> pieces) {
+    if (session != null) {
+      uplink.send(new ReplaysTold(session.assignment().session(), pieces));
     }
   }
 

@@ -50,11 +50,11 @@ final class SourceLimits {
     return asks.tryTake(nowUs);
   }
 
-  boolean mayAskForStreak(long nowUs) {
+  boolean mayAskOfThePast(long nowUs) {
     return streakRequests.tryTake(nowUs);
   }
 
-  boolean mayTellStreak(long nowUs) {
+  boolean mayTellOfThePast(long nowUs) {
     return streaks.tryTake(nowUs);
   }
 

@@ -307,6 +307,7 @@ public final class AgentLoop implements AutoCloseable {
       if (hosted.get(source.id()) != this) {
         return;
       }
+      source.shareMemoryAmong(hosted.size());
       long nextUs = source.poll();
       if (nextUs < dueUs) {
         dueUs = nextUs;

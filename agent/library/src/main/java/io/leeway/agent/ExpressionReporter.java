@@ -113,15 +113,17 @@ final class ExpressionReporter {
     store.onOldId();
   }
 
-  /** Takes what {@link ClockSlips#onTime} does. */
-  void onTime(TimeFix now, List<ClockStep> steps) {
+  /** Takes what {@link ClockSlips#onTime} does, and returns whether the clock has slipped. */
+  boolean onTime(TimeFix now, List<ClockStep> steps) {
     boolean hadNeverSlipped = store.slips().isEmpty();
-    if (store.slips().onTime(now, steps)) {
+    boolean hasSlipped = store.slips().onTime(now, steps);
+    if (hasSlipped) {
       conditions.values().forEach(condition -> condition.streaks().interrupt());
       if (hadNeverSlipped) {
         evaluateAll();
       }
     }
+    return hasSlipped;
   }
 
   void recover() {
@@ -162,7 +164,7 @@ final class ExpressionReporter {
               store.charge(expression, ordered.token());
               gauges.atInstant().charge(expression, ordered.token());
             });
-    if (decoded.expression().filter(Streaks::areKeptOf).isPresent()) {
+    if (decoded.expression().filter(Streak::isKeptOf).isPresent()) {
       conditions.compute(
           decoded.encoded().id(),
           (id, known) -> new Condition(row, known == null ? new Streaks() : known.streaks()));

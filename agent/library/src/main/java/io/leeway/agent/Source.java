@@ -12,6 +12,7 @@ import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Reading;
+import io.leeway.protocol.datagram.ReplayRequest;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
@@ -60,6 +61,7 @@ public final class Source implements StateMachine {
   private final SeriesStore series;
   private final ExpressionReporter expressions;
   private final GaugeSeries gaugeSeries;
+  private final PastReports pastReports;
   private final Set<String> failingInputs = new ConcurrentSkipListSet<>();
   private long failingInputsDueAtUs = Long.MIN_VALUE;
 
@@ -137,6 +139,7 @@ public final class Source implements StateMachine {
     this.random = random;
     this.port = port;
     this.wakeUp = wakeUp;
+    this.pastReports = new PastReports(config.gauges());
     this.time = new ClockSync(clock, config.clockError());
     this.series =
         predecessor == null
@@ -250,6 +253,11 @@ public final class Source implements StateMachine {
     return retired;
   }
 
+  /** So many sources share its thread, and the memory for their past reports. */
+  void shareMemoryAmong(int sources) {
+    pastReports.shareRoomAmong(sources);
+  }
+
   /** Discards what a call that threw may have left half changed. */
   void recover() {
     orderId = 0;
@@ -275,6 +283,8 @@ public final class Source implements StateMachine {
 
     } else if (datagram instanceof StreakRequest request) {
       port.send(from, expressions.replyTo(request, incarnation));
+    } else if (datagram instanceof ReplayRequest request) {
+      port.send(from, pastReports.replyTo(request, incarnation));
     } else if (datagram instanceof MovePause) {
       filters.forEach(Filter::pause);
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
@@ -342,7 +352,9 @@ public final class Source implements StateMachine {
     reportedForUs = NEVER;
     TimeFix now = time.read();
     if (now != null) {
-      expressions.onTime(now, order.steps());
+      if (expressions.onTime(now, order.steps())) {
+        pastReports.clear();
+      }
       // Spread out, so that sources which started together do not all ask together.
       long delayUs =
           random.nextLong(ClockTimes.TIME_CHECK_US / 2, ClockTimes.TIME_CHECK_US * 3 / 2);
@@ -525,6 +537,7 @@ public final class Source implements StateMachine {
             time.date(instantUs, now).covering(coveredUs),
             expressions.questionIds());
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
+    pastReports.note(report, isNewBeat);
   }
 
   /** The filters are polled first, so that a spike which has just happened is in this report. */

@@ -4,6 +4,8 @@ import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.ReplaysAsked;
+import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.StreakAsked;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.link.transport.TransportFrame;
@@ -42,6 +44,8 @@ public interface Frame extends MessageCodec.Message {
         .with(124, Recalled.class, Recalled::read)
         .with(125, StreakAsked.class, StreakAsked::read)
         .with(126, StreakTold.class, StreakTold::read)
+        .with(127, ReplaysAsked.class, ReplaysAsked::read)
+        .with(128, ReplaysTold.class, ReplaysTold::read)
         .with(117, Stamp.class, Stamp::read)
         .with(115, NewCertificate.class, NewCertificate::read)
         .with(20, PeerHello.class, PeerHello::read);

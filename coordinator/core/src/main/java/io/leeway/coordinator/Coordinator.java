@@ -54,6 +54,7 @@ import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.PeerHello;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
@@ -451,6 +452,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public void onStreakTold(StreakTold reply) {
       pages.onStreakTold(reply);
+    }
+
+    @Override
+    public void onReplaysTold(ReplaysTold replies) {
+      pages.onReplaysTold(replies);
     }
 
     @Override

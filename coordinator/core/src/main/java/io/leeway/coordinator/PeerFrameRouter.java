@@ -29,6 +29,8 @@ import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.ReplaysAsked;
+import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.StreakAsked;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.protocol.time.TimeFix;
@@ -99,6 +101,10 @@ record PeerFrameRouter(
       pages.onStreakAsked(asked);
     } else if (frame instanceof StreakTold reply) {
       pages.onStreakTold(reply);
+    } else if (frame instanceof ReplaysAsked asked) {
+      pages.onReplaysAsked(asked);
+    } else if (frame instanceof ReplaysTold replies) {
+      pages.onReplaysTold(replies);
     } else if (frame instanceof SurveyRequest request) {
       surveyor.onRequest(peer, request, now.monotonicUs());
     } else if (frame instanceof SurveyReply reply) {

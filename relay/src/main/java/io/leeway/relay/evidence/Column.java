@@ -3,12 +3,8 @@ package io.leeway.relay.evidence;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
-import io.leeway.model.formula.Truth;
+import io.leeway.model.keyed.GaugeExpressions;
 import io.leeway.model.roster.KeyValidator;
-import io.leeway.protocol.expression.Binary;
-import io.leeway.protocol.expression.Constant;
-import io.leeway.protocol.expression.Operator;
-import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.number.Range;
@@ -41,7 +37,7 @@ final class Column {
         expression == null
             ? null
             : validators.computeIfAbsent(new KeyValidator(expression), first -> first);
-    this.gauge = gaugeIn(expression);
+    this.gauge = GaugeExpressions.gaugeIn(expression);
     this.screen =
         expression == null ? null : Screens.of(expression).map(EncodedExpression::of).orElse(null);
   }
@@ -78,26 +74,13 @@ final class Column {
    * constant, or null if the column is the gauge itself.
    */
   @Nullable Range test(double lo, double hi) {
-    return expression instanceof Binary test && test.right() instanceof Constant level
-        ? Truth.of(new Range(lo, hi), test.operator(), Range.exactly(level.value())).asNumber()
-        : null;
+    return GaugeExpressions.test(expression, lo, hi);
   }
 
   /** An expression that this build cannot read may name any metric. */
   boolean namesLostGauge(Enrolled source) {
     return !source.lostGauges().isEmpty()
         && (expression == null || !Collections.disjoint(expression.metrics(), source.lostGauges()));
-  }
-
-  /** Returns null unless the expression is a gauge, or a gauge that is compared with a constant. */
-  private static @Nullable String gaugeIn(@Nullable ServerExpression expression) {
-    boolean isTest =
-        expression instanceof Binary test
-            && test.operator().kind() == Operator.Kind.BOOL
-            && test.right() instanceof Constant;
-    ServerExpression operand =
-        expression instanceof Binary test && isTest ? test.left() : expression;
-    return operand instanceof SeriesSelector selector ? selector.metrics().get(0).intern() : null;
   }
 
   private static @Nullable ServerExpression decode(EncodedExpression encoded) {

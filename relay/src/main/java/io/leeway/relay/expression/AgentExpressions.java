@@ -50,7 +50,7 @@ public final class AgentExpressions {
     return lacksSomeExpressions() ? MOST_OF_EARLIER_VERSIONS : EncodedReadings.MAX_EXPRESSIONS;
   }
 
-  public boolean keepsStreaks() {
+  public boolean remembersBeats() {
     return version >= Versions.OLDEST_AGENT_WITH_STREAKS;
   }
 

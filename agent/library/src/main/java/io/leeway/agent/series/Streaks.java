@@ -2,11 +2,6 @@ package io.leeway.agent.series;
 
 import io.leeway.protocol.datagram.Streak;
 import io.leeway.protocol.datagram.StreakRequest;
-import io.leeway.protocol.expression.Aggregation;
-import io.leeway.protocol.expression.Binary;
-import io.leeway.protocol.expression.LabelChoice;
-import io.leeway.protocol.expression.Operator;
-import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.time.Timetable;
@@ -37,16 +32,6 @@ public final class Streaks {
   private final Map<Key, OfSeries> byKey = new HashMap<>();
 
   private long readAtUs = NEVER;
-
-  /** Returns whether an expression lists each series of which some condition holds. */
-  public static boolean areKeptOf(ServerExpression expression) {
-    return expression instanceof Aggregation root
-        && (root.function() == Aggregation.Function.MAX
-            || root.function() == Aggregation.Function.MIN)
-        && (root.by().equals(LabelChoice.ALL)
-            ? root.parts().stream().anyMatch(Streaks::dropsSeries)
-            : areKeptOf(root.operand()));
-  }
 
   /** Takes the row that has the condition's series at a beat. */
   public void note(Rows rows, int row, long beatUs, Timetable timetable) {
@@ -83,11 +68,5 @@ public final class Streaks {
       }
     }
     return Streak.unknown(request, incarnation);
-  }
-
-  private static boolean dropsSeries(ServerExpression part) {
-    return part instanceof Binary binary
-        && (binary.operator().kind() == Operator.Kind.FILTER
-            || binary.operator().kind() == Operator.Kind.SET);
   }
 }

@@ -16,6 +16,8 @@ public sealed interface Datagram extends MessageCodec.Message
         ExpressionOrder,
         StreakRequest,
         Streak,
+        ReplayRequest,
+        ReplayPiece,
         Fragment {
   /** Leaves room in a 1,500-byte packet for IPv6 and UDP (48 bytes) and the seal (41). */
   int MAX_BYTES = 1_400;
@@ -36,7 +38,9 @@ public sealed interface Datagram extends MessageCodec.Message
           .with(20, ExpressionOrder.class, ExpressionOrder::read)
           .with(21, Fragment.class, Fragment::read)
           .with(30, StreakRequest.class, StreakRequest::read)
-          .with(31, Streak.class, Streak::read);
+          .with(31, Streak.class, Streak::read)
+          .with(32, ReplayRequest.class, ReplayRequest::read)
+          .with(33, ReplayPiece.class, ReplayPiece::read);
 
   /** The id of the source that sends this, or to which it is sent. */
   String source();

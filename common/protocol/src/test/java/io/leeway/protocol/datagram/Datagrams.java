@@ -88,8 +88,20 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
             .as(Fragment::new),
         combine(id, name.list().ofMaxSize(9)).as(FailingInputs::new),
         streakRequests(),
+        replayRequests(),
+        combine(
+                replayRequests(),
+                signed,
+                Arbitraries.integers().between(0, 99_999),
+                Arbitraries.bytes().array(byte[].class).map(Bytes::of))
+            .as(ReplayPiece::new),
         combine(streakRequests(), signed, signed, signed).as(Streak::new),
         id.map(MovePause::new));
+  }
+
+  private Arbitrary<ReplayRequest> replayRequests() {
+    Arbitrary<Integer> small = Arbitraries.integers().between(0, 999);
+    return combine(id, id, small, name, signed, signed, signed, small).as(ReplayRequest::new);
   }
 
   private Arbitrary<StreakRequest> streakRequests() {

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Page;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Alert;
+import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +44,19 @@ final class AlertDecider {
 
   /** Returns the value's alert. It takes the group's row, if the catalog has one. */
   AlertDecision decide(
-      Query query, Value value, @Nullable Page row, long instantUs, Timetable timetable) {
+      Query query,
+      Value value,
+      @Nullable Page row,
+      UnseenBeats unseen,
+      long instantUs,
+      Timetable timetable) {
     long forUs = requireNonNull(query.alert()).forUs();
     Condition condition = requireNonNullElse(value.condition(), Condition.UNKNOWN);
     if (!hasHeld() && value.holds() && Gap.isSeenByOneAgent(query)) {
       overTolerated.askAgentOfGaps();
+    }
+    if (!hasHeld() && (value.holds() || row != null) && isReplayed(query)) {
+      overTolerated.replayGaps(unseen, value.labels());
     }
     if (value.holds() && mayHoldBySilence(query, value)) {
       overTolerated.askNothingUpTo(instantUs);
@@ -81,7 +92,8 @@ final class AlertDecider {
         overTolerated.restartedUs(),
         value.labels(),
         overlooks ? silence : null,
-        overTolerated.gap());
+        overTolerated.gap(),
+        overTolerated.replays());
   }
 
   private AlertHistory.Verdict verdictOn(
@@ -101,9 +113,27 @@ final class AlertDecider {
                           || lacksTooMany(query, coverage)
                           || lacksItsOwnServer(query, value);
             };
+    if (!lacksEvidence
+        && condition.overTolerated() == Truth.UNKNOWN
+        && !coverage.tolerated()
+        && row != null
+        && row.phase() != Page.Phase.CLOSING
+        && !coverage.missing().areAllAmong(row.excused())
+        && isReplayed(query)) {
+      return AlertHistory.Verdict.DOUBTED;
+    }
     return lacksEvidence
         ? AlertHistory.Verdict.PAUSED
         : AlertHistory.Verdict.of(AlertState.of(condition.overTolerated()));
+  }
+
+  /** A short wait leaves out no beat, and no agent knows whether it was heard. */
+  private static boolean isReplayed(Query query) {
+    Alert alert = requireNonNull(query.alert());
+    return alert.forUs() >= AnswerTimes.UNBROKEN_WAIT_US
+        && !alert.countsSilence()
+        && !Gap.isSeenByOneAgent(query)
+        && query.expression().terms().stream().noneMatch(Liveness::isOfLeases);
   }
 
   /** Some server is always missing, so without a tolerance only a whole zone is too many. */

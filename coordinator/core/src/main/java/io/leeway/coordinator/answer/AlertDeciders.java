@@ -55,6 +55,7 @@ public final class AlertDeciders {
 
   private AlertDecider unlisted = new AlertDecider();
 
+  private final UnseenBeats unseen = new UnseenBeats();
   private @Nullable GroupOwners owners;
 
   /**
@@ -94,10 +95,23 @@ public final class AlertDeciders {
       boolean hasOverflowed,
       long instantUs,
       Timetable timetable) {
+    unseen.follow(evaluation.silence(), instantUs, timetable);
+    Evaluation decided = decideEach(query, evaluation, rows, hasOverflowed, instantUs, timetable);
+    unseen.release();
+    return decided;
+  }
+
+  private Evaluation decideEach(
+      Query query,
+      Evaluation evaluation,
+      Map<Labels, Page> rows,
+      boolean hasOverflowed,
+      long instantUs,
+      Timetable timetable) {
     BiFunction<AlertDecider, Value, Value> decide =
         (decider, value) -> {
           Page row = decider == unlisted ? null : rows.get(value.labels());
-          AlertDecision decision = decider.decide(query, value, row, instantUs, timetable);
+          AlertDecision decision = decider.decide(query, value, row, unseen, instantUs, timetable);
           return value.withAlert(
               row != null || hasOverflowed || value.holds()
                   ? new AlertDecision(

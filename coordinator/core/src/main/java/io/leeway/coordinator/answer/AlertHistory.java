@@ -1,9 +1,13 @@
 package io.leeway.coordinator.answer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.Page;
+import io.leeway.model.formula.Labels;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * beat is left out of the last {@link AnswerTimes#UNBROKEN_WAIT_US} of a window, since the trouble
  * may have ended unseen.
  *
+ * <p>Such a beat is left out only if agents cannot tell of it: see {@link Gap} and {@link Replay}.
+ *
  * <p>Late reports can change a beat's verdict, so the latest few are kept, and the state is worked
  * out from them each time.
  */
@@ -31,7 +37,14 @@ final class AlertHistory {
     UNDECIDED,
 
     /** The beat lacks evidence. A wait may leave out one window's worth of such beats in all. */
-    PAUSED;
+    PAUSED,
+
+    /** It failed over too few members. That breaks a wait, unless the others tell that it held. */
+    DOUBTED;
+
+    boolean lacksEvidence() {
+      return this == PAUSED || this == DOUBTED;
+    }
 
     static Verdict of(AlertState state) {
       return switch (state) {
@@ -71,10 +84,24 @@ final class AlertHistory {
             endsAWindow ? left : pausedEarlier,
             failedAtBeat,
             restartedAtBeat);
-      } else if (verdict == null || verdict == Verdict.PAUSED) {
+      } else if (verdict == null || verdict.lacksEvidence()) {
         return afterPause(1, beatsBack, mayPause);
       }
       return new Run(0, 0, 0, 0, verdict == Verdict.FAILED ? beat : failedAtBeat, beat);
+    }
+
+    /** Returns the run as of a beat, given an earlier one that is now known to have broken it. */
+    Run brokenAt(long broken, long beat) {
+      long since = Math.max(0, beat - broken);
+      return broken <= restartedAtBeat
+          ? this
+          : new Run(
+              Math.min(held, since),
+              Math.min(unbroken, since),
+              Math.min(paused, Math.max(0, since - unbroken)),
+              0,
+              failedAtBeat,
+              broken);
     }
 
     Run afterPause(long beats, long beatsBack, boolean mayPause) {
@@ -107,6 +134,22 @@ final class AlertHistory {
   private boolean isGapInWindow;
   private boolean asksAgent;
   private long asksAfterUs = NEVER;
+
+  private @Nullable UnseenBeats unseenBeats;
+  private Labels series = Labels.NONE;
+  private @Nullable ReplayedWait replayed;
+  private List<Replay> replays = List.of();
+
+  /** From now on, a beat that lacks evidence is evaluated again from what agents read at it. */
+  void replayGaps(UnseenBeats shared, Labels ofSeries) {
+    unseenBeats = shared;
+    series = ofSeries;
+  }
+
+  /** Returns those that the latest instant awaits. */
+  List<Replay> replays() {
+    return replays;
+  }
 
   /** From now on, no beat is left out before the agent that saw it has told of it. */
   void askAgentOfGaps() {
@@ -174,14 +217,19 @@ final class AlertHistory {
     for (long past = firstRecent; past <= beat; past++) {
       run = run.after(recent[slotOf(past)], past, beatsBack, mayPause(past));
     }
-    latest = run;
+    ReplayedWait told = noteReplayed(first, beat, current.isBeat(instantUs));
+    latest = told == null ? run : run.brokenAt(told.brokenBeat(), beat);
     Gap unseen = asksAgent ? findGap(run, first, beat) : null;
-    if (atInstant == AlertState.CLEAR || first <= run.failedAtBeat()) {
-      return AlertState.CLEAR;
-    }
     long firstUnbroken =
         Math.floorDiv(instantUs - Math.min(forUs, AnswerTimes.UNBROKEN_WAIT_US), current.beatUs());
     boolean held = run.held() > beat - first && run.unbroken() > beat - firstUnbroken;
+    replays =
+        told != null && verdict == Verdict.HELD && current.isBeat(instantUs)
+            ? told.replaysBetween(run.restartedAtBeat(), beat, /* isDue= */ held)
+            : List.of();
+    if (atInstant == AlertState.CLEAR || first <= run.failedAtBeat()) {
+      return AlertState.CLEAR;
+    }
     if (unseen != null) {
       long firstUs = first * current.beatUs();
       // An agent knows nothing of maintenance, or of when the query was put.
@@ -189,8 +237,38 @@ final class AlertHistory {
       held =
           (hasWaited && unseen.hasHeldFrom(firstUs))
               || (held && !unseen.mayShowFailureFrom(Math.max(firstUs, asksAfterUs + 1)));
+    } else if (told != null) {
+      held =
+          (run.restartedAtBeat() < first && told.hasHeld(first, beat))
+              || (held && !told.mayBeBrokenFrom(first));
     }
     return held ? atInstant : AlertState.UNKNOWN;
+  }
+
+  private @Nullable ReplayedWait noteReplayed(long first, long beat, boolean isBeat) {
+    if (unseenBeats == null || !isBeat) {
+      return replayed;
+    } else if (replayed == null) {
+      replayed = beginReplayed(unseenBeats, first, beat);
+    }
+    replayed.note(beat, requireNonNull(recent[slotOf(beat)]), first, this::mayPause);
+    return replayed;
+  }
+
+  /** A waiting row vouches for its beats, unless it was paused. An open one does not say. */
+  private ReplayedWait beginReplayed(UnseenBeats shared, long first, long beat) {
+    long beatUs = timetable.beatUs();
+    long from = row == null ? beat : first;
+    long seen = from - 1;
+    if (row != null && row.phase() == Page.Phase.WAITING) {
+      Page.Waited waited = row.waited();
+      boolean isUnbroken = waited.pausedUs() == 0 && waited.heldUs() > row.atUs() - row.sinceUs();
+      from =
+          waited.beatUs() == beatUs ? Math.min(beat, -Math.floorDiv(-row.sinceUs(), beatUs)) : beat;
+      long recorded = Math.floorDiv(isUnbroken ? row.atUs() : row.sinceUs(), beatUs);
+      seen = Math.max(from - 1, Math.min(beat - 1, recorded));
+    }
+    return new ReplayedWait(shared, series, beatUs, from, seen);
   }
 
   /** Returns the gap of the window between two beats, if a wait has gone on after one. */
@@ -209,8 +287,11 @@ final class AlertHistory {
 
   private void revise(long beat, Verdict verdict) {
     Verdict earlier = recent[slotOf(beat)];
-    boolean decides = verdict != Verdict.UNDECIDED && verdict != Verdict.PAUSED;
-    if (decides || earlier == null || earlier == Verdict.PAUSED) {
+    boolean decides = verdict != Verdict.UNDECIDED && !verdict.lacksEvidence();
+    if (decides
+        || earlier == null
+        || earlier == Verdict.PAUSED
+        || (earlier == Verdict.DOUBTED && verdict == Verdict.UNDECIDED)) {
       recent[slotOf(beat)] = verdict;
     }
   }
@@ -226,6 +307,7 @@ final class AlertHistory {
       firstRecent = first;
       settled = Run.NONE;
       gap = null;
+      replayed = null;
       Arrays.fill(recent, null);
       if (isNew && row != null) {
         resume(row, beat, beatsBack);

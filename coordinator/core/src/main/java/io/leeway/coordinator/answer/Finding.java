@@ -3,6 +3,7 @@ package io.leeway.coordinator.answer;
 import io.leeway.catalog.state.Page;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param series the labels that the group has besides those of its members
  * @param silence null unless the condition fails only because members are overlooked
  * @param gap the beats of the wait about which the series' agent is to be asked, if there are any
+ * @param replays those that the wait awaits, if no one agent judges the condition
  */
 public record Finding(
     Truth holds,
@@ -23,8 +25,10 @@ public record Finding(
     long restartedUs,
     Labels series,
     @Nullable Silence silence,
-    @Nullable Gap gap) {
+    @Nullable Gap gap,
+    List<Replay> replays) {
   /** For a group of which nothing is known, or that has no row and needs none. */
   public static final Finding NONE =
-      new Finding(Truth.UNKNOWN, Truth.UNKNOWN, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
+      new Finding(
+          Truth.UNKNOWN, Truth.UNKNOWN, Page.Waited.NOTHING, 0, Labels.NONE, null, null, List.of());
 }

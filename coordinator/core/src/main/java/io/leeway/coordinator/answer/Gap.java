@@ -5,6 +5,7 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
+import io.leeway.model.query.Term;
 import io.leeway.protocol.datagram.Streak;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,12 @@ public final class Gap {
         && expression.formula() instanceof Formula.Leaf
         && !expression.isGrouped()
         && !expression.replacedLabels().contains(Schema.INSTANCE)
-        && !Liveness.isOfLeases(expression.terms().get(0));
+        && !Liveness.isOfLeases(expression.terms().get(0))
+        && isCondition(expression.terms().get(0));
+  }
+
+  private static boolean isCondition(Term term) {
+    return Streak.isKeptOf(term.reduction().contributionOf(term.expression()));
   }
 
   /** A failure since the request hides any earlier one, so such a reply tells nothing. */

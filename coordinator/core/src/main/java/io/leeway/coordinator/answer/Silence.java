@@ -78,17 +78,21 @@ public final class Silence {
   private final Supplier<List<List<Origin>>> origins;
 
   private final Map<Term, Pick> picks;
+  private final Supplier<List<Witnesses>> witnesses;
 
   /**
    * Takes each term's result, and where each term's missing members come from.
    *
    * @param picks those of the terms for which the relay is asked a shared question
+   * @param witnesses by term, or none if the group borrows series
    */
   public Silence(
       Query query,
       List<TermResult> terms,
       Supplier<List<List<Origin>>> origins,
-      Map<Term, Pick> picks) {
+      Map<Term, Pick> picks,
+      Supplier<List<Witnesses>> witnesses) {
+    this.witnesses = witnesses;
     this.picks = picks;
     this.origins = origins;
     this.query = query;
@@ -103,7 +107,8 @@ public final class Silence {
       Query query,
       List<TermResult> terms,
       List<Function<Zone, Question>> questions,
-      Map<Term, Pick> picks) {
+      Map<Term, Pick> picks,
+      Supplier<List<Witnesses>> witnesses) {
     IntFunction<Origin> own =
         index ->
             new Origin(
@@ -116,7 +121,8 @@ public final class Silence {
         query,
         terms,
         () -> IntStream.range(0, terms.size()).mapToObj(own).map(List::of).toList(),
-        picks);
+        picks,
+        witnesses);
   }
 
   /** Returns those of some missing members that have let their leases run out, by id. */
@@ -152,11 +158,34 @@ public final class Silence {
     if (completed.size() < terms.size()) {
       return series -> false;
     }
+    Function<Labels, Truth> holds = conditionOf(query, completed);
+    return series -> holds.apply(series) == Truth.FALSE;
+  }
+
+  /** By term. */
+  List<MissingMembers> missing() {
+    return terms.stream().map(TermResult::missingMembers).toList();
+  }
+
+  List<UnseenBeat.Heard> heard() {
+    return terms.stream().map(UnseenBeat.Heard::of).toList();
+  }
+
+  /** Returns null if the group's own agents cannot tell all that it takes. */
+  @Nullable Replayer replayer() {
+    List<Witnesses> byTerm = witnesses.get();
+    return byTerm.isEmpty() ? null : new Replayer(query, byTerm, picks);
+  }
+
+  /** Returns whether a condition holds, by the labels of a group's series. */
+  static Function<Labels, Truth> conditionOf(Query query, List<TermResult> completed) {
     int members = completed.stream().mapToInt(TermResult::members).sum();
     Evaluation again = Evaluation.of(query, completed, members, true, new WorkMeter(MOST_STEPS));
-    Map<Labels, Boolean> fails = new TreeMap<>();
-    again.values().forEach(value -> fails.put(value.labels(), fails(value)));
-    return series -> fails.getOrDefault(series, fails(again.rest()));
+    Map<Labels, Truth> holds = new TreeMap<>();
+    again.values().forEach(value -> holds.put(value.labels(), truthOf(value)));
+    Truth ofRest = truthOf(again.rest());
+    holds.values().removeIf(ofRest::equals);
+    return series -> holds.getOrDefault(series, ofRest);
   }
 
   /** Returns where the missing members of one term come from. */
@@ -176,8 +205,8 @@ public final class Silence {
     return origin.share().apply(cellsOf(origin.term(), alone.uncut(), 1));
   }
 
-  private static boolean fails(@Nullable Value value) {
-    return value != null && value.condition() != null && value.condition().overAll() == Truth.FALSE;
+  private static Truth truthOf(@Nullable Value value) {
+    return value == null || value.condition() == null ? Truth.UNKNOWN : value.condition().overAll();
   }
 
   private Optional<TermResult> complete(
@@ -218,18 +247,23 @@ public final class Silence {
     if (!areKnown) {
       return Optional.empty();
     }
-    KeyedSummary values = finish(term, all.uncut());
-    Range counted = Range.exactly(count);
     return Optional.of(
-        new TermResult(
-            heard.instantUs(),
-            heard.summary().reporting(),
-            heard.summary(),
-            MissingMembers.NONE,
-            true,
-            values,
-            values,
-            new TermResult.Counts(counted, counted)));
+        withNobodyMissing(term, heard.instantUs(), heard.summary(), all.uncut(), count));
+  }
+
+  static TermResult withNobodyMissing(
+      Term term, long instantUs, TermSummary summary, KeyedSummary combined, double count) {
+    KeyedSummary values = finish(term, combined);
+    Range counted = Range.exactly(count);
+    return new TermResult(
+        instantUs,
+        summary.reporting(),
+        summary,
+        MissingMembers.NONE,
+        true,
+        values,
+        values,
+        new TermResult.Counts(counted, counted));
   }
 
   /** No relay keeps a last value of {@code leeway_source_up}, since no agent gives one. */
@@ -244,7 +278,7 @@ public final class Silence {
         .anyMatch(server -> !excused.contains(server));
   }
 
-  private static KeyedSummary cellsOf(Term term, KeyedSummary given, int servers) {
+  static KeyedSummary cellsOf(Term term, KeyedSummary given, int servers) {
     ServerExpression asked = term.reduction().contributionOf(term.expression());
     return term.reduction() instanceof HistogramSum histogram && asked instanceof Aggregation sum
         ? HistogramCells.of(given, sum, histogram.q(), Range.ALL, servers)
@@ -252,7 +286,10 @@ public final class Silence {
   }
 
   private List<KeyedValue> valuesOf(Term term, List<KeyedValue> heard) {
-    Pick pick = picks.get(term);
+    return picked(picks.get(term), heard);
+  }
+
+  static List<KeyedValue> picked(@Nullable Pick pick, List<KeyedValue> heard) {
     return pick == null
         ? heard
         : heard.stream()

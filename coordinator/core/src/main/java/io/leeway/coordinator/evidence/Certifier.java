@@ -549,7 +549,7 @@ public final class Certifier {
           group,
           terms,
           group.groupQuery().ownHolders(),
-          () -> ownSilence(asked, group, terms),
+          () -> ownSilence(asked, group, terms, answeredBy),
           members,
           termsAgree(query, group),
           meter);
@@ -587,7 +587,7 @@ public final class Certifier {
           group,
           terms,
           group.groupQuery().ownHolders(),
-          () -> ownSilence(query, group, terms),
+          () -> ownSilence(query, group, terms, answeredBy),
           members,
           agree,
           meter);
@@ -619,7 +619,7 @@ public final class Certifier {
       Supplier<Silence> silence =
           () -> {
             List<List<Silence.Origin>> origins = overlaps.originsOf(group, lendersTo(group));
-            return new Silence(asked, terms, () -> origins, picksOf(group, asked));
+            return new Silence(asked, terms, () -> origins, picksOf(group, asked), List::of);
           };
       return evaluate(
           standing.id(),
@@ -700,12 +700,18 @@ public final class Certifier {
       return asked.alert() == null ? evaluation : evaluation.with(silence.get());
     }
 
-    private static Silence ownSilence(Query asked, Group group, List<TermResult> terms) {
+    private static Silence ownSilence(
+        Query asked, Group group, List<TermResult> terms, Roster roster) {
       return Silence.ofOwnMembers(
           asked,
           terms,
           group.terms().stream().map(ResolvedTerm::questions).toList(),
-          picksOf(group, asked));
+          picksOf(group, asked),
+          () ->
+              group.terms().stream()
+                  .limit(terms.size())
+                  .map(term -> term.witnessesIn(roster))
+                  .toList());
     }
 
     private Servers restingServers() {

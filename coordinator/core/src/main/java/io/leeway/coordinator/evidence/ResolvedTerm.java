@@ -3,6 +3,7 @@ package io.leeway.coordinator.evidence;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Assumption;
+import io.leeway.coordinator.answer.Witnesses;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.UnknownSources;
@@ -171,6 +172,10 @@ public class ResolvedTerm {
   /** Returns the question of its subjects in each zone. */
   final Function<Zone, Question> questions() {
     return subjects::questionIn;
+  }
+
+  final Witnesses witnessesIn(Roster in) {
+    return new TermWitnesses(term, subjects, keys, resolveMembers(in));
   }
 
   /** Whether it can be evaluated: a gauge must be declared, and series need not be. */

@@ -76,9 +76,12 @@ public final class Subjects {
 
   /** Returns what one member evaluates, or null if that is beyond its agent. */
   public @Nullable EncodedExpression expressionOf(Member member) {
-    return member.givesGaugeTo(term)
-        ? question.expression()
-        : askedWithout(member.lacking(openLabels)).expression();
+    return member.givesGaugeTo(term) ? question.expression() : askedOf(member).expression();
+  }
+
+  /** Returns what is asked of a member whose series are read. */
+  Variant.Asked askedOf(Member member) {
+    return askedWithout(member.lacking(openLabels));
   }
 
   Subject of(Zone zone, Positions sources) {

@@ -15,6 +15,8 @@ import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.ReplaysAsked;
+import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.StreakAsked;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.query.Alert;
@@ -57,6 +59,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private final CatalogReplica replica;
   private final Recalls recalls;
   private final GapInquiries gaps;
+  private final ReplayInquiries replays;
   private final LongSupplier latestTimeUs;
   private final FailureListener failures;
   private final Map<String, Followed> byQuery = new HashMap<>();
@@ -80,6 +83,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     this.replica = replica;
     this.recalls = new Recalls(self, links);
     this.gaps = new GapInquiries(self, links);
+    this.replays = new ReplayInquiries(self, links, failures);
     this.latestTimeUs = latestTimeUs;
     this.failures = failures;
   }
@@ -109,6 +113,9 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       queue(query, review.writes());
       if (query.query().waitsOnEachSeries()) {
         gaps.askAbout(query.query(), answer, replica.catalog());
+      }
+      if (requireNonNull(query.query().alert()).forUs() > 0) {
+        replays.askAbout(answer, replica.catalog());
       }
       return review.told();
     } catch (RuntimeException e) {
@@ -176,6 +183,14 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     gaps.onReply(reply);
   }
 
+  public void onReplaysAsked(ReplaysAsked asked) {
+    replays.forward(asked);
+  }
+
+  public void onReplaysTold(ReplaysTold replies) {
+    replays.onReplies(replies);
+  }
+
   /** Offers again each answer that is still current and may now be decided otherwise. */
   public void reconsider(LatestAnswers answers) {
     if (stale.isEmpty()) {
@@ -201,6 +216,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   /** Sends what the reviews have asked for. Queries take turns, so that none holds up another. */
   public void flush() {
     recalls.send(replica.catalog().placement());
+    replays.send(replica.catalog().placement());
     if (isWriting || due.isEmpty()) {
       return;
     }

@@ -9,6 +9,7 @@ import io.leeway.coordinator.answer.Finding;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -33,7 +34,14 @@ record Sighting(
   static Sighting clear(long instantUs) {
     Finding finding =
         new Finding(
-            Truth.FALSE, Truth.FALSE, Page.Waited.NOTHING, instantUs, Labels.NONE, null, null);
+            Truth.FALSE,
+            Truth.FALSE,
+            Page.Waited.NOTHING,
+            instantUs,
+            Labels.NONE,
+            null,
+            null,
+            List.of());
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.CLEAR, Basis.ALL, finding),

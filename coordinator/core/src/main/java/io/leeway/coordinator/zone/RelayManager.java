@@ -33,6 +33,7 @@ import io.leeway.link.Stamp;
 import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
@@ -81,6 +82,8 @@ public final class RelayManager {
     void onRecalled(Recalled reply);
 
     void onStreakTold(StreakTold reply);
+
+    void onReplaysTold(ReplaysTold replies);
 
     /** Whether any coordinator had a digest of the zone at the last deadline. */
     boolean wasHeard(Zone zone);
@@ -465,6 +468,11 @@ public final class RelayManager {
       RelaySession relaySession = ownedZone.sessionOf(connection, reply.session());
       if (relaySession != null && relaySession.zone().number() == reply.streak().request().zone()) {
         listener.onStreakTold(reply);
+      }
+    } else if (frame instanceof ReplaysTold replies) {
+      RelaySession relaySession = ownedZone.sessionOf(connection, replies.session());
+      if (relaySession != null && replies.isAllOfZone(relaySession.zone().number())) {
+        listener.onReplaysTold(replies);
       }
     } else if (frame instanceof GaugeStatistics statistics) {
       RelaySession relaySession = ownedZone.sessionOf(connection, statistics.session());

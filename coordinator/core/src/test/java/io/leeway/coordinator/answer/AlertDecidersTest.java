@@ -58,7 +58,13 @@ class AlertDecidersTest {
       Value value = new Value(Labels.NONE, result, new Condition(holds, holds, holds));
       state =
           decider
-              .decide(query, value, null, beat * Timetable.DEFAULT.beatUs(), Timetable.DEFAULT)
+              .decide(
+                  query,
+                  value,
+                  null,
+                  new UnseenBeats(),
+                  beat * Timetable.DEFAULT.beatUs(),
+                  Timetable.DEFAULT)
               .state();
     }
 

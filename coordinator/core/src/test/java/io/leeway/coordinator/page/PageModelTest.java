@@ -120,7 +120,8 @@ class PageModelTest {
     Page closed =
         Page.none(new TreeMap<>()).opened(1, Excused.NOBODY, 2).moved(Page.Phase.CLOSING, 9);
     Finding holds =
-        new Finding(Truth.TRUE, Truth.TRUE, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
+        new Finding(
+            Truth.TRUE, Truth.TRUE, Page.Waited.NOTHING, 0, Labels.NONE, null, null, List.of());
     Sighting earlier =
         new Sighting(
             8,
@@ -135,7 +136,14 @@ class PageModelTest {
   private static Sighting waiting(long instantUs, Truth holds, long heldUs, long restartedUs) {
     Finding finding =
         new Finding(
-            holds, holds, new Page.Waited(heldUs, 0, 1), restartedUs, Labels.NONE, null, null);
+            holds,
+            holds,
+            new Page.Waited(heldUs, 0, 1),
+            restartedUs,
+            Labels.NONE,
+            null,
+            null,
+            List.of());
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.UNKNOWN, null, finding),
@@ -243,7 +251,8 @@ class PageModelTest {
     }
     Truth overAll = heard == EVERYONE ? Truth.FALSE : Truth.UNKNOWN;
     Finding fails =
-        new Finding(Truth.FALSE, overAll, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
+        new Finding(
+            Truth.FALSE, overAll, Page.Waited.NOTHING, 0, Labels.NONE, null, null, List.of());
     AlertDecision clear =
         new AlertDecision(AlertState.CLEAR, heard == EVERYONE ? Basis.ALL : Basis.REPORTED, fails);
     return new Sighting(

@@ -102,7 +102,6 @@ class PagesStartOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1503: an aggregate's wait whose evidence has a gap every 10 s never ends")
   void anAggregateFiresThoughItsServerIsCutOffForOneBeatInFive() {
     assertThat(pagesAfterFrequentGaps("max(temp{instance='server'})")).hasSize(1);
   }
@@ -113,9 +112,25 @@ class PagesStartOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1620: an aggregate's wait leaves out beats that only the agents saw")
   void anAggregateDoesNotFireAcrossADipThatOnlyItsAgentSaw() {
     assertThat(pagesAfterAnUnseenDip("max(temp{instance='server'})")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1620: a beat that agents no longer have is left out")
+  void anAggregateDoesNotFireAcrossADipEarlyInALongSilence() {
+    fleet.put("q", "max(temp{instance='server'}) > 80 for 270s tolerate 1 missing");
+    show(95);
+    fleet.runBeats(145);
+    Runnable mend = cutOff(server);
+    show(50);
+    fleet.runBeats(2);
+    show(95);
+    fleet.runBeats(130);
+    mend.run();
+    fleet.runBeats(12);
+
+    assertThat(fleet.activePages("q")).isEmpty();
   }
 
   @Test
@@ -149,7 +164,6 @@ class PagesStartOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2271: an agent keeps no record for a rule without a comparison")
   void aRuleWithoutAComparisonDoesNotFireAcrossAnAbsenceThatOnlyItsAgentSaw() {
     fleet.put("q", "broken{job='node'} for 30s tolerate 1 missing allow no series");
     changeUnseen("broken", Map.of("node", 1.0), Map.of("other", 1.0));

@@ -1,0 +1,255 @@
+package io.leeway.coordinator.answer;
+
+import io.leeway.coordinator.answer.UnseenBeat.Heard;
+import io.leeway.coordinator.answer.UnseenBeat.Outcome;
+import io.leeway.coordinator.answer.Witnesses.Given;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Truth;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges some beats that a wait lacked, by what the missing members' agents read at them.
+ *
+ * <p>Members that are still missing are waited for only if the query does not tolerate that, and
+ * only until the alert would fire. One that has no reading of a beat, as after its restart, counts
+ * as it was when the condition held again. So its absence alone breaks no wait.
+ */
+public final class Replay {
+  /** No more agents are asked about one gap. */
+  public static final int MAX_QUESTIONS = 8_000;
+
+  /** What one agent is asked. */
+  public record Question(String server, int zone, Witnesses.Topic topic) {}
+
+  private record Witness(Member member, List<Question> questions) {}
+
+  private final Replayer replayer;
+  private final List<UnseenBeat> beats;
+  private final long heldAgainUs;
+
+  /** By term and id, the members that any of the beats lacks. */
+  private final List<Map<String, Witness>> witnesses = new ArrayList<>();
+
+  private final Map<Question, Map<Long, List<KeyedValue>>> told = new HashMap<>();
+
+  /** By term. */
+  private List<MissingMembers> stillMissing = List.of();
+
+  private boolean isDue;
+
+  Replay(Replayer replayer, List<UnseenBeat> beats, long heldAgainUs) {
+    this.replayer = replayer;
+    this.beats = beats;
+    this.heldAgainUs = heldAgainUs;
+  }
+
+  public long fromUs() {
+    return beats.get(0).atUs;
+  }
+
+  public long untilUs() {
+    return heldAgainUs;
+  }
+
+  public boolean isOver() {
+    return beats.get(0).outcomes != null;
+  }
+
+  /** Returns about how many agents it needs, without listing them. */
+  public int size() {
+    return beats.stream()
+        .mapToInt(
+            beat ->
+                heardAt(beat).stream().mapToInt(term -> term.members() - term.reporting()).sum())
+        .max()
+        .orElseThrow();
+  }
+
+  /** Returns the questions whose answers it waits for. */
+  public List<Question> unanswered() {
+    Set<Question> questions = new LinkedHashSet<>();
+    for (int term = 0; term < replayer.terms().size(); term++) {
+      if (term == witnesses.size()) {
+        witnesses.add(witnessesOf(term));
+      }
+      Set<String> absent = stillMissing.get(term).sources();
+      witnesses.get(term).values().stream()
+          .filter(witness -> !absent.contains(witness.member().id()))
+          .forEach(witness -> questions.addAll(witness.questions()));
+    }
+    questions.removeIf(told::containsKey);
+    return List.copyOf(questions);
+  }
+
+  public void onTold(Question question, Map<Long, List<KeyedValue>> byBeat) {
+    told.put(question, byBeat);
+  }
+
+  /** Judges the beats, once no question is {@link #unanswered}, unless more may yet be told. */
+  public void finish() {
+    if (!isDue && IntStream.range(0, witnesses.size()).anyMatch(this::stillLacksTooMany)) {
+      return;
+    }
+    beats.forEach(beat -> beat.decide(judge(beat)));
+    forget();
+  }
+
+  /** Has the waits leave the beats out. */
+  public void giveUp() {
+    beats.stream()
+        .filter(beat -> beat.outcomes == null)
+        .forEach(beat -> beat.decide(series -> Outcome.UNTOLD));
+    forget();
+  }
+
+  void follow(List<MissingMembers> missingNow, boolean holdsUpAFiring) {
+    isDue |= holdsUpAFiring;
+    stillMissing = missingNow;
+  }
+
+  @Override
+  public String toString() {
+    return beats.size() + " beats";
+  }
+
+  private boolean stillLacksTooMany(int term) {
+    MissingMembers missing = stillMissing.get(term);
+    return !replayer
+            .query()
+            .tolerance()
+            .allows(missing.count(), replayer.terms().get(term).members().members())
+        && !Collections.disjoint(witnesses.get(term).keySet(), missing.sources());
+  }
+
+  private void forget() {
+    told.clear();
+    witnesses.clear();
+    stillMissing = List.of();
+  }
+
+  private List<Heard> heardAt(UnseenBeat beat) {
+    return beat.heard.isEmpty()
+        ? replayer.terms().stream().map(term -> Heard.nothingOf(term.members())).toList()
+        : beat.heard;
+  }
+
+  private Map<String, Witness> witnessesOf(int term) {
+    Witnesses all = replayer.terms().get(term);
+    Map<String, Witness> found = new TreeMap<>();
+    List<MemberSet.Slice> lacked =
+        beats.stream()
+            .flatMap(beat -> heardAt(beat).get(term).missing().stream())
+            .distinct()
+            .toList();
+    for (MemberSet.Slice missing : lacked) {
+      int zone = missing.zone().number();
+      MemberSet.Slice members = missing.zone().isOfUnenrolled() ? null : all.members().slice(zone);
+      if (members != null) {
+        Set<String> ids = idsIn(missing).collect(Collectors.toSet());
+        members.positions().stream()
+            .mapToObj(members.zone()::member)
+            .filter(member -> ids.contains(member.id()))
+            .forEach(
+                member ->
+                    found.computeIfAbsent(
+                        member.id(),
+                        id ->
+                            new Witness(
+                                member,
+                                all.topicsOf(member).stream()
+                                    .map(topic -> new Question(id, zone, topic))
+                                    .toList())));
+      }
+    }
+    return found;
+  }
+
+  private static Stream<String> idsIn(MemberSet.Slice slice) {
+    return slice.positions().stream().mapToObj(position -> slice.zone().member(position).id());
+  }
+
+  private @Nullable Given givenBy(int term, Witness witness, long beatUs) {
+    List<List<KeyedValue>> values =
+        witness.questions().stream()
+            .map(question -> told.getOrDefault(question, Map.of()).get(beatUs))
+            .filter(Objects::nonNull)
+            .toList();
+    return values.isEmpty() || values.size() < witness.questions().size()
+        ? null
+        : replayer.terms().get(term).read(witness.member(), values);
+  }
+
+  private Function<Labels, Outcome> judge(UnseenBeat beat) {
+    List<Heard> heard = heardAt(beat);
+    List<Map<String, Given>> read = new ArrayList<>();
+    List<Map<String, Given>> assumed = new ArrayList<>();
+    boolean isComplete = true;
+    boolean isTolerated = true;
+    boolean mayBreak = true;
+    for (int term = 0; term < heard.size(); term++) {
+      Map<String, Given> then = new TreeMap<>();
+      Map<String, Given> thenOrLater = new TreeMap<>();
+      Set<String> absent = stillMissing.get(term).sources();
+      for (String id : heard.get(term).missing().stream().flatMap(Replay::idsIn).toList()) {
+        Witness witness = witnesses.get(term).get(id);
+        Given own = witness == null ? null : givenBy(term, witness, beat.atUs);
+        Given any = witness == null || own != null ? own : givenBy(term, witness, heldAgainUs);
+        if (own != null) {
+          then.put(id, own);
+        }
+        if (any != null) {
+          thenOrLater.put(id, any);
+        }
+        // An outdated agent tells nothing, and may be the very one at fault.
+        mayBreak &= any != null || witness == null || absent.contains(id);
+      }
+      int missing = heard.get(term).members() - heard.get(term).reporting() - then.size();
+      isComplete &= missing == 0;
+      isTolerated &= replayer.query().tolerance().allows(missing, heard.get(term).members());
+      mayBreak &= stillMissing.get(term).reason() != Reason.ZONE_SILENT;
+      read.add(then);
+      assumed.add(thenOrLater);
+    }
+    Function<Labels, Truth> asAssumed = replayer.conditionAt(beat.atUs, heard, assumed);
+    if (isComplete) {
+      Outcome undecided =
+          heard.stream().anyMatch(term -> term.reporting() > 0) ? Outcome.TOO_WIDE : Outcome.BROKEN;
+      return asAssumed.andThen(
+          holds ->
+              switch (holds) {
+                case TRUE -> Outcome.HELD;
+                case FALSE -> Outcome.BROKEN;
+                case UNKNOWN -> undecided;
+              });
+    }
+    Function<Labels, Truth> asRead =
+        isTolerated ? replayer.conditionAt(beat.atUs, heard, read) : series -> Truth.UNKNOWN;
+    // Some server is always missing, so a query without a tolerance cannot wait for all.
+    Outcome failed =
+        mayBreak && (isTolerated || replayer.query().tolerance().isNone())
+            ? Outcome.BROKEN
+            : Outcome.UNTOLD;
+    return series ->
+        switch (asAssumed.apply(series)) {
+          case TRUE -> asRead.apply(series) == Truth.TRUE ? Outcome.HELD : Outcome.UNTOLD;
+          case FALSE -> failed;
+          case UNKNOWN -> Outcome.UNTOLD;
+        };
+  }
+}

@@ -1,0 +1,70 @@
+package io.leeway.coordinator.answer;
+
+import io.leeway.coordinator.answer.UnseenBeat.Heard;
+import io.leeway.coordinator.answer.Witnesses.Given;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Truth;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Combiner;
+import io.leeway.model.query.Pick;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Evaluates an alert's condition for one group of members at a past beat.
+ *
+ * @param picks those of the terms for which agents evaluate a shared expression
+ */
+record Replayer(Query query, List<Witnesses> terms, Map<Term, Pick> picks) {
+  /**
+   * Returns whether it holds, by the labels of a group's series.
+   *
+   * @param given by term and id, the values of members besides those that were heard
+   */
+  Function<Labels, Truth> conditionAt(
+      long beatUs, List<Heard> heard, List<Map<String, Given>> given) {
+    List<TermResult> results = new ArrayList<>();
+    for (int index = 0; index < terms.size(); index++) {
+      TermResult result =
+          resultOf(
+              query.expression().terms().get(index), beatUs, heard.get(index), given.get(index));
+      if (result.members() == 0 && heard.get(index).members() > 0) {
+        return series -> Truth.UNKNOWN;
+      }
+      results.add(result);
+    }
+    return Silence.conditionOf(query, results);
+  }
+
+  private TermResult resultOf(Term term, long beatUs, Heard heard, Map<String, Given> given) {
+    Combination combination = term.reduction().combination();
+    Combiner late = new Combiner(combination);
+    int servers = 0;
+    double count = heard.count();
+    for (Map.Entry<String, Given> one : given.entrySet()) {
+      List<KeyedValue> values = Silence.picked(picks.get(term), one.getValue().values());
+      if (!values.isEmpty()) {
+        late.addServer(one.getKey(), values);
+        servers++;
+        count += one.getValue().count();
+      }
+    }
+    Combiner all = new Combiner(combination);
+    all.add(heard.values());
+    all.add(Silence.cellsOf(term, late.uncut(), servers));
+    TermSummary summary =
+        new TermSummary(
+            heard.reporting() + given.size(),
+            combination,
+            all.uncut(),
+            Double.NaN,
+            true,
+            List.of());
+    return Silence.withNobodyMissing(term, beatUs, summary, summary.values(), count);
+  }
+}
