@@ -1,6 +1,6 @@
 # Bug 1623: an innocent dead server holds a page open after a failover
 
-**Open.** After a zone changes its relay or coordinator, a server that died innocently during an incident holds the page open. Retire the servers in the page's `waiting_for`, or put them in maintenance.
+**Partly open.** After a zone changes its coordinator, a server that died innocently during an incident holds the page open. A change of relay does the same if over 64 are dead, or the zone's owner does not answer the alert. Retire the servers in the page's `waiting_for`, or put them in maintenance.
 
 Found by a review of what the manual admits.
 
@@ -8,6 +8,10 @@ Found by a review of what the manual admits.
 
 **Cause.** A relay vouches only for the values of its present session, since another relay may have heard later ones.
 
-**Fix.** None yet. See the options in [pages](../pages.md).
+**Fix.** While an alert pages, a zone's owner copies the last values of its dead members. It uses a copy if the relay has no value, and it has missed the server at every beat since.
 
-**Test.** `PagesEndOnEvidenceTest.anInnocentDeathHoldsNoPageOpenThroughARestartOfItsRelay`, which is expected to fail.
+**Why the rest stays.** Any other coordinator misses a beat when the owner dies. The owner may have heard the server at fault in that beat, and told a client so, without any write. A copy would then end a page that must stay.
+
+**Test.** `PagesEndOnEvidenceTest.anInnocentDeathHoldsNoPageOpenThroughARestartOfItsRelay` and `PagesEndOnEvidenceTest.aDeadServerCountsAsItWasLastHeardThroughARestartOfItsRelay`. `PagesEndOnEvidenceTest.anInnocentDeathHoldsNoPageOpenThroughARestartOfItsCoordinator` is expected to fail.
+
+**Cost.** Each coordinator recalls at most one more server a beat for each tolerant alert that pages.

@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.TopK;
@@ -52,6 +53,12 @@ public final class Liveness {
   public static Term targetsOf(Query alertCountingSilence) {
     List<Term> terms = alertCountingSilence.expression().terms();
     return terms.get(terms.size() - 1);
+  }
+
+  /** Returns false if a target's labels show that the alert leaves it out, as after an edit. */
+  public static boolean maySelect(Query alertCountingSilence, Labels target) {
+    return targetsOf(alertCountingSilence).selector().matchers().stream()
+        .allMatch(test -> target.get(test.label()).isEmpty() || test.accepts(target.get(test.label())));
   }
 
   /** Adds that term to an expression, whose formula does not read it. */

@@ -93,7 +93,7 @@ final class AlertDecider {
         value.labels(),
         overlooks ? silence : null,
         overTolerated.gap(),
-        overTolerated.replays());
+        overTolerated.replays(), condition.failsButLacksData());
   }
 
   private AlertHistory.Verdict verdictOn(

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.query.Liveness;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
@@ -172,6 +173,8 @@ public final class AlertDeciders {
           if (group.neededAtUs < forgetBeforeUs
               || (forUs == 0 && !group.decider.hasHeld() && !rows.containsKey(labels))) {
             byLabels.remove(labels);
+          } else if (countsSilence && !Liveness.maySelect(query, labels)) {
+            gone.add(decide.apply(group.decider, new Value(labels, rest.result(), Condition.FALSE)));
           } else if (countsSilence
               && rows.containsKey(labels)
               && missing.mayInclude(labels.get(Schema.INSTANCE))) {

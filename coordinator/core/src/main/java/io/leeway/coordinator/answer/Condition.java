@@ -9,11 +9,16 @@ import io.leeway.model.formula.Truth;
  * @param overReported by the members that reported, however few they are
  * @param overTolerated the first if that decides it. Otherwise the second, if the query tolerates
  *     the missing
+ * @param failsButLacksData whether it is unknown only because some term has no data at all
  */
-public record Condition(Truth overAll, Truth overReported, Truth overTolerated) {
+public record Condition(Truth overAll, Truth overReported, Truth overTolerated, boolean failsButLacksData) {
   static final Condition TRUE = new Condition(Truth.TRUE, Truth.TRUE, Truth.TRUE);
   static final Condition FALSE = new Condition(Truth.FALSE, Truth.FALSE, Truth.FALSE);
   static final Condition UNKNOWN = new Condition(Truth.UNKNOWN, Truth.UNKNOWN, Truth.UNKNOWN);
+
+  public Condition(Truth overAll, Truth overReported, Truth overTolerated) {
+    this(overAll, overReported, overTolerated, /* failsButLacksData= */ false);
+  }
 
   static Condition of(Truth overAll, Truth overReported, Coverage coverage) {
     boolean fallsBack = overAll == Truth.UNKNOWN && coverage.tolerated();
@@ -28,6 +33,6 @@ public record Condition(Truth overAll, Truth overReported, Truth overTolerated) 
   /** Turns false into unknown, for a query that has no data and so may have a misspelt name. */
   Condition neverFailing() {
     return new Condition(
-        overAll.or(Truth.UNKNOWN), overReported.or(Truth.UNKNOWN), overTolerated.or(Truth.UNKNOWN));
+        overAll.or(Truth.UNKNOWN), overReported.or(Truth.UNKNOWN), overTolerated.or(Truth.UNKNOWN), overAll == Truth.FALSE);
   }
 }

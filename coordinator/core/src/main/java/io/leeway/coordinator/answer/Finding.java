@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param silence null unless the condition fails only because members are overlooked
  * @param gap the beats of the wait about which the series' agent is to be asked, if there are any
  * @param replays those that the wait awaits, if no one agent judges the condition
+ * @param failsButLacksData as the {@link Condition} has it
  */
 public record Finding(
     Truth holds,
@@ -26,9 +27,14 @@ public record Finding(
     Labels series,
     @Nullable Silence silence,
     @Nullable Gap gap,
-    List<Replay> replays) {
+    List<Replay> replays, boolean failsButLacksData) {
   /** For a group of which nothing is known, or that has no row and needs none. */
   public static final Finding NONE =
       new Finding(
-          Truth.UNKNOWN, Truth.UNKNOWN, Page.Waited.NOTHING, 0, Labels.NONE, null, null, List.of());
+          Truth.UNKNOWN, Truth.UNKNOWN, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
+
+  /** Of a group whose query has data, and whose wait awaits no replay. */
+  public Finding(Truth holds, Truth holdsOverAll, Page.Waited waited, long restartedUs, Labels series, @Nullable Silence silence, @Nullable Gap gap) {
+    this(holds, holdsOverAll, waited, restartedUs, series, silence, gap, List.of(), /* failsButLacksData= */ false);
+  }
 }

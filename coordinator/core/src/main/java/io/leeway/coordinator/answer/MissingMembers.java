@@ -66,6 +66,16 @@ public final class MissingMembers {
       return zone.member(sources.get(member)).id();
     }
 
+    /** Returns whether nothing has come from them, or from their zone. */
+    public boolean isUnheard() {
+      return (reason == Reason.SOURCE_SILENT || reason == Reason.ZONE_SILENT) && !wereHeard;
+    }
+
+    /** Returns whether they have let their leases run out. */
+    public boolean hasLapsed() {
+      return reason == Reason.SOURCE_SILENT && !awaited && !wereHeard;
+    }
+
     @Override
     public String toString() {
       return ids().toList() + " " + reason;

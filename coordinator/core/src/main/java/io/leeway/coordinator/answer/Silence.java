@@ -129,9 +129,7 @@ public final class Silence {
   public static SortedMap<String, Zone> silentAmong(MissingMembers missing) {
     SortedMap<String, Zone> silent = new TreeMap<>();
     for (MissingMembers.Part part : missing.parts()) {
-      boolean hasLapsed =
-          part.reason() == Reason.SOURCE_SILENT && !part.awaited() && !part.wereHeard();
-      for (int member = 0; hasLapsed && member < part.sources().size(); member++) {
+      for (int member = 0; part.hasLapsed() && member < part.sources().size(); member++) {
         silent.put(part.id(member), part.zone());
       }
     }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.page;
 
+import io.leeway.model.query.Expression;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Catalog;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Absentees {
   private final Recalls recalls;
   private final LostServers lost = new LostServers();
+  private final LastValueCopies copies;
   private boolean isFollowing;
 
   /** The roster of the last answer that was followed. */
@@ -30,10 +32,12 @@ final class Absentees {
 
   Absentees(Recalls recalls) {
     this.recalls = recalls;
+    this.copies = new LastValueCopies(recalls);
   }
 
   /** Takes each answer while the alert has pages. */
-  void follow(Answer answer, Catalog catalog) {
+  void follow(Expression expression, Answer answer, Catalog catalog) {
+    copies.follow(expression, answer, catalog);
     if (answer.members() == 0) {
       return;
     }
@@ -57,6 +61,7 @@ final class Absentees {
     if (isFollowing) {
       isFollowing = false;
       lost.clear();
+      copies.clear();
       before = Roster.EMPTY;
     }
   }
@@ -83,9 +88,11 @@ final class Absentees {
       // The relay's question follows the labels of the zone's members, and its values went with it.
       return null;
     }
-    Recalled.LastValue last =
-        recalls.findInTurn(
-            answer.query(), answer.timestampUs(), home.number(), new Recall.Item(server, key));
+    Recall.Item item = new Recall.Item(server, key);
+    Recalled.LastValue last = recalls.findInTurn(answer.query(), answer.timestampUs(), home.number(), item);
+    if (last == null && recalls.hasReplied(answer.timestampUs(), home.number(), item)) {
+      return copies.find(item);
+    }
     return last == null || (last.count() == 0 && mayHaveMoved) ? null : last;
   }
 

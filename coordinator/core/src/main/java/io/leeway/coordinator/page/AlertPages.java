@@ -99,7 +99,7 @@ final class AlertPages {
       roomlessSinceUs = Map.of();
       return new Review(Verdicts.checked(query, answer), List.of());
     } else if (!query.query().tolerance().isNone()) {
-      absentees.follow(answer, catalog);
+      absentees.follow(query.query().expression(), answer, catalog);
     }
     return new Pass(query, answer, catalog, sightings).over(groups, silent);
   }
@@ -181,8 +181,8 @@ final class AlertPages {
       Page row = pages.rowOf(query.id(), group.labels());
       Sighting seen = sightings.of(group.result());
       boolean isUndecided = seen.decision().finding().holds() == Truth.UNKNOWN && !seen.fires();
-      advance(
-          row, isUndecided && ownServers.showsEndOf(row) ? Sighting.clear(seen.instantUs()) : seen);
+      boolean isOver = isUndecided && (ownServers.showsEndOf(row) || sightings.hasLostItsSubject(row, seen));
+      advance(row, isOver ? Sighting.clear(seen.instantUs()) : seen);
       if (row.isActive()) {
         return tell(seen, under(row, seen));
       }

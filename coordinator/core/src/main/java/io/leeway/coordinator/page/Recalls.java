@@ -1,5 +1,6 @@
 package io.leeway.coordinator.page;
 
+import io.leeway.model.roster.Zone;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.evidence.PastValues;
@@ -73,7 +74,18 @@ public final class Recalls implements PastValues {
     return known.values.get(item);
   }
 
-  /** The same for a value that can wait for a later answer, if its relay is much in demand. */
+  /** Returns whether a zone's relay has replied about an item, with a value or without. */
+  boolean hasReplied(long instantUs, int zone, Recall.Item item) {
+    OfZone known = byInstant.getOrDefault(instantUs, Map.of()).get(zone);
+    return known != null && known.asked.contains(item) && known.awaited == 0 && known.unsent.isEmpty();
+  }
+
+  boolean isOwn(Zone zone, Placement placement) {
+    CoordinatorEntry owner = zone.isOfUnenrolled() ? null : placement.ownerOf(zone.number());
+    return owner != null && owner.id().equals(self);
+  }
+
+  /** As {@link #find}, for a value that can wait for a later answer, if its relay is much in demand. */
   Recalled.@Nullable LastValue findInTurn(
       String query, long instantUs, int zone, Recall.Item item) {
     OfZone known = byInstant.getOrDefault(instantUs, Map.of()).get(zone);

@@ -40,8 +40,7 @@ record Sighting(
             instantUs,
             Labels.NONE,
             null,
-            null,
-            List.of());
+            null);
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.CLEAR, Basis.ALL, finding),

@@ -91,6 +91,11 @@ final class Sightings {
     return isOver ? Sighting.clear(answer.timestampUs()) : Sighting.unknown(answer.timestampUs());
   }
 
+  /** Returns whether a page's condition fails, since an operator has left a term without data. */
+  boolean hasLostItsSubject(Page row, Sighting seen) {
+    return row.isActive() && seen.decision().finding().failsButLacksData() && wasEndedByOperator(row);
+  }
+
   boolean hidesGroups() {
     return answer.status() == Status.UNAVAILABLE || answer.reason() == Reason.CATALOG_UNCONFIRMED;
   }

@@ -62,7 +62,7 @@ final class SilentTargets {
       return Found.NOTHING;
     }
     Set<String> withRows =
-        rows.keySet().stream().map(row -> row.get(Schema.INSTANCE)).collect(Collectors.toSet());
+        rows.keySet().stream().filter(row -> Liveness.maySelect(query, row)).map(row -> row.get(Schema.INSTANCE)).collect(Collectors.toSet());
     Term term = Liveness.targetsOf(query);
     Subjects subjects = new Subjects(term);
     List<String> sought =
@@ -109,11 +109,7 @@ final class SilentTargets {
     }
     Set<String> unheard =
         missing.parts().stream()
-            .filter(
-                part ->
-                    part.reason() == Reason.SOURCE_SILENT || part.reason() == Reason.ZONE_SILENT)
-            .filter(part -> !part.wereHeard())
-            .flatMap(part -> IntStream.range(0, part.sources().size()).mapToObj(part::id))
+            .filter(MissingMembers.Part::isUnheard).flatMap(MissingMembers.Part::ids)
             .collect(Collectors.toSet());
     byServer.keySet().retainAll(unheard);
     askedSinceUs.keySet().retainAll(unheard);

@@ -121,7 +121,7 @@ class PageModelTest {
         Page.none(new TreeMap<>()).opened(1, Excused.NOBODY, 2).moved(Page.Phase.CLOSING, 9);
     Finding holds =
         new Finding(
-            Truth.TRUE, Truth.TRUE, Page.Waited.NOTHING, 0, Labels.NONE, null, null, List.of());
+            Truth.TRUE, Truth.TRUE, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
     Sighting earlier =
         new Sighting(
             8,
@@ -142,8 +142,7 @@ class PageModelTest {
             restartedUs,
             Labels.NONE,
             null,
-            null,
-            List.of());
+            null);
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.UNKNOWN, null, finding),
@@ -252,7 +251,7 @@ class PageModelTest {
     Truth overAll = heard == EVERYONE ? Truth.FALSE : Truth.UNKNOWN;
     Finding fails =
         new Finding(
-            Truth.FALSE, overAll, Page.Waited.NOTHING, 0, Labels.NONE, null, null, List.of());
+            Truth.FALSE, overAll, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
     AlertDecision clear =
         new AlertDecision(AlertState.CLEAR, heard == EVERYONE ? Basis.ALL : Basis.REPORTED, fails);
     return new Sighting(

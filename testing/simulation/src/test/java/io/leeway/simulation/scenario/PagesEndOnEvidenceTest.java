@@ -1,5 +1,7 @@
 package io.leeway.simulation.scenario;
 
+import java.util.function.Supplier;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
@@ -147,9 +149,15 @@ class PagesEndOnEvidenceTest {
     assertThat(pages()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"50, 0", "99, 1"})
+  void aDeadServerCountsAsItWasLastHeardThroughARestartOfItsRelay(double last, int open) {
+    recoverAfterADeath(last, () -> fleet.world.relaysOf("ams"));
+
+    assertThat(pages()).hasSize(open);
+  }
+
   @Test
-  @ExpectedToFail(
-      "Bug 1623: a new session has no last values, so an innocent dead server holds a page open")
   void anInnocentDeathHoldsNoPageOpenThroughARestartOfItsRelay() {
     SourceHost culprit = serverAt("culprit", "ams", 95);
     SourceHost innocent = serverAt("innocent", "ams", 50);
@@ -166,6 +174,53 @@ class PagesEndOnEvidenceTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 1623: only a zone's owner has copies of last values, and only in memory")
+  void anInnocentDeathHoldsNoPageOpenThroughARestartOfItsCoordinator() {
+    recoverAfterADeath(50, fleet.world::coordinators);
+
+    assertThat(pages()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"up, up{job!='app'}, db, FIRING", "up{job='app'}, up{job='db'}, '', UNKNOWN"})
+  void anEditEndsThePagesOfDeadTargetsThatItLeavesOut(String before, String after, String jobs, AlertState state) {
+    SourceHost dead = fleet.addServer("dead", "ams");
+    for (SourceHost server : List.of(dead, fleet.addServer("alive", "ams"))) {
+      fleet.show(server, "up", "job", Map.of("app", 1.0, "db", 1.0));
+    }
+    fleet.put("q", before + " == 0 for 0s or silent tolerate 1 missing");
+    fleet.runBeats(4);
+    dead.kill();
+    fleet.runBeats(4);
+    fleet.put("q", after + " == 0 for 0s or silent tolerate 1 missing");
+    fleet.runBeats(10);
+
+    assertThat(pages().stream().map(page -> page.labels().get("job")).collect(Collectors.joining())).isEqualTo(jobs);
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(state);
+  }
+
+  /** A site without servers may be misspelt, so the alert itself stays unknown (bug 1669). */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPageBesideAnotherSitesAbsentEndsOnlyIfItsSiteIsRetired(boolean isRetired) {
+    SourceHost hot = serverAt("hot", "ams", 200);
+    serverAt("far", "fra", 1);
+    fleet.put("q", "sum(temp{site='ams'}) > 100 or absent(temp{site='fra'})");
+    fleet.runBeats(4);
+    assertThat(pages()).hasSize(1);
+
+    if (isRetired) {
+      hot.kill();
+      fleet.submit(new Command.Retire(List.of("hot")));
+    } else {
+      fleet.show(hot, Scrape.EMPTY);
+    }
+    fleet.runBeats(8);
+
+    assertThat(pages()).hasSize(isRetired ? 0 : 1);
+  }
+
+  @Test
   @ExpectedToFail("Bug 1624: only the series that an answer lists get pages")
   void everySeriesOfAWideIncidentHasAPage() {
     IntStream.range(0, 130).forEach(n -> serverAt("h" + n, "ams", 100 + 10 * n));
@@ -173,6 +228,25 @@ class PagesEndOnEvidenceTest {
     fleet.runBeats(8);
 
     assertThat(pages().size()).isEqualTo(130);
+  }
+
+  /** The other server is silent for a while, and is heard once more before it dies. */
+  private void recoverAfterADeath(double last, Supplier<List<? extends Host>> restarted) {
+    SourceHost culprit = serverAt("culprit", "ams", 95);
+    SourceHost other = serverAt("other", "ams", 50);
+    fleet.put("q", "max(temp) > 80 tolerate 1 missing");
+    fleet.runBeats(4);
+    Runnable mend = fleet.world.network().impair((from, to) -> from == other, Conditions.CUT);
+    fleet.runBeats(3);
+    show(other, last);
+    mend.run();
+    fleet.runBeats(1);
+    other.kill();
+    fleet.runBeats(2);
+    restarted.get().forEach(Host::kill);
+    restarted.get().forEach(Host::start);
+    show(culprit, 50);
+    fleet.runBeats(15);
   }
 
   private void fillTheRoom() {
