@@ -1,6 +1,4 @@
-# Bug 1622: pages lapse after a day without the catalog
-
-**Partly open.** If every coordinator restarts while the catalog has no majority, open pages end by themselves a day later. `LeewayCoordinatorCannotDecide` fires meanwhile, so act on that.
+# Bug 1622: pages lapsed after a day without the catalog
 
 Found by a review of what the manual admits.
 
@@ -8,8 +6,8 @@ Found by a review of what the manual admits.
 
 **Cause.** A coordinator that could not confirm the catalog posted no page, since others may have ended it.
 
-**Fix.** Such a coordinator reads Alertmanager's alerts every ten minutes. It renews a page that is still there, and that nobody has renewed for 12 hours. So one that is merely cut off revives nothing. One that has never loaded the catalog knows no pages, and cannot tell its cluster's alerts from those of a cluster with more labels.
+**Fix.** Such a coordinator reads Alertmanager's alerts every ten minutes. It renews a page that is still there, and that nobody has renewed for 12 hours. So one that is merely cut off revives nothing. One that has never loaded the catalog knows no pages. It renews each such alert that has the cluster's labels and a link to a query, unless that ends too soon to be told from a watchdog.
 
-**Test.** `MirrorTest.aPageIsRenewedBeforeItLapsesWhileTheCatalogIsDown` and `PageDeliveryTest.aPageThatIsAboutToLapseIsRenewedWithoutTheCatalog`. `PageDeliveryTest.aCoordinatorThatStartsWithoutTheCatalogRenewsAPage` is expected to fail.
+**Test.** `MirrorTest.aPageIsRenewedBeforeItLapsesWhileTheCatalogIsDown` and `PageDeliveryTest.aPageThatIsAboutToLapseIsRenewedWithoutTheCatalog`. Without any catalog: `PageDeliveryTest.aCoordinatorThatStartsWithoutTheCatalogRenewsAPage` and `MirrorTest.withoutACatalogOnlyNeglectedPagesAreRenewed`.
 
-**Cost.** That read, which a proxy in front of Alertmanager must allow.
+**Cost.** That read, which a proxy in front of Alertmanager must allow. A coordinator without a catalog may also renew the neglected pages of a cluster that has its labels and more.

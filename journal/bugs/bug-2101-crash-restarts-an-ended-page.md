@@ -6,8 +6,8 @@ Found by an independent record of clients under faults.
 
 **Cause.** The catalog recorded a post before its missed starts were sent. So an unsettled post did not show that the page had been started.
 
-**Fix.** Missed starts go first. A coordinator starts no page from before its own start whose end has been posted. With one Alertmanager, it starts no such page at all. With several, the post may have been to another, so the start is still sent.
+**Fix.** Missed starts go first. A coordinator starts no page whose end has been posted to the same Alertmanager. A post's id says where it went. At first any post or delivery counted, so after a restart a second Alertmanager could miss a page.
 
-**Test.** `MirrorTest.aCoordinatorThatHasRestartedStartsNoPageWhoseEndMayHaveArrived` and `MirrorTest.aPageIsNotStartedWhileAnotherCoordinatorPostsItsEnd`.
+**Test.** `MirrorTest.aCoordinatorThatHasRestartedStartsNoPageWhoseEndMayHaveArrived` and `MirrorTest.aPageIsNotStartedWhileAnotherCoordinatorPostsItsEnd`. With two: `MirrorTest.afterARestartASecondAlertmanagerGetsAnEndedPageThatOnlyTheFirstHasHad`.
 
 **Cost.** One confirmation of the catalog for each batch of missed starts.

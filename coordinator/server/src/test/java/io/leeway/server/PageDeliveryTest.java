@@ -348,7 +348,6 @@ class PageDeliveryTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1622: a coordinator that has never loaded the catalog renews no page")
   void aCoordinatorThatStartsWithoutTheCatalogRenewsAPage() throws Exception {
     Incident incident = fire(cluster);
     BooleanSupplier isRenewed = letThePageAge();

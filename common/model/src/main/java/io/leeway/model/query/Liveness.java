@@ -1,7 +1,7 @@
 package io.leeway.model.query;
 
-import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.Labels;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.expression.Aggregation;
@@ -58,7 +58,8 @@ public final class Liveness {
   /** Returns false if a target's labels show that the alert leaves it out, as after an edit. */
   public static boolean maySelect(Query alertCountingSilence, Labels target) {
     return targetsOf(alertCountingSilence).selector().matchers().stream()
-        .allMatch(test -> target.get(test.label()).isEmpty() || test.accepts(target.get(test.label())));
+        .allMatch(
+            test -> target.get(test.label()).isEmpty() || test.accepts(target.get(test.label())));
   }
 
   /** Adds that term to an expression, whose formula does not read it. */

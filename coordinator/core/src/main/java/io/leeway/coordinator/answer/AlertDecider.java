@@ -93,7 +93,8 @@ final class AlertDecider {
         value.labels(),
         overlooks ? silence : null,
         overTolerated.gap(),
-        overTolerated.replays(), condition.failsButLacksData());
+        overTolerated.replays(),
+        condition.failsButLacksData());
   }
 
   private AlertHistory.Verdict verdictOn(

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.query.Liveness;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
@@ -8,6 +7,7 @@ import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.reduction.TopK;
@@ -174,7 +174,8 @@ public final class AlertDeciders {
               || (forUs == 0 && !group.decider.hasHeld() && !rows.containsKey(labels))) {
             byLabels.remove(labels);
           } else if (countsSilence && !Liveness.maySelect(query, labels)) {
-            gone.add(decide.apply(group.decider, new Value(labels, rest.result(), Condition.FALSE)));
+            gone.add(
+                decide.apply(group.decider, new Value(labels, rest.result(), Condition.FALSE)));
           } else if (countsSilence
               && rows.containsKey(labels)
               && missing.mayInclude(labels.get(Schema.INSTANCE))) {

@@ -11,7 +11,8 @@ import io.leeway.model.formula.Truth;
  *     the missing
  * @param failsButLacksData whether it is unknown only because some term has no data at all
  */
-public record Condition(Truth overAll, Truth overReported, Truth overTolerated, boolean failsButLacksData) {
+public record Condition(
+    Truth overAll, Truth overReported, Truth overTolerated, boolean failsButLacksData) {
   static final Condition TRUE = new Condition(Truth.TRUE, Truth.TRUE, Truth.TRUE);
   static final Condition FALSE = new Condition(Truth.FALSE, Truth.FALSE, Truth.FALSE);
   static final Condition UNKNOWN = new Condition(Truth.UNKNOWN, Truth.UNKNOWN, Truth.UNKNOWN);
@@ -33,6 +34,9 @@ public record Condition(Truth overAll, Truth overReported, Truth overTolerated, 
   /** Turns false into unknown, for a query that has no data and so may have a misspelt name. */
   Condition neverFailing() {
     return new Condition(
-        overAll.or(Truth.UNKNOWN), overReported.or(Truth.UNKNOWN), overTolerated.or(Truth.UNKNOWN), overAll == Truth.FALSE);
+        overAll.or(Truth.UNKNOWN),
+        overReported.or(Truth.UNKNOWN),
+        overTolerated.or(Truth.UNKNOWN),
+        overAll == Truth.FALSE);
   }
 }

@@ -27,14 +27,30 @@ public record Finding(
     Labels series,
     @Nullable Silence silence,
     @Nullable Gap gap,
-    List<Replay> replays, boolean failsButLacksData) {
+    List<Replay> replays,
+    boolean failsButLacksData) {
   /** For a group of which nothing is known, or that has no row and needs none. */
   public static final Finding NONE =
-      new Finding(
-          Truth.UNKNOWN, Truth.UNKNOWN, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
+      new Finding(Truth.UNKNOWN, Truth.UNKNOWN, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
 
   /** Of a group whose query has data, and whose wait awaits no replay. */
-  public Finding(Truth holds, Truth holdsOverAll, Page.Waited waited, long restartedUs, Labels series, @Nullable Silence silence, @Nullable Gap gap) {
-    this(holds, holdsOverAll, waited, restartedUs, series, silence, gap, List.of(), /* failsButLacksData= */ false);
+  public Finding(
+      Truth holds,
+      Truth holdsOverAll,
+      Page.Waited waited,
+      long restartedUs,
+      Labels series,
+      @Nullable Silence silence,
+      @Nullable Gap gap) {
+    this(
+        holds,
+        holdsOverAll,
+        waited,
+        restartedUs,
+        series,
+        silence,
+        gap,
+        List.of(),
+        /* failsButLacksData= */ false);
   }
 }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.page;
 
-import io.leeway.model.query.Expression;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Catalog;
@@ -9,6 +8,7 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.model.keyed.Question;
+import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
@@ -89,7 +89,8 @@ final class Absentees {
       return null;
     }
     Recall.Item item = new Recall.Item(server, key);
-    Recalled.LastValue last = recalls.findInTurn(answer.query(), answer.timestampUs(), home.number(), item);
+    Recalled.LastValue last =
+        recalls.findInTurn(answer.query(), answer.timestampUs(), home.number(), item);
     if (last == null && recalls.hasReplied(answer.timestampUs(), home.number(), item)) {
       return copies.find(item);
     }

@@ -181,7 +181,8 @@ final class AlertPages {
       Page row = pages.rowOf(query.id(), group.labels());
       Sighting seen = sightings.of(group.result());
       boolean isUndecided = seen.decision().finding().holds() == Truth.UNKNOWN && !seen.fires();
-      boolean isOver = isUndecided && (ownServers.showsEndOf(row) || sightings.hasLostItsSubject(row, seen));
+      boolean isOver =
+          isUndecided && (ownServers.showsEndOf(row) || sightings.hasLostItsSubject(row, seen));
       advance(row, isOver ? Sighting.clear(seen.instantUs()) : seen);
       if (row.isActive()) {
         return tell(seen, under(row, seen));

@@ -1,26 +1,26 @@
 package io.leeway.coordinator.page;
 
-import io.leeway.catalog.state.Page;
-import io.leeway.catalog.state.Excused;
-import io.leeway.link.evidence.Recall;
-import io.leeway.coordinator.answer.MissingMembers;
-import java.util.Collection;
-import io.leeway.model.roster.Zone;
-import io.leeway.coordinator.evidence.Subjects;
 import io.leeway.catalog.state.Catalog;
-import io.leeway.model.roster.Grouping;
-import java.util.HashMap;
-import java.util.function.Consumer;
-import io.leeway.link.evidence.Recalled;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.stream.Stream;
+import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.protocol.time.Timetable;
-import java.util.Optional;
-import io.leeway.model.roster.Member;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.evidence.Subjects;
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
 import io.leeway.model.query.Expression;
+import io.leeway.model.roster.Grouping;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.Timetable;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the last values of a paging alert's dead members before their relay loses them.
@@ -56,7 +56,12 @@ final class LastValueCopies {
         answer.result().coverage().missing().parts().stream()
             .filter(part -> part.isUnheard() && recalls.isOwn(part.zone(), catalog.placement()))
             .toList();
-    byServer.entrySet().removeIf(copy -> unheard.stream().noneMatch(part -> has(part, copy.getValue().zone(), copy.getKey())));
+    byServer
+        .entrySet()
+        .removeIf(
+            copy ->
+                unheard.stream()
+                    .noneMatch(part -> has(part, copy.getValue().zone(), copy.getKey())));
     if (timetable.isBeat(instantUs) && instantUs != beatUs) {
       beatUs = instantUs;
       hasAsked = false;
@@ -80,8 +85,13 @@ final class LastValueCopies {
     return position >= 0 && part.sources().stream().anyMatch(other -> other == position);
   }
 
-  private void copyOneOf(List<MissingMembers.Part> unheard, Expression expression, Answer answer, Collection<Page> rows) {
-    List<Excused> lists = rows.stream().filter(Page::isActive).map(Page::excused).distinct().toList();
+  private void copyOneOf(
+      List<MissingMembers.Part> unheard,
+      Expression expression,
+      Answer answer,
+      Collection<Page> rows) {
+    List<Excused> lists =
+        rows.stream().filter(Page::isActive).map(Page::excused).distinct().toList();
     if (lists.isEmpty() || byServer.size() >= MAX_SERVERS) {
       return;
     }
@@ -111,7 +121,16 @@ final class LastValueCopies {
             reply
                 .filter(last -> last.count() > 0 && last.values().size() <= MAX_VALUES_PER_COPY)
                 .ifPresent(last -> copy.values().put(last.item(), last));
-    if (items.stream().allMatch(item -> recalls.ask(answer.query(), answer.timestampUs(), zone.number(), item, /* isSmall= */ false, keep))) {
+    if (items.stream()
+        .allMatch(
+            item ->
+                recalls.ask(
+                    answer.query(),
+                    answer.timestampUs(),
+                    zone.number(),
+                    item,
+                    /* isSmall= */ false,
+                    keep))) {
       byServer.put(server.id(), copy);
     }
   }

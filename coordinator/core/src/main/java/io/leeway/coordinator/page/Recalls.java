@@ -1,12 +1,12 @@
 package io.leeway.coordinator.page;
 
-import io.leeway.model.roster.Zone;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.evidence.PastValues;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,7 +77,10 @@ public final class Recalls implements PastValues {
   /** Returns whether a zone's relay has replied about an item, with a value or without. */
   boolean hasReplied(long instantUs, int zone, Recall.Item item) {
     OfZone known = byInstant.getOrDefault(instantUs, Map.of()).get(zone);
-    return known != null && known.asked.contains(item) && known.awaited == 0 && known.unsent.isEmpty();
+    return known != null
+        && known.asked.contains(item)
+        && known.awaited == 0
+        && known.unsent.isEmpty();
   }
 
   boolean isOwn(Zone zone, Placement placement) {
@@ -85,7 +88,9 @@ public final class Recalls implements PastValues {
     return owner != null && owner.id().equals(self);
   }
 
-  /** As {@link #find}, for a value that can wait for a later answer, if its relay is much in demand. */
+  /**
+   * As {@link #find}, for a value that can wait for a later answer, if its relay is much in demand.
+   */
   Recalled.@Nullable LastValue findInTurn(
       String query, long instantUs, int zone, Recall.Item item) {
     OfZone known = byInstant.getOrDefault(instantUs, Map.of()).get(zone);

@@ -9,7 +9,6 @@ import io.leeway.coordinator.answer.Finding;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -34,13 +33,7 @@ record Sighting(
   static Sighting clear(long instantUs) {
     Finding finding =
         new Finding(
-            Truth.FALSE,
-            Truth.FALSE,
-            Page.Waited.NOTHING,
-            instantUs,
-            Labels.NONE,
-            null,
-            null);
+            Truth.FALSE, Truth.FALSE, Page.Waited.NOTHING, instantUs, Labels.NONE, null, null);
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.CLEAR, Basis.ALL, finding),

@@ -93,7 +93,9 @@ final class Sightings {
 
   /** Returns whether a page's condition fails, since an operator has left a term without data. */
   boolean hasLostItsSubject(Page row, Sighting seen) {
-    return row.isActive() && seen.decision().finding().failsButLacksData() && wasEndedByOperator(row);
+    return row.isActive()
+        && seen.decision().finding().failsButLacksData()
+        && wasEndedByOperator(row);
   }
 
   boolean hidesGroups() {

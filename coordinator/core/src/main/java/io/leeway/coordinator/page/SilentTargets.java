@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers;
-import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.evidence.Subjects;
 import io.leeway.link.evidence.Recall;
@@ -26,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -62,7 +60,10 @@ final class SilentTargets {
       return Found.NOTHING;
     }
     Set<String> withRows =
-        rows.keySet().stream().filter(row -> Liveness.maySelect(query, row)).map(row -> row.get(Schema.INSTANCE)).collect(Collectors.toSet());
+        rows.keySet().stream()
+            .filter(row -> Liveness.maySelect(query, row))
+            .map(row -> row.get(Schema.INSTANCE))
+            .collect(Collectors.toSet());
     Term term = Liveness.targetsOf(query);
     Subjects subjects = new Subjects(term);
     List<String> sought =
@@ -109,7 +110,8 @@ final class SilentTargets {
     }
     Set<String> unheard =
         missing.parts().stream()
-            .filter(MissingMembers.Part::isUnheard).flatMap(MissingMembers.Part::ids)
+            .filter(MissingMembers.Part::isUnheard)
+            .flatMap(MissingMembers.Part::ids)
             .collect(Collectors.toSet());
     byServer.keySet().retainAll(unheard);
     askedSinceUs.keySet().retainAll(unheard);

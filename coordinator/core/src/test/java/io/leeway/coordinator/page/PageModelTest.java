@@ -120,8 +120,7 @@ class PageModelTest {
     Page closed =
         Page.none(new TreeMap<>()).opened(1, Excused.NOBODY, 2).moved(Page.Phase.CLOSING, 9);
     Finding holds =
-        new Finding(
-            Truth.TRUE, Truth.TRUE, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
+        new Finding(Truth.TRUE, Truth.TRUE, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
     Sighting earlier =
         new Sighting(
             8,
@@ -136,13 +135,7 @@ class PageModelTest {
   private static Sighting waiting(long instantUs, Truth holds, long heldUs, long restartedUs) {
     Finding finding =
         new Finding(
-            holds,
-            holds,
-            new Page.Waited(heldUs, 0, 1),
-            restartedUs,
-            Labels.NONE,
-            null,
-            null);
+            holds, holds, new Page.Waited(heldUs, 0, 1), restartedUs, Labels.NONE, null, null);
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.UNKNOWN, null, finding),
@@ -250,8 +243,7 @@ class PageModelTest {
     }
     Truth overAll = heard == EVERYONE ? Truth.FALSE : Truth.UNKNOWN;
     Finding fails =
-        new Finding(
-            Truth.FALSE, overAll, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
+        new Finding(Truth.FALSE, overAll, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
     AlertDecision clear =
         new AlertDecision(AlertState.CLEAR, heard == EVERYONE ? Basis.ALL : Basis.REPORTED, fails);
     return new Sighting(

@@ -22,6 +22,7 @@ final class AlertMessages {
   private static final String WITHHELD = "LeewayAlertsWithheld";
   private static final String NUMBER_LABEL = "leeway_page";
 
+  private static final String QUERY_PATH = "/#/queries/";
   private static final int MAX_CHARACTERS_REMEMBERED = 10_000_000;
 
   private final Map<String, String> clusterLabels;
@@ -88,9 +89,16 @@ final class AlertMessages {
         labels,
         facts,
         () -> annotations(query, metadata, page, labels, facts),
-        console.get() + "/#/queries/" + URLEncoder.encode(query, UTF_8).replace("+", "%20"),
+        console.get() + QUERY_PATH + URLEncoder.encode(query, UTF_8).replace("+", "%20"),
         snapshot.pastInstantOf(page.sinceUs()),
         snapshot.now().plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS));
+  }
+
+  /** Returns whether an alert is a page of this cluster, or of one that has its labels and more. */
+  boolean mayBePage(AlertmanagerAlert held) {
+    return !held.query().isEmpty()
+        && held.link().contains(QUERY_PATH)
+        && held.labels().entrySet().containsAll(clusterLabels.entrySet());
   }
 
   /** Returns one of Leeway's own alerts. */

@@ -34,6 +34,7 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
@@ -114,7 +115,22 @@ final class AlertmanagerClient implements AutoCloseable {
   }
 
   @JsonIgnoreProperties(ignoreUnknown = true)
-  record HeldJson(Map<String, String> labels, String endsAt) {}
+  record HeldJson(
+      Map<String, String> labels,
+      @Nullable Map<String, String> annotations,
+      @Nullable String generatorURL,
+      @Nullable String startsAt,
+      String endsAt) {
+    AlertmanagerAlert toAlert() {
+      return new AlertmanagerAlert(
+          new TreeMap<>(labels),
+          new PageFacts.Facts(requireNonNullElse(annotations, Map.of()), Double.NaN),
+          Map::of,
+          requireNonNullElse(generatorURL, ""),
+          Instant.parse(requireNonNullElse(startsAt, endsAt)),
+          Instant.parse(endsAt));
+    }
+  }
 
   private record Response(int status, @Nullable String location, String body) {
     boolean isRedirect() {
@@ -157,13 +173,18 @@ final class AlertmanagerClient implements AutoCloseable {
     this.resolver = resolver;
     String authority = url.getRawAuthority();
     int at = authority.lastIndexOf('@');
-    this.base =
-        url.getScheme()
-            + "://"
-            + authority.substring(at + 1)
-            + url.getRawPath().replaceAll("/+$", "");
+    this.base = nameOf(url);
     this.userInfo =
         URLDecoder.decode(authority.substring(0, Math.max(0, at)).replace("+", "%2B"), UTF_8);
+  }
+
+  /** Returns a URL without its password. */
+  static String nameOf(URI url) {
+    String authority = url.getRawAuthority();
+    return url.getScheme()
+        + "://"
+        + authority.substring(authority.lastIndexOf('@') + 1)
+        + url.getRawPath().replaceAll("/+$", "");
   }
 
   /**
@@ -212,15 +233,19 @@ final class AlertmanagerClient implements AutoCloseable {
 
   /** Returns when each alert that Alertmanager holds will lapse, by its labels. */
   Map<Map<String, String>, Instant> readLapses() throws IOException, InterruptedException {
+    Map<Map<String, String>, Instant> lapses = LabelOrder.newMap();
+    readAlerts().forEach(held -> lapses.put(held.labels(), held.endsAt()));
+    return lapses;
+  }
+
+  List<AlertmanagerAlert> readAlerts() throws IOException, InterruptedException {
     Response response = get(URI.create(base + ALERTS_PATH).toURL());
     if (response.status != 200) {
       throw new IOException(deliveryBy(response).problem());
     }
-    Map<Map<String, String>, Instant> lapses = LabelOrder.newMap();
-    for (HeldJson held : JSON.readValue(response.body, HeldJson[].class)) {
-      lapses.put(new TreeMap<>(held.labels()), Instant.parse(held.endsAt()));
-    }
-    return lapses;
+    return Arrays.stream(JSON.readValue(response.body, HeldJson[].class))
+        .map(HeldJson::toAlert)
+        .toList();
   }
 
   private Response get(URL first) throws IOException, InterruptedException {

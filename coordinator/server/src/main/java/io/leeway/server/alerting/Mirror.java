@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.ClusterLabels;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what to post so that one Alertmanager has the catalog's active pages and no others. It
@@ -45,6 +47,14 @@ final class Mirror {
   private static final Duration NEGLECT = Duration.ofHours(12);
 
   private static final Duration LEAST_REPEAT_INTERVAL = RESEND_INTERVAL.multipliedBy(2);
+
+  /** A start that is posted this near to when its page may end could arrive after the end. */
+  private static final Duration NEAR_THE_END = Duration.ofSeconds(4);
+
+  /** These bits of a post's id are those of its receiver's hash. */
+  private static final long BITS_OF_RECEIVER = 0xFF_FFFF;
+
+  private static final String AGAIN = " again";
 
   /** No more alerts are posted that often, or a wide relapse would flood Alertmanager. */
   private static final int MAX_GUARDED = 1_000;
@@ -68,7 +78,7 @@ final class Mirror {
 
   private final String receiver;
   private final String receiverOfRepeats;
-  private final boolean isOnlyReceiver;
+  private final Set<String> otherReceivers;
   private final Map<String, String> clusterLabels;
   private final Supplier<String> consoleUrl;
   private final AlertMessages messages;
@@ -85,8 +95,12 @@ final class Mirror {
 
   Mirror(String receiver, AlertingOptions options, Supplier<String> consoleUrl) {
     this.receiver = receiver;
-    this.isOnlyReceiver = options.alertmanagers().size() <= 1;
-    this.receiverOfRepeats = receiver + " again";
+    this.otherReceivers =
+        options.alertmanagers().stream()
+            .map(AlertmanagerClient::nameOf)
+            .filter(name -> !name.equals(receiver))
+            .collect(toSet());
+    this.receiverOfRepeats = receiver + AGAIN;
     this.clusterLabels = options.labels();
     this.consoleUrl = consoleUrl;
     this.messages = new AlertMessages(options.labels(), consoleUrl);
@@ -108,7 +122,7 @@ final class Mirror {
     mayEndUntil.values().removeIf(now::isAfter);
     Map<Map<String, String>, AlertmanagerAlert> wanted = LabelOrder.newMap();
     ownAlerts.after(snapshot).forEach(alert -> wanted.put(alert.labels(), alert));
-    Set<Map<String, String>> closing = Collections.newSetFromMap(LabelOrder.newMap());
+    Map<Map<String, String>, Instant> closing = LabelOrder.newMap();
     if (isConfirmed) {
       snapshot.alerts().values().stream()
           .filter(alert -> !alert.pages().isEmpty())
@@ -116,7 +130,8 @@ final class Mirror {
           .forEach(page -> wanted.put(page.labels(), page));
     }
     List<AlertmanagerAlert> due = new ArrayList<>(wanted.values());
-    due.removeIf(alert -> isUpToDate(alert, closing.contains(alert.labels()), now));
+    due.removeIf(alert -> isUpToDate(alert, closing.containsKey(alert.labels()), now));
+    due.removeIf(alert -> awaitsItsEnd(alert, closing.get(alert.labels()), now));
     if (isConfirmed
         && snapshot.problem() == null
         && !wanted.keySet().containsAll(posted.keySet())) {
@@ -153,12 +168,23 @@ final class Mirror {
   List<AlertmanagerAlert> neglected(
       AlertSnapshot snapshot, Map<Map<String, String>, Instant> lapses) {
     return snapshot.alerts().values().stream()
-        .flatMap(alert -> pagesOf(alert, snapshot, Collections.newSetFromMap(LabelOrder.newMap())))
+        .flatMap(alert -> pagesOf(alert, snapshot, LabelOrder.newMap()))
         .filter(
             page ->
                 lapses
                     .getOrDefault(page.labels(), Instant.MAX)
                     .isBefore(page.endsAt().minus(NEGLECT)))
+        .toList();
+  }
+
+  /** Returns the same for a coordinator that has no rows at all. A watchdog is left to lapse. */
+  List<AlertmanagerAlert> neglectedAmong(List<AlertmanagerAlert> held, Instant now) {
+    Instant renewed = now.plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS);
+    return held.stream()
+        .filter(messages::mayBePage)
+        .filter(page -> page.endsAt().isAfter(now.plus(OwnAlerts.VALIDITY).plus(MAX_CLOCK_LAG)))
+        .filter(page -> page.endsAt().isBefore(renewed.minus(NEGLECT)))
+        .map(page -> page.endingAt(renewed))
         .toList();
   }
 
@@ -216,6 +242,16 @@ final class Mirror {
     ends.forEach(end -> endsSeenAt.put(end.page().version(), now));
   }
 
+  /** Returns an id for a post of ends, by which any coordinator can tell where it went. */
+  long idOfPost(long random) {
+    return (random & ~BITS_OF_RECEIVER) | (receiver.hashCode() & BITS_OF_RECEIVER);
+  }
+
+  /** Returns whether others may have posted a page before this coordinator started. */
+  boolean isOlderThanItsSender(AlertmanagerAlert page) {
+    return page.startsAt().isBefore(startedAt);
+  }
+
   /** Returns the name under which the catalog records that an end has been taken again. */
   String receiverOfRepeats() {
     return receiverOfRepeats;
@@ -223,16 +259,17 @@ final class Mirror {
 
   /**
    * Returns the starts of those ended pages that Alertmanager is not known to have taken. A page
-   * that ended before this coordinator started may have been delivered under another URL, so any
-   * delivery of that counts, and so does a post of its end that was begun.
+   * that ended before this coordinator started may have been delivered under another URL, so a
+   * delivery to one that is no longer in use counts. A post of the end that may have gone here
+   * always does.
    */
   List<AlertmanagerAlert> missedStarts(List<PageEnds.End> ends, AlertSnapshot snapshot) {
     return ends.stream()
         .filter(end -> !end.receivers().contains(receiver))
-        .filter(end -> !isOnlyReceiver || end.posts().isEmpty())
+        .filter(end -> end.posts().keySet().stream().allMatch(this::isToAnother))
         .filter(
             end ->
-                (end.receivers().isEmpty() && end.posts().isEmpty())
+                end.receivers().stream().allMatch(this::isOfAnother)
                     || snapshot.pastInstantOf(end.page().atUs()).isAfter(startedAt))
         .filter(hasNoOpenPage(snapshot))
         .filter(end -> Stream.ofNullable(posted.get(labelsOf(end))).noneMatch(Posted::isStarted))
@@ -329,9 +366,11 @@ final class Mirror {
     };
   }
 
-  /** Returns an alert's pages, and notes the labels of those that are closing. */
+  /** Returns an alert's pages, and notes from when each that is closing may end. */
   private Stream<AlertmanagerAlert> pagesOf(
-      AlertSnapshot.Entry alert, AlertSnapshot snapshot, Set<Map<String, String>> closing) {
+      AlertSnapshot.Entry alert,
+      AlertSnapshot snapshot,
+      Map<Map<String, String>, Instant> closing) {
     PageFacts facts = new PageFacts(alert, snapshot);
     StandingQuery query = alert.query();
     // An alert such as vector(1) shows that alerting works, so it must not outlast its senders.
@@ -341,7 +380,9 @@ final class Mirror {
             page -> {
               Map<String, String> labels = messages.labels(query.id(), query.metadata(), page);
               if (page.phase() == Page.Phase.CLOSING) {
-                closing.add(labels);
+                long keepUs = requireNonNull(query.query().alert()).keepUs();
+                closing.put(
+                    labels, snapshot.pastInstantOf(page.atUs()).plus(keepUs, ChronoUnit.MICROS));
               }
               Posted last = posted.get(labels);
               Facts before = last == null || last.isEnd() ? Facts.NONE : last.alert.facts();
@@ -367,6 +408,27 @@ final class Mirror {
     return isClosing
         || (!needsGuard
             && namesTheSame(last.alert.facts().annotations(), alert.facts().annotations()));
+  }
+
+  /** Returns whether a page is about to end, and Alertmanager probably has it already. */
+  private boolean awaitsItsEnd(AlertmanagerAlert page, @Nullable Instant mayEndFrom, Instant now) {
+    Posted last = posted.get(page.labels());
+    return mayEndFrom != null
+        && Duration.between(mayEndFrom, now).abs().compareTo(NEAR_THE_END) < 0
+        && (last == null ? isOlderThanItsSender(page) : last.isStarted);
+  }
+
+  private boolean isOfAnother(String delivery) {
+    return otherReceivers.stream()
+        .anyMatch(other -> delivery.equals(other) || delivery.equals(other + AGAIN));
+  }
+
+  private boolean isToAnother(long post) {
+    return !isTo(receiver, post) && otherReceivers.stream().anyMatch(other -> isTo(other, post));
+  }
+
+  private static boolean isTo(String name, long post) {
+    return ((post ^ name.hashCode()) & BITS_OF_RECEIVER) == 0;
   }
 
   private static boolean namesTheSame(Map<String, String> before, Map<String, String> now) {

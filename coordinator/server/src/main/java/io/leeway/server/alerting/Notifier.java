@@ -147,7 +147,8 @@ final class Notifier implements AutoCloseable {
       return isConfirmed && problem == null;
     }
     if (!isConfirmed
-        && snapshot.alerts().values().stream().anyMatch(alert -> !alert.pages().isEmpty())) {
+        && (!snapshot.hasCatalog()
+            || snapshot.alerts().values().stream().anyMatch(alert -> !alert.pages().isEmpty()))) {
       rescueNeglected(snapshot);
     }
     return isConfirmed;
@@ -160,8 +161,11 @@ final class Notifier implements AutoCloseable {
     }
     rescuedAt = snapshot.now();
     try {
-      postWhileCurrent(
-          mirror.neglected(snapshot, alertmanager.readLapses()), lifetimeFromNow(), snapshot.now());
+      List<AlertmanagerAlert> neglected =
+          snapshot.hasCatalog()
+              ? mirror.neglected(snapshot, alertmanager.readLapses())
+              : mirror.neglectedAmong(alertmanager.readAlerts(), snapshot.now());
+      postWhileCurrent(neglected, lifetimeFromNow(), snapshot.now());
     } catch (IOException e) {
       LOG.warn(
           "Cannot read the alerts of {}, so none is renewed without the catalog: {}",
@@ -253,9 +257,14 @@ final class Notifier implements AutoCloseable {
   /** These go first, so that the catalog's record of a post of ends shows that each was started. */
   private Fate sendMissedStarts(List<PageEnds.End> ends, CoordinatorAccess coordinator)
       throws ExecutionException, InterruptedException {
-    if (mirror.missedStarts(ends, coordinator.snapshot()).isEmpty()) {
+    List<AlertmanagerAlert> missed = mirror.missedStarts(ends, coordinator.snapshot());
+    if (missed.isEmpty()) {
       return Fate.TAKEN;
-    } else if (!coordinator.confirmCatalog()) {
+    }
+    // If another's end has removed a page by this read, the confirmed catalog has that post.
+    Set<Map<String, String>> held =
+        missed.stream().anyMatch(mirror::isOlderThanItsSender) ? readHeld() : Set.of();
+    if (!coordinator.confirmCatalog()) {
       return Fate.UNSENT;
     }
     AlertSnapshot snapshot = coordinator.snapshot();
@@ -264,12 +273,26 @@ final class Notifier implements AutoCloseable {
         snapshot.ends().stream().filter(end -> versions.contains(end.page().version())).toList();
     return mayGoOnElsewhere(current, snapshot)
         ? Fate.UNSENT
-        : postAll(mirror.missedStarts(current, snapshot), snapshot.now());
+        : postAll(
+            mirror.missedStarts(current, snapshot).stream()
+                .filter(start -> !held.contains(start.labels()))
+                .toList(),
+            snapshot.now());
+  }
+
+  /** If Alertmanager cannot be read, a start too many is better than a lost page. */
+  private Set<Map<String, String>> readHeld() throws InterruptedException {
+    try {
+      return alertmanager.readLapses().keySet();
+    } catch (IOException e) {
+      LOG.debug("Cannot read the alerts of {}: {}", alertmanager, e.getMessage());
+      return Set.of();
+    }
   }
 
   private Fate sendRecorded(List<Long> versions, String takenBy, CoordinatorAccess coordinator)
       throws ExecutionException, InterruptedException {
-    long post = ThreadLocalRandom.current().nextLong();
+    long post = mirror.idOfPost(ThreadLocalRandom.current().nextLong());
     Fate fate =
         coordinator.submit(new PageChange.BeginPost(post, versions)).get()
             ? postEnds(post, coordinator.snapshot())

@@ -13,6 +13,7 @@ import io.leeway.coordinator.answer.Result;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.roster.Roster;
 import io.leeway.server.alerting.AlertmanagerClient.Fate;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -29,7 +30,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MirrorTest {
   private final Mirror mirror =
@@ -155,7 +155,6 @@ class MirrorTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2272: a first post has closing pages, and can arrive after their ends")
   void aCoordinatorThatHasJustStartedLeavesAnEndingPageToThoseThatPostedIt() {
     pages = List.of(page(Map.of()).moved(Page.Phase.CLOSING, second * 1_000_000L));
 
@@ -177,6 +176,47 @@ class MirrorTest {
     assertThat(post(Fate.TAKEN)).isEmpty();
     second++;
     assertThat(post(Fate.TAKEN)).hasSize(1);
+  }
+
+  @Test
+  void aPageThatStaysClosingIsPostedByACoordinatorThatHasJustStarted() {
+    pages = List.of(page(Map.of()).moved(Page.Phase.CLOSING, second * 1_000_000L));
+    post(Fate.TAKEN);
+    second += 4;
+
+    assertThat(post(Fate.TAKEN)).hasSize(1);
+  }
+
+  @Test
+  void afterARestartASecondAlertmanagerGetsAnEndedPageThatOnlyTheFirstHasHad() {
+    AlertingOptions both =
+        new AlertingOptions(
+            List.of(URI.create("http://one"), URI.create("http://two")),
+            Map.of(),
+            Duration.ofMinutes(1));
+    Mirror one = new Mirror("http://one", both, () -> "http://console");
+    Mirror two = new Mirror("http://two", both, () -> "http://console");
+    end("http://one");
+    ends.get(0).receivers().add(one.receiverOfRepeats());
+    ends.get(0).posts().put(one.idOfPost(-1), second * 1_000_000L);
+    second += 60;
+    two.due(snapshot(), true);
+    assertThat(two.missedStarts(ends, snapshot())).hasSize(1);
+
+    ends.get(0).posts().put(two.idOfPost(-1), second * 1_000_000L);
+    assertThat(two.missedStarts(ends, snapshot())).isEmpty();
+  }
+
+  @Test
+  void withoutACatalogOnlyNeglectedPagesAreRenewed() {
+    AlertmanagerAlert fresh = post(Fate.TAKEN).get(0);
+    Instant now = snapshot().now();
+    AlertmanagerAlert old = fresh.endingAt(now.plus(Duration.ofHours(1)));
+    AlertmanagerAlert watchdog = fresh.endingAt(now.plus(Duration.ofMinutes(4)));
+    AlertmanagerAlert foreign = old.under(Map.of("alertname", "Other"));
+
+    assertThat(mirror.neglectedAmong(List.of(fresh, watchdog, foreign), now)).isEmpty();
+    assertThat(mirror.neglectedAmong(List.of(old), now)).containsExactly(fresh);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import java.util.function.Supplier;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
@@ -16,10 +14,12 @@ import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -183,7 +183,8 @@ class PagesEndOnEvidenceTest {
 
   @ParameterizedTest
   @CsvSource({"up, up{job!='app'}, db, FIRING", "up{job='app'}, up{job='db'}, '', UNKNOWN"})
-  void anEditEndsThePagesOfDeadTargetsThatItLeavesOut(String before, String after, String jobs, AlertState state) {
+  void anEditEndsThePagesOfDeadTargetsThatItLeavesOut(
+      String before, String after, String jobs, AlertState state) {
     SourceHost dead = fleet.addServer("dead", "ams");
     for (SourceHost server : List.of(dead, fleet.addServer("alive", "ams"))) {
       fleet.show(server, "up", "job", Map.of("app", 1.0, "db", 1.0));
@@ -195,7 +196,8 @@ class PagesEndOnEvidenceTest {
     fleet.put("q", after + " == 0 for 0s or silent tolerate 1 missing");
     fleet.runBeats(10);
 
-    assertThat(pages().stream().map(page -> page.labels().get("job")).collect(Collectors.joining())).isEqualTo(jobs);
+    assertThat(pages().stream().map(page -> page.labels().get("job")).collect(Collectors.joining()))
+        .isEqualTo(jobs);
     assertThat(fleet.latest("q").result().alert()).isEqualTo(state);
   }
 
