@@ -3,7 +3,7 @@ package io.leeway.relay.evidence;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
-import io.leeway.model.keyed.GaugeExpressions;
+import io.leeway.model.formula.GaugeExpressions;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;

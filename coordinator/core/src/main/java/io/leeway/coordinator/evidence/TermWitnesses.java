@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.leeway.coordinator.answer.Witnesses;
 import io.leeway.coordinator.answer.Witnesses.Given;
 import io.leeway.link.evidence.Variant;
-import io.leeway.model.keyed.GaugeExpressions;
+import io.leeway.model.formula.GaugeExpressions;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.Member;

@@ -1,6 +1,5 @@
-package io.leeway.model.keyed;
+package io.leeway.model.formula;
 
-import io.leeway.model.formula.Truth;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.Operator;
