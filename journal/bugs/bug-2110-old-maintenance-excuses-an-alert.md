@@ -6,8 +6,8 @@ Found by an independent test of the fixes of pages.
 
 **Cause.** The fix of bug 1758 dated both the maintenance and the loss of data from the coordinator's start, so they seemed to have begun together.
 
-**Fix.** A maintenance whose start the coordinator did not see excuses only an alert that has no members.
+**Fix.** A maintenance whose start the coordinator did not see excuses only an alert that has no members, or one for which the catalog records that a coordinator saw the two begin together. Without that record, a restart made an alert page as unknown if its only series were on a server in maintenance.
 
-**Test.** `OwnAlertsTest.aMaintenanceOlderThanTheCoordinatorExcusesOnlyALackOfMembers`.
+**Test.** `OwnAlertsTest.aMaintenanceOlderThanTheCoordinatorExcusesOnlyALackOfMembers` and `OwnAlertsTest.aMaintenanceThatTookAnAlertsDataStillExcusesItAfterARestart`.
 
-**Cost.** After a restart, an alert whose only series are on a server in maintenance can page as unknown.
+**Cost.** Two small writes for each alert that a maintenance leaves without data, and a new command and list in stored version 11. A backup lacks the record.

@@ -513,6 +513,7 @@ public final class Catalog {
     readInstants.write(out);
     pages.write(out);
     fleet.runs().writeRestored(draft);
+    pages.writeAbsences(draft.now());
     return draft;
   }
 
@@ -539,6 +540,9 @@ public final class Catalog {
     catalog.pages.read(in);
     if (in.hasRemaining()) {
       catalog.fleet.runs().readRestored(in);
+    }
+    if (in.hasRemaining()) {
+      catalog.pages.readAbsences(in);
     }
     return catalog;
   }

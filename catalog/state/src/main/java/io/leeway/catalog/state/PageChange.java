@@ -78,6 +78,22 @@ public sealed interface PageChange extends Command {
     }
   }
 
+  /**
+   * An alert lost its data as a server's maintenance began.
+   *
+   * @param server empty once that no longer explains it
+   */
+  record ExplainAbsence(String query, String server) implements PageChange {
+    @Override
+    public void write(WireWriter out) {
+      out.text(query).text(server);
+    }
+
+    static ExplainAbsence read(WireReader in) {
+      return new ExplainAbsence(in.text(), in.text());
+    }
+  }
+
   /** A coordinator is about to post the ends with these versions, in a request with a random id. */
   record BeginPost(long post, List<Long> versions) implements PageChange {
     @Override

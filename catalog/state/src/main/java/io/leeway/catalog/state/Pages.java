@@ -45,6 +45,7 @@ public final class Pages {
   private final Map<Excused, SharedList> lists = new HashMap<>();
   private final PageEnds ends = new PageEnds();
   private List<ClusterLabels> clusterLabels = List.of();
+  private final SortedMap<String, String> plannedAbsences = new TreeMap<>();
   private long bytes;
   private long bytesOfLists;
   private long lastVersion;
@@ -66,6 +67,11 @@ public final class Pages {
 
   public List<ClusterLabels> clusterLabels() {
     return clusterLabels;
+  }
+
+  /** Returns a copy of the servers whose maintenance explains alerts' lack of data, by alert. */
+  public Map<String, String> plannedAbsences() {
+    return Map.copyOf(plannedAbsences);
   }
 
   public PageEnds ends() {
@@ -100,6 +106,8 @@ public final class Pages {
       ends.begin(begun, stampUs);
     } else if (change instanceof PageChange.SettlePost settled) {
       ends.settle(settled);
+    } else if (change instanceof PageChange.ExplainAbsence absence && queries.containsKey(absence.query())) {
+      explain(absence);
     } else if (change instanceof PageChange.UseLabels used) {
       clusterLabels = ClusterLabels.afterStart(clusterLabels, used.labels(), stampUs);
     } else if (change instanceof PageChange.Restore saved
@@ -114,6 +122,9 @@ public final class Pages {
    */
   void onQueryChanged(
       String id, @Nullable StandingQuery old, @Nullable StandingQuery next, long stampUs) {
+    if (plannedAbsences.containsKey(id) && (old == null || next == null || !old.query().meansTheSameAs(next.query()))) {
+      plannedAbsences.remove(id);
+    }
     for (Page row : List.copyOf(of(id).values())) {
       String owner = requireNonNull(byQuery.get(id)).owner;
       remove(id, row);
@@ -164,6 +175,18 @@ public final class Pages {
     ends.read(in);
     // A snapshot of version 9 ends here.
     clusterLabels = in.hasRemaining() ? in.list(ClusterLabels::read) : List.of();
+  }
+
+  void writeAbsences(WireWriter out) {
+    out.list(plannedAbsences.entrySet(), (one, to) -> to.text(one.getKey()).text(one.getValue()));
+  }
+
+  void readAbsences(WireReader in) {
+    in.list(PageChange.ExplainAbsence::read).forEach(this::explain);
+  }
+
+  private void explain(PageChange.ExplainAbsence absence) {
+    plannedAbsences.compute(absence.query(), (same, old) -> absence.server().isEmpty() ? null : absence.server());
   }
 
   private void forEachCurrent(

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param isShared whether there are other alerts at all
  * @param rankings the queries that {@link ServerRankings} has registered, by their own ids
  * @param unheardZones the names of the zones of which the last beat had no digest
+ * @param plannedAbsences by alert, the server whose maintenance is recorded to have taken its data
  */
 public record AlertSnapshot(
     String coordinator,
@@ -46,7 +47,7 @@ public record AlertSnapshot(
     List<PageEnds.End> ends,
     Roster roster,
     Set<String> unheardZones,
-    List<ClusterLabels> clusterLabels) {
+    List<ClusterLabels> clusterLabels, Map<String, String> plannedAbsences) {
 
   /** A query, its latest answer and its active pages. */
   public record Entry(StandingQuery query, Answer answer, List<Page> pages) {
@@ -91,7 +92,7 @@ public record AlertSnapshot(
         catalog.pages().ends().all(),
         catalog.rosters().latest(),
         api.unheardZones(),
-        catalog.pages().clusterLabels());
+        catalog.pages().clusterLabels(), catalog.pages().plannedAbsences());
   }
 
   /** Returns the ids of the alerts that have pages, or are not clear. */

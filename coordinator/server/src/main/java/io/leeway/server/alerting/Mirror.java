@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import io.leeway.catalog.state.PageChange;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -240,6 +241,11 @@ final class Mirror {
 
   void onEndsTaken(List<PageEnds.End> ends, Instant now) {
     ends.forEach(end -> endsSeenAt.put(end.page().version(), now));
+  }
+
+  /** Takes the snapshot that {@link #due} was last given. */
+  List<PageChange.ExplainAbsence> absencesToRecord(AlertSnapshot snapshot) {
+    return ownAlerts.absencesToRecord(snapshot);
   }
 
   /** Returns an id for a post of ends, by which any coordinator can tell where it went. */

@@ -112,7 +112,9 @@ final class Notifier implements AutoCloseable {
     }
     BooleanSupplier isCurrent = lifetimeFromNow();
     boolean isInReach = true;
-    if (!mirror.due(seen, true).isEmpty()) {
+    boolean isAnyDue = !mirror.due(seen, true).isEmpty();
+    mirror.absencesToRecord(seen).forEach(coordinator::submit);
+    if (isAnyDue) {
       triedAt = seen.now();
       isInReach = sendActive(coordinator);
     } else if (problem != null || Mirror.isOld(triedAt, seen.now())) {

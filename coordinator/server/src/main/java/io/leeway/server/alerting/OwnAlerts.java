@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import io.leeway.catalog.state.PageChange;
 import static io.leeway.server.alerting.AlertmanagerAlert.NAME_LABEL;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -183,6 +184,10 @@ final class OwnAlerts {
     Instant since = unread.since(alert);
     long forUs = requireNonNull(alert.query().query().alert()).forUs();
     return since != null && isOverdue(since.plus(forUs, ChronoUnit.MICROS), now);
+  }
+
+  List<PageChange.ExplainAbsence> absencesToRecord(AlertSnapshot latest) {
+    return planned.changes(latest);
   }
 
   private boolean isOverdue(Instant due, Instant now) {

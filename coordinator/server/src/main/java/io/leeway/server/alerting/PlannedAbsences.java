@@ -1,5 +1,8 @@
 package io.leeway.server.alerting;
 
+import java.util.List;
+import io.leeway.catalog.state.PageChange;
+import java.util.TreeMap;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.roster.Roster;
 import io.leeway.server.alerting.AlertSnapshot.Entry;
@@ -19,14 +22,21 @@ final class PlannedAbsences {
       Set.of(Reason.NO_SERIES, Reason.NO_MEMBERS, Reason.TOO_WIDE);
 
   private static final Instant UNSEEN = Instant.MIN;
+  private static final int MAX_CHANGES_AT_ONCE = 10;
 
   private Roster roster = Roster.EMPTY;
   private Map<String, Instant> restingSince = Map.of();
+
+  /* Each gives a server in maintenance, by the id of the alert that it left without data. */
+  private Map<String, String> recorded = Map.of();
+  private final Map<String, String> seenToExplain = new HashMap<>();
 
   /** Whether it has had a current roster, and so sees each later maintenance begin. */
   private boolean hasCaughtUp;
 
   void follow(AlertSnapshot snapshot) {
+    recorded = snapshot.plannedAbsences();
+    seenToExplain.clear();
     Roster latest = snapshot.roster();
     Instant began = hasCaughtUp ? snapshot.now() : UNSEEN;
     hasCaughtUp |= snapshot.hasCatalog() && snapshot.problem() == null;
@@ -41,17 +51,39 @@ final class PlannedAbsences {
   }
 
   /**
-   * Returns whether an alert lost its data as a maintenance began that still lasts. One whose start
-   * was not seen explains only a lack of members.
+   * Returns whether an alert lost its data as a maintenance began that still lasts. One whose start was not seen explains only a lack of members, unless the catalog records more.
    */
   boolean explain(Entry alert, Undecided undecided) {
-    return LACK_OF_DATA.contains(undecided.cause())
-        && roster.inMaintenance(alert.query().query().expression().terms()).stream()
-            .map(id -> restingSince.getOrDefault(id, UNSEEN))
-            .anyMatch(
-                began ->
-                    began.equals(UNSEEN)
-                        ? undecided.cause() == Reason.NO_MEMBERS
-                        : Duration.between(began, undecided.since()).abs().compareTo(NOTICE) <= 0);
+    if (!LACK_OF_DATA.contains(undecided.cause())) {
+      return false;
+    }
+    String id = alert.query().id();
+    for (String server : roster.inMaintenance(alert.query().query().expression().terms())) {
+      Instant began = restingSince.getOrDefault(server, UNSEEN);
+      if (!began.equals(UNSEEN) && Duration.between(began, undecided.since()).abs().compareTo(NOTICE) <= 0) {
+        seenToExplain.put(id, server);
+        return true;
+      } else if (server.equals(recorded.get(id)) || (began.equals(UNSEEN) && undecided.cause() == Reason.NO_MEMBERS)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns what the catalog should be told, once the snapshot's alerts have been explained. */
+  List<PageChange.ExplainAbsence> changes(AlertSnapshot snapshot) {
+    if (snapshot.problem() != null) {
+      return List.of();
+    }
+    Map<String, String> changed = new TreeMap<>(seenToExplain);
+    changed.keySet().removeAll(recorded.keySet());
+    recorded.forEach(
+        (id, server) -> {
+          Entry alert = snapshot.alerts().get(id);
+          if (!restingSince.containsKey(server) || (alert != null && Undecided.causesIn(alert.answer()).isEmpty())) {
+            changed.put(id, "");
+          }
+        });
+    return changed.entrySet().stream().limit(MAX_CHANGES_AT_ONCE).map(one -> new PageChange.ExplainAbsence(one.getKey(), one.getValue())).toList();
   }
 }

@@ -129,7 +129,7 @@ class ActiveAlertsTest {
         List.of(),
         Roster.EMPTY,
         Set.of(),
-        List.of());
+        List.of(), Map.of());
   }
 
   private static Answer answer(long timestampUs, AlertState ams, AlertState fra) {

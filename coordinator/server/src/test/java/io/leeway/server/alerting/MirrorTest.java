@@ -525,6 +525,6 @@ class MirrorTest {
         ends,
         Roster.EMPTY,
         Set.of(),
-        clusterLabels);
+        clusterLabels, Map.of());
   }
 }

@@ -34,8 +34,9 @@ class OwnAlertsTest {
   private static final Query QUERY = Query.parse("max(rate(m[5m])) > 1 for 2m");
   private static final MissingMembers.Part SILENT = ScriptedEvidence.silent("b");
 
-  private final OwnAlerts ownAlerts =
+  private OwnAlerts ownAlerts =
       new OwnAlerts(new AlertMessages(Map.of(), () -> ""), Duration.ofMinutes(1));
+  private final Map<String, String> absences = new HashMap<>();
   private int second;
   private @Nullable String problem;
   private Roster roster = Roster.EMPTY;
@@ -163,6 +164,21 @@ class OwnAlertsTest {
     assertThat(raisedWhileUnknown(Reason.NO_SERIES, 1)).hasSize(1);
   }
 
+  @Test
+  void aMaintenanceThatTookAnAlertsDataStillExcusesItAfterARestart() {
+    List<Member> servers = List.of(new Member("web", new TreeMap<>()));
+    raisedWhile(Map.of(), 1);
+    roster = Roster.EMPTY.withZone(1, 0, "ams", servers, Map.of("web", Long.MAX_VALUE));
+    raisedWhileUnknown(Reason.NO_SERIES, 60);
+
+    ownAlerts = new OwnAlerts(new AlertMessages(Map.of(), () -> ""), Duration.ofMinutes(1));
+    assertThat(raisedWhileUnknown(Reason.NO_SERIES, 200)).isEmpty();
+
+    roster = roster.withZone(2, 0, "ams", servers, Map.of());
+    assertThat(raisedWhileUnknown(Reason.NO_SERIES, 200)).hasSize(1);
+    assertThat(absences).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"NO_SERIES, 1", "TOO_WIDE, 1", "NO_MEMBERS, 0"})
   void aMaintenanceOlderThanTheCoordinatorExcusesOnlyALackOfMembers(Reason reason, int alerts) {
@@ -237,9 +253,7 @@ class OwnAlertsTest {
     Set<Map<String, String>> raised = new HashSet<>();
     for (int left = seconds; left > 0; left--) {
       Instant now = Instant.ofEpochSecond(second++);
-      ownAlerts
-          .after(
-              new AlertSnapshot(
+AlertSnapshot snapshot = new AlertSnapshot(
                   "c1",
                   problem,
                   true,
@@ -251,8 +265,10 @@ class OwnAlertsTest {
                   List.of(),
                   roster,
                   Set.of(SILENT.zone().name()),
-                  List.of()))
-          .forEach(alert -> raised.add(alert.labels()));
+                  List.of(), Map.copyOf(absences));
+ownAlerts.after(snapshot).forEach(alert -> raised.add(alert.labels()));
+ ownAlerts.absencesToRecord(snapshot).forEach(one -> absences.put(one.query(), one.server()));
+absences.values().removeIf(String::isEmpty);
     }
     return raised;
   }
