@@ -41,3 +41,5 @@ At first the agent was asked only once the alert was no longer clear. Its reply 
 With replays turned off, 22 of the 24 runs of `AggregateWaitsAcrossGapsTest` failed, 10 of them by firing too early. The cost has not been timed.
 
 That test also caught two wrong guesses. A first answer that was too wide made the wait drop its gaps, though the next answer to the same beat held, and the alert fired across a dip. And a `max` that held in another zone had the gap judged while the stalled zone was still silent.
+
+A run on real processes caught a third. One outdated agent in the zone, which tells nothing, kept every dip from counting. A dip now counts if the condition held again without such agents.

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.answer;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
+import java.util.function.Predicate;
 import io.leeway.coordinator.answer.UnseenBeat.Heard;
 import io.leeway.coordinator.answer.UnseenBeat.Outcome;
 import io.leeway.coordinator.answer.Witnesses.Given;
@@ -195,6 +198,18 @@ public final class Replay {
         : replayer.terms().get(term).read(witness.member(), values);
   }
 
+  private Predicate<Labels> holdsAgainByThoseThatTold(List<Heard> heard, List<Map<String, Given>> tellers) {
+    List<Map<String, Given>> later = new ArrayList<>();
+    for (Map<String, Given> ofTerm : tellers) {
+      int term = later.size();
+      Map<String, Given> again = new TreeMap<>(ofTerm);
+      again.replaceAll((id, then) -> requireNonNullElse(givenBy(term, requireNonNull(witnesses.get(term).get(id)), heldAgainUs), then));
+      later.add(again);
+    }
+    Function<Labels, Truth> holds = replayer.conditionAt(heldAgainUs, heard, later);
+    return series -> holds.apply(series) == Truth.TRUE;
+  }
+
   private Function<Labels, Outcome> judge(UnseenBeat beat) {
     List<Heard> heard = heardAt(beat);
     List<Map<String, Given>> read = new ArrayList<>();
@@ -241,14 +256,12 @@ public final class Replay {
     Function<Labels, Truth> asRead =
         isTolerated ? replayer.conditionAt(beat.atUs, heard, read) : series -> Truth.UNKNOWN;
     // Some server is always missing, so a query without a tolerance cannot wait for all.
-    Outcome failed =
-        mayBreak && (isTolerated || replayer.query().tolerance().isNone())
-            ? Outcome.BROKEN
-            : Outcome.UNTOLD;
+    boolean isEnough = isTolerated || replayer.query().tolerance().isNone();
+    Predicate<Labels> needsNoOther = mayBreak ? series -> true : holdsAgainByThoseThatTold(heard, assumed);
     return series ->
         switch (asAssumed.apply(series)) {
           case TRUE -> asRead.apply(series) == Truth.TRUE ? Outcome.HELD : Outcome.UNTOLD;
-          case FALSE -> failed;
+          case FALSE -> isEnough && needsNoOther.test(series) ? Outcome.BROKEN : Outcome.UNTOLD;
           case UNKNOWN -> Outcome.UNTOLD;
         };
   }
