@@ -1,6 +1,4 @@
-# Bug 2272: a slow post revives pages as they end
-
-**Open.** A page that ends just as a restarted coordinator makes its first post, or any coordinator a slow renewal, can fire again for about a second. Alertmanager's usual `group_wait` hides that.
+# Bug 2272: a slow post revived pages as they end
 
 Found by an independent test of the fix of bug 2101.
 
@@ -8,6 +6,12 @@ Found by an independent test of the fix of bug 2101.
 
 **Cause.** A coordinator's first post has every page, even those that are closing, and so has a renewal. It can arrive after another coordinator's end.
 
-**A failed attempt.** A restarted coordinator left a page to the others within 4 s of when it might end. One page was then revived in 19 restarts. But it had to leave the end to them too, since it would otherwise send a missed start before it. With no other sender, ends were up to 4 s late, and `PageRacesTest` and `OverflowRacesTest` failed. To skip that start could lose a page. The catalog would have to record which starts were delivered.
+**A failed attempt.** A restarted coordinator left a page to the others within 4 s of when it might end. One page was then revived in 19 restarts. But it had to leave the end to them too, since it would otherwise send a missed start before it. With no other sender, ends were up to 4 s late, and `PageRacesTest` and `OverflowRacesTest` failed. To skip that start could lose a page.
 
-**Test.** `MirrorTest.aCoordinatorThatHasJustStartedLeavesAnEndingPageToThoseThatPostedIt`, which is expected to fail.
+**Fix.** Within 4 s of when a page may end, a coordinator neither renews it nor makes its first post of one from before its own start. It still sends the end. Before a missed start of such a page it reads Alertmanager's alerts, and then confirms the catalog. A page that is there needs no start. If another's end removed it, the catalog has that post.
+
+With the reported case, no page was revived in 25 restarts. A post that is slower than a whole beat can still cross an end, which is bug 1614.
+
+**Test.** `MirrorTest.aCoordinatorThatHasJustStartedLeavesAnEndingPageToThoseThatPostedIt`, and `MirrorTest.aPageThatStaysClosingIsPostedByACoordinatorThatHasJustStarted`.
+
+**Cost.** That read, and a renewal up to 8 s late.
