@@ -10,4 +10,6 @@ Found by the audit.
 
 **Fix.** A running sender again calls back a post whose answers have expired (bug 1030). For a paused one there is only the repeated end.
 
+**Why no sender can do more.** A pause can fall between a sender's last check and its write, however close they are. The request is then a held one, as in bug 1614. The others could put off the end until that sender had settled its post, but they cannot tell a pause from a crash, so the page might never end.
+
 **Test.** `PageDeliveryTest.aLateStartRevivesNoPage`, which is expected to fail.

@@ -10,4 +10,6 @@ Found by a review of what the manual admits.
 
 **Fix.** Every end is now repeated at growing intervals for at least 15 minutes (bug 1780).
 
+**Why no sender can do more.** Take two runs that agree until a start has left. In one it arrives at once, and every coordinator then dies, so that request alone must open the page and keep it. In the other it is held until after the end. Alertmanager takes no condition and keeps no page ended ([the trial](bug-405-expired-verdicts.md)), so the same bytes open the page again. A sender can only end it again afterwards.
+
 **Test.** `PageDeliveryTest.aLateStartRevivesNoPage`, which is expected to fail.

@@ -8,6 +8,8 @@ Found by a review of what the manual admits.
 
 **Cause.** Only the series that an answer lists get rows (bug 407).
 
-**Fix.** None yet.
+**A failed attempt.** With the coordinator's cut removed, 100 of 130 series still had pages, since a relay lists no more. Longer lists would only move the limit, and an answer of over 1,000 groups is unavailable, which would lose every page.
+
+**Not tried.** Rows could be opened from servers' recalled reports, in turns, as `OwnServers` ends them. Each such row would need its own wait. A query has room for about 6,000 rows in any case.
 
 **Test.** `PagesEndOnEvidenceTest.everySeriesOfAWideIncidentHasAPage`, which is expected to fail.

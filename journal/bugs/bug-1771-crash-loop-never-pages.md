@@ -12,6 +12,6 @@ Found by an independent test of alerts and pages.
 
 **Test.** `PagesStartOnEvidenceTest.anAlertWhoseExporterKeepsFailingIsNeverClearWhileItHoldsWheneverItIsRead`. `PagesStartOnEvidenceTest.anAlertWhoseExporterKeepsFailingPages` is expected to fail.
 
-**Why the rest stays.** Asking the agent, which mended bug 1503 for such alerts, does not help: it has no reading while its exporter is down. Nobody saw those beats, so to fire across them is bug 1620. For `changes` alone, a window with gaps could give a lower limit. That has not been built.
+**Why the rest stays.** Neither asking the agent nor replaying its reports, which mended bug 1503, makes that test pass: the agent has no reading while its exporter is down. Nobody saw those beats, so to fire across them is bug 1620. For `changes` alone, a window with gaps could give a lower limit. That has not been built.
 
 **Cost.** None.

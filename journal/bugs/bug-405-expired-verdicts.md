@@ -4,6 +4,8 @@
 
 `PageDeliveryTest.aCopyOfAnAcknowledgedEndClosesNoLaterPage` shows that, and is expected to fail.
 
+**An attempt.** Numbering every page that starts within 16 minutes of any end takes one line, and gives the copy other labels than the next page. It was undone. Two cases of `PagesTest` failed, since a relapse no longer kept its labels, and every silence made from a flapping page would miss.
+
 *Replaced by [pages](../pages.md).*
 
 Found by the reviews of the promises on real processes and of a failed audit over lossy links that examined bbc28c73.

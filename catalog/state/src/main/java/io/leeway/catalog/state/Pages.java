@@ -106,7 +106,8 @@ public final class Pages {
       ends.begin(begun, stampUs);
     } else if (change instanceof PageChange.SettlePost settled) {
       ends.settle(settled);
-    } else if (change instanceof PageChange.ExplainAbsence absence && queries.containsKey(absence.query())) {
+    } else if (change instanceof PageChange.ExplainAbsence absence
+        && queries.containsKey(absence.query())) {
       explain(absence);
     } else if (change instanceof PageChange.UseLabels used) {
       clusterLabels = ClusterLabels.afterStart(clusterLabels, used.labels(), stampUs);
@@ -122,7 +123,8 @@ public final class Pages {
    */
   void onQueryChanged(
       String id, @Nullable StandingQuery old, @Nullable StandingQuery next, long stampUs) {
-    if (plannedAbsences.containsKey(id) && (old == null || next == null || !old.query().meansTheSameAs(next.query()))) {
+    if (plannedAbsences.containsKey(id)
+        && (old == null || next == null || !old.query().meansTheSameAs(next.query()))) {
       plannedAbsences.remove(id);
     }
     for (Page row : List.copyOf(of(id).values())) {
@@ -186,7 +188,8 @@ public final class Pages {
   }
 
   private void explain(PageChange.ExplainAbsence absence) {
-    plannedAbsences.compute(absence.query(), (same, old) -> absence.server().isEmpty() ? null : absence.server());
+    plannedAbsences.compute(
+        absence.query(), (same, old) -> absence.server().isEmpty() ? null : absence.server());
   }
 
   private void forEachCurrent(

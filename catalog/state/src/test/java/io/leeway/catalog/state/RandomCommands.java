@@ -169,7 +169,7 @@ public final class RandomCommands {
         new PageChange.NameServers(rows),
         new PageChange.BeginPost(pick(1L, 2L), ends),
         new PageChange.UseLabels(new TreeMap<>(Map.of("monitor", pick("a", "b")))),
-new PageChange.ExplainAbsence(rows.isEmpty() ? "none" : rows.get(0).query(), pick("", "a")),
+        new PageChange.ExplainAbsence(rows.isEmpty() ? "none" : rows.get(0).query(), pick("", "a")),
         new PageChange.SettlePost(pick(1L, 2L), pick("", "http://am")));
   }
 

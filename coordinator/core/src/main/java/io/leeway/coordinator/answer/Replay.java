@@ -1,8 +1,8 @@
 package io.leeway.coordinator.answer;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
-import java.util.function.Predicate;
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.coordinator.answer.UnseenBeat.Heard;
 import io.leeway.coordinator.answer.UnseenBeat.Outcome;
 import io.leeway.coordinator.answer.Witnesses.Given;
@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -198,12 +199,16 @@ public final class Replay {
         : replayer.terms().get(term).read(witness.member(), values);
   }
 
-  private Predicate<Labels> holdsAgainByThoseThatTold(List<Heard> heard, List<Map<String, Given>> tellers) {
+  private Predicate<Labels> holdsAgainByThoseThatTold(
+      List<Heard> heard, List<Map<String, Given>> tellers) {
     List<Map<String, Given>> later = new ArrayList<>();
     for (Map<String, Given> ofTerm : tellers) {
       int term = later.size();
       Map<String, Given> again = new TreeMap<>(ofTerm);
-      again.replaceAll((id, then) -> requireNonNullElse(givenBy(term, requireNonNull(witnesses.get(term).get(id)), heldAgainUs), then));
+      again.replaceAll(
+          (id, then) ->
+              requireNonNullElse(
+                  givenBy(term, requireNonNull(witnesses.get(term).get(id)), heldAgainUs), then));
       later.add(again);
     }
     Function<Labels, Truth> holds = replayer.conditionAt(heldAgainUs, heard, later);
@@ -257,7 +262,8 @@ public final class Replay {
         isTolerated ? replayer.conditionAt(beat.atUs, heard, read) : series -> Truth.UNKNOWN;
     // Some server is always missing, so a query without a tolerance cannot wait for all.
     boolean isEnough = isTolerated || replayer.query().tolerance().isNone();
-    Predicate<Labels> needsNoOther = mayBreak ? series -> true : holdsAgainByThoseThatTold(heard, assumed);
+    Predicate<Labels> needsNoOther =
+        mayBreak ? series -> true : holdsAgainByThoseThatTold(heard, assumed);
     return series ->
         switch (asAssumed.apply(series)) {
           case TRUE -> asRead.apply(series) == Truth.TRUE ? Outcome.HELD : Outcome.UNTOLD;

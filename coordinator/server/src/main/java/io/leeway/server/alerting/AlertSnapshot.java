@@ -47,7 +47,8 @@ public record AlertSnapshot(
     List<PageEnds.End> ends,
     Roster roster,
     Set<String> unheardZones,
-    List<ClusterLabels> clusterLabels, Map<String, String> plannedAbsences) {
+    List<ClusterLabels> clusterLabels,
+    Map<String, String> plannedAbsences) {
 
   /** A query, its latest answer and its active pages. */
   public record Entry(StandingQuery query, Answer answer, List<Page> pages) {
@@ -92,7 +93,8 @@ public record AlertSnapshot(
         catalog.pages().ends().all(),
         catalog.rosters().latest(),
         api.unheardZones(),
-        catalog.pages().clusterLabels(), catalog.pages().plannedAbsences());
+        catalog.pages().clusterLabels(),
+        catalog.pages().plannedAbsences());
   }
 
   /** Returns the ids of the alerts that have pages, or are not clear. */

@@ -1,11 +1,11 @@
 package io.leeway.server.alerting;
 
-import io.leeway.catalog.state.PageChange;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.protocol.time.CatalogTimes;

@@ -1,10 +1,10 @@
 package io.leeway.server.alerting;
 
-import io.leeway.catalog.state.PageChange;
 import static io.leeway.server.alerting.AlertmanagerAlert.NAME_LABEL;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.leeway.catalog.state.PageChange;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;

@@ -1,16 +1,16 @@
 package io.leeway.server.alerting;
 
-import java.util.List;
 import io.leeway.catalog.state.PageChange;
-import java.util.TreeMap;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.roster.Roster;
 import io.leeway.server.alerting.AlertSnapshot.Entry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Tells which alerts are unknown only because their servers are in maintenance. */
 final class PlannedAbsences {
@@ -51,7 +51,8 @@ final class PlannedAbsences {
   }
 
   /**
-   * Returns whether an alert lost its data as a maintenance began that still lasts. One whose start was not seen explains only a lack of members, unless the catalog records more.
+   * Returns whether an alert lost its data as a maintenance began that still lasts. One whose start
+   * was not seen explains only a lack of members, unless the catalog records more.
    */
   boolean explain(Entry alert, Undecided undecided) {
     if (!LACK_OF_DATA.contains(undecided.cause())) {
@@ -60,10 +61,12 @@ final class PlannedAbsences {
     String id = alert.query().id();
     for (String server : roster.inMaintenance(alert.query().query().expression().terms())) {
       Instant began = restingSince.getOrDefault(server, UNSEEN);
-      if (!began.equals(UNSEEN) && Duration.between(began, undecided.since()).abs().compareTo(NOTICE) <= 0) {
+      if (!began.equals(UNSEEN)
+          && Duration.between(began, undecided.since()).abs().compareTo(NOTICE) <= 0) {
         seenToExplain.put(id, server);
         return true;
-      } else if (server.equals(recorded.get(id)) || (began.equals(UNSEEN) && undecided.cause() == Reason.NO_MEMBERS)) {
+      } else if (server.equals(recorded.get(id))
+          || (began.equals(UNSEEN) && undecided.cause() == Reason.NO_MEMBERS)) {
         return true;
       }
     }
@@ -80,10 +83,14 @@ final class PlannedAbsences {
     recorded.forEach(
         (id, server) -> {
           Entry alert = snapshot.alerts().get(id);
-          if (!restingSince.containsKey(server) || (alert != null && Undecided.causesIn(alert.answer()).isEmpty())) {
+          if (!restingSince.containsKey(server)
+              || (alert != null && Undecided.causesIn(alert.answer()).isEmpty())) {
             changed.put(id, "");
           }
         });
-    return changed.entrySet().stream().limit(MAX_CHANGES_AT_ONCE).map(one -> new PageChange.ExplainAbsence(one.getKey(), one.getValue())).toList();
+    return changed.entrySet().stream()
+        .limit(MAX_CHANGES_AT_ONCE)
+        .map(one -> new PageChange.ExplainAbsence(one.getKey(), one.getValue()))
+        .toList();
   }
 }

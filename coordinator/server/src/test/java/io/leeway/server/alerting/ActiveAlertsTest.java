@@ -129,7 +129,8 @@ class ActiveAlertsTest {
         List.of(),
         Roster.EMPTY,
         Set.of(),
-        List.of(), Map.of());
+        List.of(),
+        Map.of());
   }
 
   private static Answer answer(long timestampUs, AlertState ams, AlertState fra) {

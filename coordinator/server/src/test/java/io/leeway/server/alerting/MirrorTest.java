@@ -525,6 +525,7 @@ class MirrorTest {
         ends,
         Roster.EMPTY,
         Set.of(),
-        clusterLabels, Map.of());
+        clusterLabels,
+        Map.of());
   }
 }

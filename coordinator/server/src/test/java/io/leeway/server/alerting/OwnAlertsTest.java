@@ -253,22 +253,24 @@ class OwnAlertsTest {
     Set<Map<String, String>> raised = new HashSet<>();
     for (int left = seconds; left > 0; left--) {
       Instant now = Instant.ofEpochSecond(second++);
-AlertSnapshot snapshot = new AlertSnapshot(
-                  "c1",
-                  problem,
-                  true,
-                  now,
-                  alerts,
-                  Set.of(),
-                  false,
-                  Map.of(),
-                  List.of(),
-                  roster,
-                  Set.of(SILENT.zone().name()),
-                  List.of(), Map.copyOf(absences));
-ownAlerts.after(snapshot).forEach(alert -> raised.add(alert.labels()));
- ownAlerts.absencesToRecord(snapshot).forEach(one -> absences.put(one.query(), one.server()));
-absences.values().removeIf(String::isEmpty);
+      AlertSnapshot snapshot =
+          new AlertSnapshot(
+              "c1",
+              problem,
+              true,
+              now,
+              alerts,
+              Set.of(),
+              false,
+              Map.of(),
+              List.of(),
+              roster,
+              Set.of(SILENT.zone().name()),
+              List.of(),
+              Map.copyOf(absences));
+      ownAlerts.after(snapshot).forEach(alert -> raised.add(alert.labels()));
+      ownAlerts.absencesToRecord(snapshot).forEach(one -> absences.put(one.query(), one.server()));
+      absences.values().removeIf(String::isEmpty);
     }
     return raised;
   }

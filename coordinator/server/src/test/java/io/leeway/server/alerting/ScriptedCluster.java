@@ -268,7 +268,8 @@ final class ScriptedCluster {
                   .toList(),
               Roster.EMPTY,
               Set.of(),
-              List.of(), Map.of());
+              List.of(),
+              Map.of());
       post(mirror.due(snapshot, true), now);
       List<PageEnds.End> due = mirror.dueEnds(snapshot);
       if (!due.isEmpty()) {

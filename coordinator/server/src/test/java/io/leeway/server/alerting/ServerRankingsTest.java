@@ -109,6 +109,7 @@ class ServerRankingsTest {
         Roster.EMPTY.withZone(
             1, 0, "ams", List.of(new Member("a", new TreeMap<>(Map.of("pool", "web"))))),
         Set.of(),
-        List.of(), Map.of());
+        List.of(),
+        Map.of());
   }
 }
