@@ -1,6 +1,6 @@
 # Bug 210: a slewed clock or a paused virtual machine gave wrong bounded answers
 
-**Partly open.** A declared clock that is wrong by less than the round trips that check it, or any clock that gains over 200 ppm, can make bounded answers wrong. Declare no `clock_error` on a relay or an agent whose host may be paused, and limit chronyd's `maxslewrate`.
+**Partly open.** A declared clock that is wrong by less than the round trips that check it can make bounded answers wrong, unless those show a pause of over 5 ms in the last 17 minutes. So can any clock that gains over 200 ppm. Declare no `clock_error` on a relay or an agent whose host may be paused, and limit chronyd's `maxslewrate`.
 
 **How it showed.** After a pause of 150 ms, a sum was bounded at 351 for a true 120, and answers stayed wrong for 16 s. A correction of half a second
 at chronyd's default rate did the same. Notices named spans in which nothing had happened.
@@ -100,4 +100,18 @@ An independent test paused a far agent's machine for 0.1 s just after its start,
 
 **Cost.** A distant site that sets nothing has [older and wider answers](../far-clocks.md) again.
 
-**Test of what is left.** `SmallLagTest.aShortPauseOfAFarDeclaredClockGivesNoLaterValue` is expected to fail: after a pause of 40 ms behind a round trip of 120 ms, a maximum of 109 is bounded at 300.
+## A promised clock that was paused
+
+After a pause of 40 ms behind a round trip of 120 ms, an agent with `clock_error = "1ms"` had a maximum of 109 bounded at 300.
+
+**Cause.** A sign of a pause ended the belief in chronyd, but not in a promise. And an agent took only a lag of over 15 ms, plus its drift since the last round trip, for such a sign.
+
+**Fix.** No clock is believed for 17 minutes after a sign of a pause. An agent compares each round trip with its wall clock, and the sign is that both ends have moved over 5 ms forwards.
+With only the first change, two of four pauses, of 7 to 40 ms, still gave wrong answers.
+
+**Test.** `SmallLagTest.aShortPauseOfAFarDeclaredClockGivesNoLaterValue`.
+
+**Cost.** A relay's path that becomes over 5 ms faster is such a sign too. Its site is then as unsure of the time as one without a clock, for 17 minutes.
+
+**What is left.** A clock that has always lagged by 40 ms sends the same messages as a right one whose path is 40 ms slower outwards and as much faster back. To believe a clock only as far as it is proved is therefore to ignore it, which is the default.
+`SmallLagTest.aFarDeclaredClockThatLagsFromItsStartGivesNoLaterValue` is expected to fail.

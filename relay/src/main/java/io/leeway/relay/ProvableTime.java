@@ -26,6 +26,7 @@ final class ProvableTime {
   private final ClockSync sync;
   private final Uplink uplink;
   private final Clock clock;
+  private final ProofMargin margin = new ProofMargin();
   private long stampedAtUs = Long.MIN_VALUE;
   private long repeatAtUs = Long.MAX_VALUE;
 
@@ -68,6 +69,7 @@ final class ProvableTime {
 
   /** Has the next digest bring a new stamp, since the owner could not use the last. */
   void onUnproved() {
+    margin.onUnproved(clock.monotonicUs());
     stampedAtUs = Long.MIN_VALUE;
   }
 
@@ -99,7 +101,7 @@ final class ProvableTime {
   private TimeFix asProvable(TimeFix now) {
     long latestUs =
         Math.max(now.time().latestUs(), uplink.arrivalUs(now.monotonicUs()))
-            + ClockTimes.proofMarginUs(uplink.jitterUs());
+            + margin.lengthUs(uplink.roundTripUs(), uplink.jitterUs(), now.monotonicUs());
     return new TimeFix(now.monotonicUs(), new TimeInterval(now.time().earliestUs(), latestUs));
   }
 }

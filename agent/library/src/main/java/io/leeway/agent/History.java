@@ -131,8 +131,11 @@ final class History {
     return null;
   }
 
-  /** Returns how long the value that was held at a time had been held, or less. */
+  /** Returns how long the value that was held at a time had been held, or less. A gauge that has never been set has always been unknown. */
   long steadyUs(long atUs) {
+    if (newest < 0) {
+      return Long.MAX_VALUE;
+    }
     Slot slot = newest();
     while (slot != null && slot.firstUs() >= atUs) {
       slot = before(slot);

@@ -22,6 +22,7 @@ import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.ClockTimes;
+import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.StateMachine;
@@ -330,9 +331,6 @@ public final class Source implements StateMachine {
   }
 
   private void onReportRequest(InetSocketAddress from, ReportRequest request) {
-    if (request.instantUs() == lastBeatUs) {
-      cover.onAskedAgain();
-    }
     if (request.introduce() || !from.equals(relay)) {
       reportedForUs = NEVER;
     }
@@ -348,6 +346,9 @@ public final class Source implements StateMachine {
 
   private void obey(Order order) {
     time.onEchoOfRelay(order.echo());
+    if (order.echo().askedAtUs() == reportedAtUs) {
+      cover.onEcho(order.echo());
+    }
     // A request that follows may be for the same report, dated anew.
     reportedForUs = NEVER;
     TimeFix now = time.read();
@@ -516,13 +517,14 @@ public final class Source implements StateMachine {
             : expressions.read(seriesFromUs, untilUs);
     long coveredUs =
         Math.min(coverUs + steadyUs, ofSeries == null ? NEVER : ClockTimes.UNSEEN_LAG_US);
-    cover.onReport(coveredUs);
     boolean gainsByTime =
         isNearAStep
             && !time.believesWall()
             && now.time().widthUs() < ClockTimes.LARGE_UNCERTAINTY_US;
     reportedForUs = instantUs;
     reportedAtUs = clock.monotonicUs();
+    Dating dating = time.date(instantUs, now).covering(coveredUs);
+    cover.onReport(dating);
     Report report =
         new Report(
             id(),
@@ -534,7 +536,7 @@ public final class Source implements StateMachine {
             leaving,
             readings,
             ofSeries,
-            time.date(instantUs, now).covering(coveredUs),
+            dating,
             expressions.questionIds());
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
     pastReports.note(report, isNewBeat);

@@ -72,6 +72,9 @@ public final class ClockSync {
   /** How far the latest round trip put the time after the wall clock's earliest. */
   private long echoLeadUs;
 
+  /** How far all of a relay's round trips together put the time after the wall clock's earliest. */
+  private @Nullable TimeInterval bestLead;
+
   private long latestAskedAtUs;
   private boolean doubted;
 
@@ -203,6 +206,23 @@ public final class ClockSync {
     return true;
   }
 
+  /**
+   * A path that changes moves the ends of a round trip apart or together. If both move forwards
+   * against the wall clock, that may have stood still, though it still lies between them.
+   */
+  private void compareWithWall(TimeInterval fresh, long nowUs) {
+    TimeInterval own = wall.wallClockOnly().at(nowUs);
+    TimeInterval lead =
+        new TimeInterval(fresh.earliestUs() - own.earliestUs(), fresh.latestUs() - own.earliestUs());
+    TimeInterval best = bestLead == null ? lead : bestLead;
+    long lagUs = Math.min(lead.earliestUs() - best.earliestUs(), lead.latestUs() - best.latestUs());
+    boolean mayLag = lagUs > Math.max(ClockTimes.PROOF_MARGIN_US, own.widthUs());
+    if (mayLag && refutation == null) {
+      suspectWall(nowUs);
+    }
+    bestLead = mayLag || !lead.overlaps(best) ? lead : lead.intersect(best);
+  }
+
   /** The first round trips are slow, so at a start a faster one shows no lag. */
   private void suspectWall(long nowUs) {
     if (nowUs - awakeSinceUs > ClockTimes.SETTLING_US) {
@@ -233,10 +253,8 @@ public final class ClockSync {
     latestAskedAtUs = echo.askedAtUs();
     echoLeadUs = Math.max(0, fresh.latestUs() - own.at(nowUs).earliestUs());
     earliestOfTeller = echo.time().earliestUs() + fresh.latestUs() - echo.time().latestUs();
-    if (isOfRelay
-        && fresh.earliestUs() - known.earliestUs() > ClockTimes.UNSEEN_LAG_US
-        && fresh.latestUs() > known.latestUs()) {
-      suspectWall(nowUs);
+    if (isOfRelay && wall.isErrorKnown()) {
+      compareWithWall(fresh, nowUs);
     }
     boolean knowsTooMuch =
         isOfRelay
@@ -338,13 +356,14 @@ public final class ClockSync {
   }
 
   /**
-   * Returns whether the time rests on the wall clock. A measured error knows nothing of a pause of
-   * the host, so it is relied on only where it gains much, and not after any sign of one.
+   * Returns whether the time rests on the wall clock. No bound on its error knows of a pause of
+   * the host, so none is relied on after any sign of one, and a measured one only where it gains much.
    */
   public boolean believesWall() {
     return wall.isErrorKnown()
         && refutation == null
-        && (isPromised || (isWallSharper && readAtUs >= wallSuspectUntilUs));
+        && readAtUs >= wallSuspectUntilUs
+        && (isPromised || isWallSharper);
   }
 
   /**
@@ -372,6 +391,7 @@ public final class ClockSync {
     boolean wasPaused = own.monotonicUs() - readAtUs > ClockTimes.LONGEST_UNREAD_US;
     readAtUs = own.monotonicUs();
     if (wasPaused || wall.steps() != stepsSeen) {
+      bestLead = wall.steps() == stepsSeen ? bestLead : null;
       stepsSeen = wall.steps();
       awakeSinceUs = own.monotonicUs();
       measured = null;

@@ -57,7 +57,7 @@ public final class ClockTimes {
   public static final long NEAR_STEP_US = 1_000;
 
   /**
-   * A relay's readings begin at least this much sooner than its frames' usual delay demands, so
+   * A far relay's readings begin at least this much sooner than its frames' usual delay demands, so
    * that a frame which is slower by as much still proves their time.
    */
   public static final long PROOF_MARGIN_US = 5_000;
@@ -96,11 +96,6 @@ public final class ClockTimes {
       Timetable.LONGEST_ROUND_TRIP_US + AnswerTimes.FRESH_GRID_US / 2;
 
   private ClockTimes() {}
-
-  /** Returns the margin for proofs over a path whose recent delays have differed by so much. */
-  public static long proofMarginUs(long jitterUs) {
-    return Math.max(PROOF_MARGIN_US, Math.min(2 * jitterUs, PROOF_MARGIN_US + UNSEEN_LAG_US));
-  }
 
   static void check(long beatUs) {
     require(

@@ -11,6 +11,8 @@ import io.leeway.simulation.world.Host;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -57,25 +59,77 @@ class SmallLagTest {
         .containsOnly(Status.BOUNDED);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {7_000, 12_000, 20_000, 40_000})
+  void aShortPauseOfAFarDeclaredClockGivesNoLaterValue(long pauseUs) {
+    jumpAfterAPause(List.of(startFarDeclaredClock()), pauseUs);
+
+    for (int beat = 0; beat < 60; beat++) {
+      scene.runPastBeat(2_000);
+      scene.set("new", 100 + 200 * (beat % 2));
+      scene.run(BEAT_US / 2);
+    }
+  }
+
   @Test
-  @ExpectedToFail("Bug 210: no round trip refutes an error that is shorter than itself")
-  void aShortPauseOfAFarDeclaredClockGivesNoLaterValue() {
+  @ExpectedToFail("Bug 210: no round trip shows a shorter error that the clock has always had")
+  void aFarDeclaredClockThatLagsFromItsStartGivesNoLaterValue() {
     Host server = scene.startWithDeclaredClock("new", "a");
+    moveFarAway(server);
+    Runnable thaw = server.clock().freeze();
+    Runnable resume = server.pause();
+    scene.run(40_000);
+    thaw.run();
+    resume.run();
+    scene.put("sharp", "sum(load{id='new'}) within 1");
+    scene.run(8 * BEAT_US);
+
+    jumpAfterAPause(List.of(), 0);
+  }
+
+  private Host startFarDeclaredClock() {
+    Host server = scene.startWithDeclaredClock("new", "a");
+    moveFarAway(server);
+    scene.put("sharp", "sum(load{id='new'}) within 1");
+    scene.run(8 * BEAT_US);
+    scene.runPastBeat(0);
+    return server;
+  }
+
+  private void moveFarAway(Host server) {
     scene
         .world
         .network()
         .impair((from, to) -> from == server || to == server, Conditions.delayed(60_000, 0));
-    scene.put("sharp", "sum(load{id='new'}) within 1");
-    scene.run(8 * BEAT_US);
-    scene.runPastBeat(0);
-
-    jumpAfterAPause(List.of(server), 40_000);
   }
 
   @Test
   @ExpectedToFail("Bug 1501: an agent is as unsure of the time as the round trips that tell it")
   void aFarAgentWithoutAClockIsSureOfTheTimeTo12Ms() {
     assertABeatIsBoundedDespiteAJumpAfter(12_000);
+  }
+
+  @Test
+  void aNearOwnerThatIsOftenBusyDoesNotWidenItsZonesReadings() {
+    startSharpSource();
+    List<Answer> answers = new ArrayList<>();
+    for (int beat = 0; beat < 20; beat++) {
+      scene.runPastBeat(-14_000);
+      scene.set("new", 100 + 200 * (beat % 2));
+      scene.run(13_000);
+      List<Runnable> resumes = new ArrayList<>();
+      if (beat % 2 == 0) {
+        scene.world.coordinators().forEach(owner -> resumes.add(owner.pause()));
+      }
+      answers.addAll(answersTo("sharp", scene.run(150_000)));
+      resumes.forEach(Runnable::run);
+      answers.addAll(answersTo("sharp", scene.run(BEAT_US / 2)));
+    }
+
+    assertThat(answers)
+        .filteredOn(answer -> answer.timestampUs() % BEAT_US == 0)
+        .extracting(Answer::status).hasSizeGreaterThanOrEqualTo(20)
+        .containsOnly(Status.BOUNDED);
   }
 
   @Test
