@@ -45,7 +45,7 @@ class ReportedSeriesTest {
   private static final String HOLDS_100 = "((9[789]\\.\\d+|100\\.0)\\.\\.10[012]\\.\\d+|100\\.0)";
   private static final ServerExpression RATE = over(WindowCall.Function.RATE, "x", 30);
 
-  /** No slip can be allowed for by widening this. */
+  /** A slip cannot widen this once it has been worked out. */
   private static final ServerExpression RATE_IN_A_SUM =
       Binary.of(Operator.ADD, RATE, new Constant(0));
 
@@ -82,7 +82,8 @@ class ReportedSeriesTest {
     fixture.passBeat();
     for (int beat = 0; beat < 25; beat++) {
       passBeats(1);
-      assertThat(reportOf(RATE_IN_A_SUM)).isIn("100.0", "WINDOW_FILLING");
+      assertThat(reportOf(RATE_IN_A_SUM))
+          .matches((haltMs <= 300 ? HOLDS_100 : "100\\.0") + "|WINDOW_FILLING");
       assertThat(reportOf(RATE)).matches(HOLDS_100 + "|WINDOW_FILLING");
     }
     assertThat(reportOf(RATE_IN_A_SUM)).isEqualTo("100.0");
@@ -102,7 +103,7 @@ class ReportedSeriesTest {
       clock.wallErrorUs -= slipMsPerBeat * MS;
       passBeats(1);
     }
-    assertThat(reportOf(RATE_IN_A_SUM)).isEqualTo("WINDOW_FILLING");
+    assertThat(reportOf(RATE_IN_A_SUM)).matches(slipMsPerBeat == 5 ? HOLDS_100 : "WINDOW_FILLING");
     assertThat(reportOf(RATE)).matches(HOLDS_100 + "|WINDOW_FILLING");
     assertThat(reportOf(count)).isEqualTo("1.0");
     passBeats(25);
@@ -215,17 +216,26 @@ class ReportedSeriesTest {
 
   @Test
   void aRateHoldsTheTruthAfterAVeryShortPause() {
+    assertARateHoldsTheTruthAfterAPauseOf(15 * MS);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1804: a pause within the doubt about the time leaves no trace")
+  void aRateHoldsTheTruthAfterAPauseThatNoRoundTripShows() {
+    assertARateHoldsTheTruthAfterAPauseOf(200);
+  }
+
+  private void assertARateHoldsTheTruthAfterAPauseOf(long pauseUs) {
     order(RATE, 0);
     passBeats(30);
-    clock.trueUs += 15 * MS;
-    clock.wallErrorUs -= 15 * MS;
+    clock.trueUs += pauseUs;
+    clock.wallErrorUs -= pauseUs;
     passBeats(5);
 
     assertThat(reportOf(RATE)).matches("100.0|99\\..*\\.\\.100\\..*|WINDOW_FILLING");
   }
 
   @Test
-  @ExpectedToFail("Bug 1804: a slip of under 0.1% of a window does not widen its slope")
   void aSlopeHoldsTheTruthAfterAVeryShortPause() {
     ServerExpression slope = over(WindowCall.Function.DERIV, "x", 20);
     order(slope, 0);
@@ -253,6 +263,36 @@ class ReportedSeriesTest {
       assertThat(reportOf(rate)).matches(HOLDS_100);
     }
     assertThat(reportOf(rate)).isEqualTo("100.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {15, 60, 500, -60, -500})
+  void aSlipOfUnderAHundredthOfItsWindowWidensEveryFunctionOfTime(long slipMs) {
+    ServerExpression rate = over(WindowCall.Function.RATE, "x", 80);
+    Map<ServerExpression, Double> truths =
+        Map.of(
+            Binary.of(Operator.ADD, rate, rate), 200.0,
+            over(WindowCall.Function.INCREASE, "x", 81), 8_100.0,
+            over(WindowCall.Function.DELTA, "x", 81), 8_100.0,
+            over(WindowCall.Function.DERIV, "x", 80), 100.0);
+    truths.keySet().forEach(expression -> order(expression, 0));
+    passBeats(60);
+
+    clock.trueUs += slipMs * MS;
+    clock.wallErrorUs -= slipMs * MS;
+    passBeats(5);
+
+    for (int beat = 0; beat < 70; beat++) {
+      passBeats(1);
+      truths.forEach(
+          (expression, truth) -> {
+            String[] ends = reportOf(expression).split("\\.\\.", -1);
+            assertThat(truth)
+                .as("%s", expression)
+                .isBetween(Double.valueOf(ends[0]), Double.valueOf(ends[ends.length - 1]));
+          });
+    }
+    assertThat(reportOf(over(WindowCall.Function.DERIV, "x", 80))).isEqualTo("100.0");
   }
 
   @Test

@@ -104,9 +104,7 @@ public final class StatsdInput implements Input {
 
   @Override
   public void removeFeeds() {
-    // What has come since the last sample is lost, and may be of any metric.
-    requireNonNull(feed).forgetHistory();
-    feed.close();
+    requireNonNull(feed).closeUnread();
   }
 
   @Override

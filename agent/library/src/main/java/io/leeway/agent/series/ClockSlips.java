@@ -7,6 +7,7 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.ClockStep;
+import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.wire.WireReader;
@@ -26,10 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClockSlips {
   private static final int MOST_SLIPS = 64;
 
-  /**
-   * An offset, or a result that is divided by its window's length, may be off by one part in so
-   * many.
-   */
+  /** An offset, or a rate that cannot yet allow for a slip, may be off by one part in so many. */
   private static final int PARTS_OF_A_RATE = 1_000;
 
   /** The ends of a long window are known only to about one part in so many. */
@@ -52,9 +50,14 @@ public final class ClockSlips {
     long furthestFromUs(Lag other) {
       return Math.max(mostUs - other.leastUs, other.mostUs - leastUs);
     }
+
+    long spreadUs() {
+      return mostUs - leastUs;
+    }
   }
 
   private final List<Slip> slips = new ArrayList<>(0);
+  private volatile boolean hasEverSlipped;
   private @Nullable TimeFix known;
 
   /** The latest large slip, if it was a gain. */
@@ -172,15 +175,47 @@ public final class ClockSlips {
       return spares(selector, 0, Long.MAX_VALUE, maxAgeOf, atUs);
     } else if (expression instanceof WindowCall call) {
       long windowUs = MICROSECONDS.convert(call.window());
-      long toleranceUs =
+      boolean isDividedByTime =
           switch (call.function()) {
-            case IRATE -> 0;
-            case RATE, INCREASE, DELTA, DERIV, PREDICT_LINEAR -> windowUs / PARTS_OF_A_RATE;
-            default -> windowUs / PARTS_OF_A_WINDOW;
+            case RATE, INCREASE, DELTA, DERIV, PREDICT_LINEAR -> true;
+            default -> false;
           };
-      return spares(call.selector(), windowUs, Math.max(LEAST_US, toleranceUs), maxAgeOf, atUs);
+      return isSameWindow(call, maxAgeOf, atUs)
+          && (!isDividedByTime
+              || learntLateUs(call, maxAgeOf, atUs)
+                  <= Math.max(LEAST_US, windowUs / PARTS_OF_A_RATE));
     }
     return expression.operands().stream().allMatch(operand -> spares(operand, maxAgeOf, atUs));
+  }
+
+  /**
+   * Returns how far off the time between any two readings in a span may be, if the clock slipped in
+   * it. A slip may be larger than it seemed, by the doubt of the round trips on either side of it.
+   */
+  long errorBetweenUs(long fromUs, long untilUs) {
+    if (!hasEverSlipped) {
+      return 0;
+    }
+    synchronized (this) {
+      long seenUs = lagBetween(fromUs, untilUs).spreadUs();
+      return seenUs == 0 || known == null
+          ? 0
+          : seenUs + 2 * known.time().widthUs() + ClockTimes.TOLERABLE_DRIFT_US;
+    }
+  }
+
+  private boolean isSameWindow(WindowCall call, ToLongFunction<String> maxAgeOf, long atUs) {
+    long windowUs = MICROSECONDS.convert(call.window());
+    long toleranceUs =
+        call.function() == WindowCall.Function.IRATE ? 0 : windowUs / PARTS_OF_A_WINDOW;
+    return spares(call.selector(), windowUs, Math.max(LEAST_US, toleranceUs), maxAgeOf, atUs);
+  }
+
+  /** Returns the slips that may have come to light only after a result was worked out. */
+  private long learntLateUs(WindowCall call, ToLongFunction<String> maxAgeOf, long atUs) {
+    SeriesSelector selector = call.selector();
+    long offsetUs = MICROSECONDS.convert(selector.offset());
+    return lagOfSample(atUs, offsetUs, maxAgeOf.applyAsLong(selector.metric())).spreadUs();
   }
 
   private boolean spares(
@@ -205,28 +240,27 @@ public final class ClockSlips {
   }
 
   /**
-   * Returns what a rate must be multiplied by to allow for the slips in its window, or null if they
-   * have made it another window.
+   * Returns what a rate must be multiplied by to allow for the slips that it was worked out without,
+   * or null if slips have made its window another.
    */
   synchronized @Nullable Range correctionOf(
       WindowCall rate, ToLongFunction<String> maxAgeOf, long atUs) {
-    long windowUs = MICROSECONDS.convert(rate.window());
-    long toleranceUs = Math.max(LEAST_US, windowUs / PARTS_OF_A_WINDOW);
-    if (!spares(rate.selector(), windowUs, toleranceUs, maxAgeOf, atUs)) {
+    if (!isSameWindow(rate, maxAgeOf, atUs)) {
       return null;
     }
+    long windowUs = MICROSECONDS.convert(rate.window());
     long maxAgeUs = maxAgeOf.applyAsLong(rate.selector().metric());
     long offsetUs = MICROSECONDS.convert(rate.selector().offset());
     Lag atEnd = lagOfSample(atUs, offsetUs, maxAgeUs);
     Lag atStart = lagOfSample(atUs, offsetUs + windowUs, maxAgeUs);
     Range lostUs =
         new Range(
-            (double) (atEnd.leastUs() - atStart.mostUs()),
-            (double) (atEnd.mostUs() - atStart.leastUs()));
+            (double) Math.max(-atEnd.spreadUs(), Math.min(0, atEnd.leastUs() - atStart.mostUs())),
+            (double) Math.min(atEnd.spreadUs(), Math.max(0, atEnd.mostUs() - atStart.leastUs())));
     // A full window's samples cover at least half of it.
     Range coveredUs = Range.exactly((double) windowUs / 2);
     return Arithmetic.dividedBy(
-        coveredUs, Arithmetic.plus(coveredUs, lostUs.hull(Arithmetic.ZERO)));
+        coveredUs, Arithmetic.plus(coveredUs, lostUs));
   }
 
   synchronized void write(WireWriter out) {
@@ -241,6 +275,7 @@ public final class ClockSlips {
 
   synchronized void read(WireReader in) {
     slips.addAll(in.list(one -> new Slip(one.signed(), one.signed(), one.signed())));
+    hasEverSlipped = !slips.isEmpty();
     known =
         in.optional(one -> new TimeFix(one.signed(), new TimeInterval(one.signed(), one.signed())));
   }
@@ -278,6 +313,7 @@ public final class ClockSlips {
 
   /** Beyond the limit, the two neighbours that are smallest together become one. */
   private void add(Slip slip) {
+    hasEverSlipped = true;
     slips.add(slip);
     if (slips.size() > MOST_SLIPS) {
       int at =

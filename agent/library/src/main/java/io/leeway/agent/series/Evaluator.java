@@ -70,6 +70,7 @@ final class Evaluator {
   }
 
   private final Clock clock;
+  private final ClockSlips slips;
   private Labels server;
   private final WorkBudget budget;
   private final WastedWork wasted;
@@ -94,13 +95,18 @@ final class Evaluator {
   /** How many expressions of each metric the present evaluation has suspended for memory. */
   private final Map<String, Integer> suspensions = new HashMap<>(0);
 
-  Evaluator(Clock clock, Labels server) {
+  Evaluator(Clock clock, ClockSlips slips, Labels server) {
     this.clock = clock;
+    this.slips = slips;
     this.server = server;
     this.budget = new WorkBudget(clock.monotonicUs());
     this.wasted = new WastedWork(clock.monotonicUs());
     this.lost = new LostTime(Long.MIN_VALUE, clock.monotonicUs(), false);
     this.graph = new Graph(clock, server, budget);
+  }
+
+  ClockSlips slips() {
+    return slips;
   }
 
   /** Sets the expressions, and takes no lock to do so. */
@@ -216,8 +222,9 @@ final class Evaluator {
             if (scrape.mayHaveLostMetrics() != (feed.loss() != null)) {
               wakeAll();
               graph.endLossOf(feed);
-              feed.setLoss(
-                  scrape.mayHaveLostMetrics() ? Loss.ofUnheardMetrics(feed.config()) : null);
+              // What was pushed may have had any name, even one that another input has.
+              boolean isPushed = feed.config().gainsMetricsUnread();
+              feed.setLoss(scrape.mayHaveLostMetrics() ? Loss.of(feed.config(), !isPushed) : null);
             }
             feed.onRead(scrape, context, Math.min(readAtUs, clock.monotonicUs()));
             keepRecordingsWithinMemory();

@@ -55,26 +55,28 @@ record ExtrapolatedSteps(WindowCall call, StepWindow.Step step) implements Summa
   }
 
   @Override
-  public @Nullable Range result(Values summary, long nowUs) {
+  public @Nullable Range result(Values summary, long nowUs, long slipUs) {
     boolean hasAStep = summary.lo(COUNT) > 1;
     return switch (call.function()) {
       case CHANGES, RESETS -> summary.get(SUM);
       case RATE ->
-          hasAStep ? dividedBy(extended(summary, nowUs), Windows.seconds(lengthUs())) : null;
-      default -> hasAStep ? extended(summary, nowUs) : null;
+          hasAStep ? dividedBy(extended(summary, nowUs, slipUs), Windows.seconds(lengthUs())) : null;
+      default -> hasAStep ? extended(summary, nowUs, slipUs) : null;
     };
   }
 
-  private Range extended(Values summary, long nowUs) {
+  private Range extended(Values summary, long nowUs, long slipUs) {
     Range sum = summary.get(SUM);
     Range steps = minus(summary.get(COUNT), ONE);
-    Range stepUs = dividedBy(minus(summary.get(LAST_US), summary.get(FIRST_US)), steps);
+    Range errorUs = new Range((double) -slipUs, (double) slipUs);
+    Range coveredUs = plus(minus(summary.get(LAST_US), summary.get(FIRST_US)), errorUs);
+    Range stepUs = dividedBy(coveredUs, steps);
     if (!Arithmetic.isFinite(sum) || stepUs.lo() <= 0) {
       return Arithmetic.UNKNOWN;
     }
     Range perStep = dividedBy(sum, steps);
-    Range before = perStep.times(stepsAcross(summary.lo(FIRST_US) - nowUs + lengthUs(), stepUs));
-    Range after = perStep.times(stepsAcross(nowUs - summary.lo(LAST_US), stepUs));
+    Range before = perStep.times(stepsAcross(summary.lo(FIRST_US) - nowUs + lengthUs(), errorUs, stepUs));
+    Range after = perStep.times(stepsAcross(nowUs - summary.lo(LAST_US), errorUs, stepUs));
     if (call.function() != WindowCall.Function.DELTA && summary.lo(FIRST) >= 0) {
       // A counter is not extended to below zero.
       before = before.min(summary.get(FIRST));
@@ -83,8 +85,8 @@ record ExtrapolatedSteps(WindowCall call, StepWindow.Step step) implements Summa
   }
 
   /** Returns how many steps a series is extended by, towards an end that is so far away. */
-  private static Range stepsAcross(double gapUs, Range stepUs) {
-    Range steps = dividedBy(Range.exactly(Math.max(0, gapUs)), stepUs);
+  private static Range stepsAcross(double gapUs, Range errorUs, Range stepUs) {
+    Range steps = dividedBy(plus(Range.exactly(gapUs), errorUs).max(ZERO), stepUs);
     if (steps.lo() >= NEAR_STEPS) {
       return HALF;
     }

@@ -40,6 +40,7 @@ public final class Feed implements AutoCloseable {
   private volatile boolean listsAllItsMetrics;
   private volatile boolean hasHadTooManyMetrics;
   private long readAtUs;
+  private long sampledAtUs;
   private long firstReadAtUs;
   private long firstSampledAtUs;
 
@@ -194,6 +195,17 @@ public final class Feed implements AutoCloseable {
     evaluator.remove(this);
   }
 
+  /**
+   * Closes a feed that may have been sent more since its last scrape. As at a restart, windows of
+   * the metrics that only pages or gauges have had go on.
+   */
+  public void closeUnread() {
+    Loss earlier = loss;
+    forgetHistory();
+    loss = earlier == null ? Loss.of(config, /* isOfUnheardMetrics= */ true) : earlier;
+    close();
+  }
+
   /** Reads a feed of an earlier run. It is closed, so windows that reach back to it are unknown. */
   static Feed read(WireReader in, Iterator<byte[]> parts, Evaluator evaluator) {
     Feed feed =
@@ -271,6 +283,12 @@ public final class Feed implements AutoCloseable {
     return firstSampledAtUs;
   }
 
+  /** Returns {@link ClockSlips#errorBetweenUs} of two times on the input's own clock. */
+  long slipBetweenUs(long fromUs, long untilUs) {
+    long leadUs = readAtUs - sampledAtUs;
+    return evaluator.slips().errorBetweenUs(fromUs + leadUs - maxAgeUs, untilUs + leadUs);
+  }
+
   /** Counts the scrapes that it has published. */
   long scrapes() {
     return scrapes;
@@ -295,6 +313,7 @@ public final class Feed implements AutoCloseable {
       firstSampledAtUs = context.atUs();
     }
     readAtUs = nowUs;
+    sampledAtUs = context.atUs();
     wasReadAsNew = evaluator.isIdNew();
   }
 

@@ -17,9 +17,9 @@ record Loss(MetricNames metrics, Labels labels, boolean isOfUnheardMetrics) {
   static final Loss OF_AN_EARLIER_RUN = new Loss(MetricNames.ANY, Labels.NONE, true);
 
   /** Returns the loss of an input that cannot tell which metrics it was sent. */
-  static Loss ofUnheardMetrics(FeedConfig input) {
+  static Loss of(FeedConfig input, boolean isOfUnheardMetrics) {
     MetricNames metrics = input.mayHave() instanceof MetricNames names ? names : MetricNames.ANY;
-    return new Loss(metrics, input.labels(), true);
+    return new Loss(metrics, input.labels(), isOfUnheardMetrics);
   }
 
   static Loss read(WireReader in) {

@@ -59,7 +59,7 @@ record Moments(WindowCall call) implements Summary {
   }
 
   @Override
-  public @Nullable Range result(Values summary, long nowUs) {
+  public @Nullable Range result(Values summary, long nowUs, long slipUs) {
     boolean isLine =
         call.function() == WindowCall.Function.DERIV
             || call.function() == WindowCall.Function.PREDICT_LINEAR;
@@ -68,7 +68,7 @@ record Moments(WindowCall call) implements Summary {
     } else if (!Arithmetic.isFinite(summary.get(MEAN_VALUE))) {
       return Arithmetic.UNKNOWN;
     } else if (isLine) {
-      return fromLine(summary, nowUs);
+      return fromLine(summary, nowUs, slipUs);
     }
     Range variance = dividedBy(summary.get(VALUE_VALUE), summary.get(COUNT));
     return call.function() == WindowCall.Function.STDVAR_OVER_TIME
@@ -76,14 +76,36 @@ record Moments(WindowCall call) implements Summary {
         : Arithmetic.standardDeviation(variance);
   }
 
-  private Range fromLine(Values summary, long nowUs) {
-    Range slope = dividedBy(summary.get(TIME_VALUE), summary.get(TIME_TIME));
+  private Range fromLine(Values summary, long nowUs, long slipUs) {
+    Range slope =
+        slipUs == 0
+            ? dividedBy(summary.get(TIME_VALUE), summary.get(TIME_TIME))
+            : slopeDespite(slipUs, summary);
     if (call.function() == WindowCall.Function.DERIV) {
       return slope;
     }
-    Range asked = Windows.seconds(nowUs + MICROSECONDS.convert(call.selector().offset()));
+    Range asked = secondsAround(nowUs + MICROSECONDS.convert(call.selector().offset()), slipUs);
     Range ahead = plus(minus(asked, summary.get(MEAN_TIME)), Range.exactly(call.horizonS()));
     return plus(summary.get(MEAN_VALUE), times(slope, ahead));
+  }
+
+  /**
+   * The errors of the times deviate from their mean by at most half the slip, as a root mean square.
+   * The inequalities of Cauchy and Schwarz and of the triangle bound what that does to the sums.
+   */
+  private static Range slopeDespite(long slipUs, Values summary) {
+    Range errors = times(secondsAround(0, (slipUs + 1) / 2), rootOf(summary, COUNT));
+    Range spread = plus(rootOf(summary, TIME_TIME), errors);
+    Range timeValue = plus(summary.get(TIME_VALUE), times(errors, rootOf(summary, VALUE_VALUE)));
+    return dividedBy(timeValue, times(spread, spread));
+  }
+
+  private static Range rootOf(Values summary, int field) {
+    return Arithmetic.standardDeviation(summary.get(field));
+  }
+
+  private static Range secondsAround(long timeUs, long errorUs) {
+    return Windows.seconds(timeUs - errorUs).hull(Windows.seconds(timeUs + errorUs));
   }
 
   /**

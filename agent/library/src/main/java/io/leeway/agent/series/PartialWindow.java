@@ -46,11 +46,12 @@ final class PartialWindow implements Stage {
       soFar = null;
       return problem;
     }
+    long slipUs = scrape.slipUs(scrape.atUs() - first.atUs());
     for (int i = 0; i < values.size(); i++) {
       scratch.copy(0, summaries, i * summary.fields(), summary.fields());
       boolean isStamped = notes.stampUs(i) != SampleNotes.NO_STAMP;
       long nowUs = isStamped ? scrape.wallUs() - first.wallUs() : scrape.atUs() - first.atUs();
-      values.set(i, scratch.isPresent(0) ? summary.result(scratch, nowUs) : null);
+      values.set(i, scratch.isPresent(0) ? summary.result(scratch, nowUs, slipUs) : null);
     }
     return null;
   }

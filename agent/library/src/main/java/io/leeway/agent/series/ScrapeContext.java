@@ -26,6 +26,11 @@ record ScrapeContext(
     return Math.max(1, (Math.floorMod(atUs - 1, intervalUs) + doubtUs) / intervalUs);
   }
 
+  /** Returns how far the clock may have slipped in a window that ends with this scrape. */
+  long slipUs(long coveredUs) {
+    return feed.slipBetweenUs(atUs - coveredUs, atUs + doubtUs);
+  }
+
   /** Converts seconds since 1970 to the input's clock. The result may be early, and is not late. */
   long timeOf(double unixSeconds) {
     return atUs + doubtUs - (wallUs - (long) (unixSeconds * 1e6));

@@ -163,9 +163,9 @@ final class SelectorNode extends Node {
   void onLoss(Loss loss, long untilUs) {
     if (!loss.mayAffect(selection)) {
       return;
-    } else if (loss.isOfUnheardMetrics()) {
-      unheardUntilUs = Math.max(unheardUntilUs, untilUs);
-    } else {
+    }
+    unheardUntilUs = Math.max(unheardUntilUs, untilUs);
+    if (!loss.isOfUnheardMetrics()) {
       lostUntilUs = Math.max(lostUntilUs, untilUs);
     }
   }
@@ -309,8 +309,10 @@ final class SelectorNode extends Node {
         if (part.window().isPartial()) {
           // The query asks for what the samples so far give, however few they are.
           return false;
+        } else if (!part.feed().config().gainsMetricsUnread()) {
+          // A pushed input starts its own windows again, so they hold no sample from a loss.
+          startUs = Math.min(startUs, part.window().earliestReadUs());
         }
-        startUs = Math.min(startUs, part.window().earliestReadUs());
       }
     }
     return startUs < lostUntilUs;

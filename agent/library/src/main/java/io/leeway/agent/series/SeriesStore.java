@@ -71,7 +71,7 @@ public final class SeriesStore {
   public SeriesStore(Clock clock, String id, Map<String, String> serverLabels) {
     this.clock = clock;
     this.server = Labels.of(serverLabels).with("instance", id);
-    this.evaluator = new Evaluator(clock, server);
+    this.evaluator = new Evaluator(clock, slips, server);
     this.readingBudget = new WorkBudget(clock.monotonicUs());
   }
 

@@ -125,6 +125,7 @@ final class SlidingWindow implements Stage {
 
   /** Writes each series' result, and ends the open pane if that is long enough. */
   private void finish(Values results, ScrapeContext scrape, SampleNotes notes) {
+    long slipUs = panes.size() == 0 ? 0 : scrape.slipUs(panes.ageUs(0));
     for (int i = 0; i < results.size(); i++) {
       scratch.set(0, null);
       if (panes.size() > 1) {
@@ -135,7 +136,7 @@ final class SlidingWindow implements Stage {
       boolean isStamped = notes.stampUs(i) != SampleNotes.NO_STAMP;
       long nowUs = isStamped ? scrape.wallUs() - wallOriginUs : scrape.atUs() - originUs;
       if (scratch.isPresent(0)) {
-        results.set(i, summary.result(scratch, nowUs));
+        results.set(i, summary.result(scratch, nowUs, slipUs));
       } else {
         // A series that has shown only an older sample throughout the window has not gone.
         results.set(i, isStamped ? Arithmetic.UNKNOWN : null);

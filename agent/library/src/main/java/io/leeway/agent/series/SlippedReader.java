@@ -14,8 +14,9 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads an expression on a host whose clock has slipped. A result that is proportional to a rate is
- * widened by the slip. Any other is unknown if the slip has spoilt it.
+ * Reads an expression on a host whose clock has slipped. A window allows for the slips that were
+ * known when it was worked out. For a later one, a result that is proportional to a rate is widened
+ * here. Any other is unknown if slips have spoilt it.
  */
 final class SlippedReader implements Reader {
   private final ServerExpression expression;

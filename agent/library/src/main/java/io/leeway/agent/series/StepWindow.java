@@ -168,8 +168,9 @@ final class StepWindow implements Stage {
       return -1;
     }
     long coveredUs = scrape.atUs() - past.timeUs(row);
-    ends[to] = Range.quotientAtMost((double) Math.max(1, coveredUs - past.doubtUs(row)), 1e6);
-    ends[to + 1] = 0 - Range.quotientAtMost((double) -(coveredUs + scrape.doubtUs()), 1e6);
+    long slipUs = scrape.slipUs(coveredUs);
+    ends[to] = Range.quotientAtMost((double) Math.max(1, coveredUs - slipUs - past.doubtUs(row)), 1e6);
+    ends[to + 1] = 0 - Range.quotientAtMost((double) -(coveredUs + slipUs + scrape.doubtUs()), 1e6);
     int size = lastValues.length;
     boolean isUsual = true;
     for (int i = 0; i < offered; i++) {
@@ -521,8 +522,9 @@ final class StepWindow implements Stage {
   }
 
   private Span spanOf(ScrapeContext scrape, long coveredUs, boolean hasDoubt) {
-    long shortestUs = Math.max(1, coveredUs - (hasDoubt ? past.doubtUs(0) : 0));
-    long longestUs = coveredUs + (hasDoubt ? scrape.doubtUs() : 0);
+    long slipUs = scrape.slipUs(coveredUs);
+    long shortestUs = Math.max(1, coveredUs - slipUs - (hasDoubt ? past.doubtUs(0) : 0));
+    long longestUs = coveredUs + slipUs + (hasDoubt ? scrape.doubtUs() : 0);
     double unitUs = scale == Scale.PER_WINDOW ? (double) lengthUs : 1e6;
     Range divisor =
         new Range(

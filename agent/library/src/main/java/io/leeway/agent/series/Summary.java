@@ -21,8 +21,12 @@ interface Summary {
   /** Merges the summary of later samples into that of earlier ones. Both are present. */
   void merge(Values earlier, int at, Values later, int from);
 
-  /** Returns the function's value for the summary at the start of the array, if it has one. */
-  @Nullable Range result(Values summary, long nowUs);
+  /**
+   * Returns the function's value for the summary at the start of the array, if it has one.
+   *
+   * @param slipUs how far off the time between any two of the samples may be
+   */
+  @Nullable Range result(Values summary, long nowUs, long slipUs);
 
   /** One value, into which each sample is combined. */
   record Fold(UnaryOperator<Range> ofSample, BinaryOperator<Range> combine) implements Summary {
@@ -46,7 +50,7 @@ interface Summary {
     }
 
     @Override
-    public Range result(Values summary, long nowUs) {
+    public Range result(Values summary, long nowUs, long slipUs) {
       return summary.get(0);
     }
   }
@@ -65,7 +69,7 @@ interface Summary {
     public void merge(Values earlier, int at, Values later, int from) {}
 
     @Override
-    public @Nullable Range result(Values summary, long nowUs) {
+    public @Nullable Range result(Values summary, long nowUs, long slipUs) {
       return null;
     }
   }
@@ -94,7 +98,7 @@ interface Summary {
     }
 
     @Override
-    public Range result(Values summary, long nowUs) {
+    public Range result(Values summary, long nowUs, long slipUs) {
       return Arithmetic.dividedBy(summary.get(SUM), summary.get(COUNT));
     }
   }

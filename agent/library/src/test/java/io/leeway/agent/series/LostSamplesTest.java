@@ -25,7 +25,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LostSamplesTest {
   /** One run of an agent, with a page and a pushed input. */
   private static final class Run extends StoreFixture {
-    final Feed pushed = store.addFeed(EXPORTER.withLabels(Labels.of("job", "pushed")));
+    final Feed pushed = store.addFeed(EXPORTER.withLabels(Labels.of("job", "pushed")).gainingMetricsUnread());
 
     Run() {
       feed.close();
@@ -94,7 +94,8 @@ class LostSamplesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aMetricThatWasNeverHeardMayHaveBeenInDroppedDatagrams(boolean isStanding) {
-    ServerExpression ofPage = sum(WindowCall.of(RATE, Y, Duration.ofSeconds(100)));
+    LabelMatcher job = new LabelMatcher("job", LabelMatcher.Kind.EQUAL, "page");
+    ServerExpression ofPage = sum(WindowCall.of(RATE, SeriesSelector.of("y", job), Duration.ofSeconds(100)));
     Consumer<Run> ask = it -> it.want(over(INCREASE, 100), ofPage);
     if (isStanding) {
       ask.accept(run);
@@ -173,7 +174,6 @@ class LostSamplesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1807: a metric that only a page has had is taken to be that page's alone")
   void aPagesMetricMayAlsoHaveBeenInDroppedDatagrams() {
     run.want(over(INCREASE, 100));
     run.pass(200, "x 1");
@@ -181,6 +181,17 @@ class LostSamplesTest {
     run.pass(20, "x 1");
 
     assertThat(run.read(over(INCREASE, 100))).isEqualTo("WINDOW_FILLING");
+  }
+
+  @Test
+  void aPagesRateOutlastsACleanRestartBesideAPushedInput() {
+    run.pass(200, "x 1");
+    run.pushed.closeUnread();
+    Run next = run.restart();
+    next.want(over(INCREASE, 100));
+    next.pass(3, "x 1");
+
+    assertThat(next.read(over(INCREASE, 100))).isEqualTo("[job, page]=0.0");
   }
 
   @Test
