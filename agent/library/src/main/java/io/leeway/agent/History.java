@@ -131,7 +131,10 @@ final class History {
     return null;
   }
 
-  /** Returns how long the value that was held at a time had been held, or less. A gauge that has never been set has always been unknown. */
+  /**
+   * Returns how long the value that was held at a time had been held, or less. A gauge that has
+   * never been set has always been unknown.
+   */
   long steadyUs(long atUs) {
     if (newest < 0) {
       return Long.MAX_VALUE;

@@ -21,7 +21,9 @@ final class LagCover {
 
   private static final int SLOW_DECAY = 32;
 
-  /** Delays that last cost one report in so many, which is how long a slow decay undoes a growth. */
+  /**
+   * Delays that last cost one report in so many, which is how long a slow decay undoes a growth.
+   */
   private static final int BEATS_PER_REPEAT = 44;
 
   private static final int MOST_SAVED_BEATS = 8 * BEATS_PER_REPEAT;

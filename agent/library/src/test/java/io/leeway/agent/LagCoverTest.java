@@ -39,7 +39,8 @@ class LagCoverTest {
     int repeats = 0;
     for (int beat = 0; beat < beats; beat++) {
       cover.onBeat();
-      Dating dating = new Dating(new TimeInterval(0, 0), Dating.Basis.EARLIER_ROUND_TRIPS, cover.lengthUs());
+      Dating dating =
+          new Dating(new TimeInterval(0, 0), Dating.Basis.EARLIER_ROUND_TRIPS, cover.lengthUs());
       TimeInterval arrival = new TimeInterval(delayUs, delayUs);
       cover.onReport(dating);
       if (!dating.coversInstant(arrival)) {

@@ -49,6 +49,8 @@ final class OtlpReceiver {
   private long publishedAtUs = Long.MIN_VALUE;
 
   /** When a request was last lost, so that any metric may have been in it, and why. */
+  private boolean isLossNews;
+
   private long lostAtUs = Long.MIN_VALUE;
 
   private Refusal whyLost = Refusal.UNREADABLE;
@@ -104,6 +106,7 @@ final class OtlpReceiver {
   synchronized void onRequestLost(Refusal why, long nowUs) {
     lostAtUs = nowUs;
     whyLost = why;
+    isLossNews = true;
     senders.values().forEach(sender -> sender.restartWindows(why.reason(), nowUs));
   }
 
@@ -115,6 +118,10 @@ final class OtlpReceiver {
     }
     publishedAtUs = nowUs;
     rounds.advanceTo(nowUs);
+    if (isLossNews) {
+      requireNonNull(feeds).unheard().noteDrop();
+      isLossNews = false;
+    }
     senders.values().forEach(sender -> sender.publish(nowUs));
     Scrape.Builder unheard = new Scrape.Builder(metric -> false);
     if (lacksARequest(nowUs)) {

@@ -2,8 +2,11 @@ package io.leeway.daemon.otlp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.MetricNames;
+import io.leeway.agent.series.Scrape;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -14,6 +17,7 @@ import io.opentelemetry.proto.metrics.v1.MetricsData;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -162,6 +166,27 @@ class OtlpTest extends OtlpFixture {
         .singleElement()
         .returns(0.0, value -> value.lo())
         .returns(100_000.0, value -> value.hi());
+  }
+
+  @Test
+  void aLostRequestMayHaveHadAPagesMetric() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 60);
+    Feed page = probe.store.addFeed(FeedConfig.of(Duration.ofSeconds(2)));
+    probe.want(rate);
+    List<String> readings = new ArrayList<>();
+    for (int second = 1; second <= 160; second++) {
+      publishAfter(1);
+      Scrape.Builder scrape = page.newScrape();
+      scrape.add("hits_total", Labels.NONE, second);
+      page.publish(scrape.build(), probe.nowUs);
+      if (second == 85) {
+        receiver.onRequestLost(Refusal.TOO_LARGE, probe.nowUs);
+      } else if (second % 40 == 0) {
+        readings.add(probe.read(rate));
+      }
+    }
+
+    assertThat(readings).endsWith("1.0", "WINDOW_FILLING", "1.0");
   }
 
   @Test

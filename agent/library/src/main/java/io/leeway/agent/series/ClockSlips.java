@@ -240,8 +240,8 @@ public final class ClockSlips {
   }
 
   /**
-   * Returns what a rate must be multiplied by to allow for the slips that it was worked out without,
-   * or null if slips have made its window another.
+   * Returns what a rate must be multiplied by to allow for the slips that it was worked out
+   * without, or null if slips have made its window another.
    */
   synchronized @Nullable Range correctionOf(
       WindowCall rate, ToLongFunction<String> maxAgeOf, long atUs) {
@@ -259,8 +259,7 @@ public final class ClockSlips {
             (double) Math.min(atEnd.spreadUs(), Math.max(0, atEnd.mostUs() - atStart.leastUs())));
     // A full window's samples cover at least half of it.
     Range coveredUs = Range.exactly((double) windowUs / 2);
-    return Arithmetic.dividedBy(
-        coveredUs, Arithmetic.plus(coveredUs, lostUs));
+    return Arithmetic.dividedBy(coveredUs, Arithmetic.plus(coveredUs, lostUs));
   }
 
   synchronized void write(WireWriter out) {

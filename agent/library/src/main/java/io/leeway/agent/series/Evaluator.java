@@ -222,9 +222,8 @@ final class Evaluator {
             if (scrape.mayHaveLostMetrics() != (feed.loss() != null)) {
               wakeAll();
               graph.endLossOf(feed);
-              // What was pushed may have had any name, even one that another input has.
-              boolean isPushed = feed.config().gainsMetricsUnread();
-              feed.setLoss(scrape.mayHaveLostMetrics() ? Loss.of(feed.config(), !isPushed) : null);
+              feed.setLoss(
+                  scrape.mayHaveLostMetrics() ? Loss.of(feed.config(), Loss.Kind.UNHEARD) : null);
             }
             feed.onRead(scrape, context, Math.min(readAtUs, clock.monotonicUs()));
             keepRecordingsWithinMemory();
@@ -234,6 +233,15 @@ final class Evaluator {
             }
             evaluate(feed, leaf -> leaf.take(feed, scrape, context));
           }
+        });
+  }
+
+  /** Notes a loss that is over. It takes effect at the next scrape of any feed. */
+  void onLoss(Loss loss) {
+    change(
+        () -> {
+          wakeAll();
+          graph.endLoss(loss);
         });
   }
 

@@ -60,7 +60,9 @@ record ExtrapolatedSteps(WindowCall call, StepWindow.Step step) implements Summa
     return switch (call.function()) {
       case CHANGES, RESETS -> summary.get(SUM);
       case RATE ->
-          hasAStep ? dividedBy(extended(summary, nowUs, slipUs), Windows.seconds(lengthUs())) : null;
+          hasAStep
+              ? dividedBy(extended(summary, nowUs, slipUs), Windows.seconds(lengthUs()))
+              : null;
       default -> hasAStep ? extended(summary, nowUs, slipUs) : null;
     };
   }
@@ -75,7 +77,8 @@ record ExtrapolatedSteps(WindowCall call, StepWindow.Step step) implements Summa
       return Arithmetic.UNKNOWN;
     }
     Range perStep = dividedBy(sum, steps);
-    Range before = perStep.times(stepsAcross(summary.lo(FIRST_US) - nowUs + lengthUs(), errorUs, stepUs));
+    Range before =
+        perStep.times(stepsAcross(summary.lo(FIRST_US) - nowUs + lengthUs(), errorUs, stepUs));
     Range after = perStep.times(stepsAcross(nowUs - summary.lo(LAST_US), errorUs, stepUs));
     if (call.function() != WindowCall.Function.DELTA && summary.lo(FIRST) >= 0) {
       // A counter is not extended to below zero.

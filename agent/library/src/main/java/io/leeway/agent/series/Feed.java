@@ -143,7 +143,7 @@ public final class Feed implements AutoCloseable {
    * that have this one's labels. A window that reaches back to that time is unknown.
    */
   public void standInFor(MetricNames unrecorded) {
-    loss = new Loss(unrecorded, config.labels(), false);
+    loss = new Loss(unrecorded, config.labels(), Loss.Kind.UNRECORDED);
   }
 
   /** Leaves out of what it stands in for the metrics that some feed has had, other than these. */
@@ -158,6 +158,16 @@ public final class Feed implements AutoCloseable {
 
   /** Empties the windows. The input's metrics are unknown until it publishes again. */
   public void forgetHistory() {
+    noteDrop();
+    publishUnknown();
+  }
+
+  /** Says that something which was pushed has been lost. It may have been of any input's metric. */
+  public void noteDrop() {
+    evaluator.onLoss(Loss.of(config, Loss.Kind.DROPPED));
+  }
+
+  private void publishUnknown() {
     publish(new Scrape.Builder(this::wants).othersUnknown(Unknown.INPUT_FAILED).build(), 0);
   }
 
@@ -200,9 +210,7 @@ public final class Feed implements AutoCloseable {
    * the metrics that only pages or gauges have had go on.
    */
   public void closeUnread() {
-    Loss earlier = loss;
-    forgetHistory();
-    loss = earlier == null ? Loss.of(config, /* isOfUnheardMetrics= */ true) : earlier;
+    publishUnknown();
     close();
   }
 

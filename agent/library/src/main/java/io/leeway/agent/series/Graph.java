@@ -128,10 +128,14 @@ final class Graph {
   void endLossOf(Feed feed) {
     Loss loss = feed.loss();
     if (loss != null) {
-      long nowUs = nowUs();
-      losses.add(loss, nowUs);
-      leaves().forEach(leaf -> leaf.onLoss(loss, nowUs));
+      endLoss(loss);
     }
+  }
+
+  void endLoss(Loss loss) {
+    long nowUs = nowUs();
+    losses.add(loss, nowUs);
+    leaves().forEach(leaf -> leaf.onLoss(loss, nowUs));
   }
 
   void restoreLosses(WireReader index) {
@@ -151,7 +155,8 @@ final class Graph {
         (feed, untilUs) -> {
           if (untilUs < beforeUs && !feed.metrics().isEmpty()) {
             MetricNames had = new MetricNames(feed.metrics().stream().sorted().toList());
-            losses.add(new Loss(had, feed.config().labels(), false), feed.readAtUs());
+            losses.add(
+                new Loss(had, feed.config().labels(), Loss.Kind.UNRECORDED), feed.readAtUs());
           }
         });
     closed.values().removeIf(untilUs -> untilUs < beforeUs);

@@ -9,27 +9,36 @@ import java.util.Set;
  * The series that may have had samples which no feed recorded.
  *
  * @param labels those that all such series have
- * @param isOfUnheardMetrics whether it concerns only the metrics that no input has had. An input
- *     that has had a metric answers for the gaps in that metric itself.
  */
-record Loss(MetricNames metrics, Labels labels, boolean isOfUnheardMetrics) {
-  static final Loss OF_EVERYTHING = new Loss(MetricNames.ANY, Labels.NONE, false);
-  static final Loss OF_AN_EARLIER_RUN = new Loss(MetricNames.ANY, Labels.NONE, true);
+record Loss(MetricNames metrics, Labels labels, Kind kind) {
+  enum Kind {
+    /** Other feeds may have recorded the metrics meanwhile, without these series. */
+    UNRECORDED,
+    /** It concerns only the metrics that no input has had. Each answers for the gaps in its own. */
+    UNHEARD,
+    /** They were pushed and lost, and may have had any name, even one that another input has. */
+    DROPPED
+  }
+
+  static final Loss OF_EVERYTHING = new Loss(MetricNames.ANY, Labels.NONE, Kind.UNRECORDED);
+  static final Loss OF_AN_EARLIER_RUN = new Loss(MetricNames.ANY, Labels.NONE, Kind.UNHEARD);
 
   /** Returns the loss of an input that cannot tell which metrics it was sent. */
-  static Loss of(FeedConfig input, boolean isOfUnheardMetrics) {
+  static Loss of(FeedConfig input, Kind kind) {
     MetricNames metrics = input.mayHave() instanceof MetricNames names ? names : MetricNames.ANY;
-    return new Loss(metrics, input.labels(), isOfUnheardMetrics);
+    return new Loss(metrics, input.labels(), kind);
   }
 
   static Loss read(WireReader in) {
     return new Loss(
-        new MetricNames(in.texts(), Set.copyOf(in.texts())), Labels.read(in), in.flag());
+        new MetricNames(in.texts(), Set.copyOf(in.texts())),
+        Labels.read(in),
+        in.flag() ? Kind.UNHEARD : Kind.UNRECORDED);
   }
 
   void write(WireWriter out) {
     labels.write(out.texts(metrics.patterns()).texts(metrics.exceptions()));
-    out.flag(isOfUnheardMetrics);
+    out.flag(kind == Kind.UNHEARD);
   }
 
   boolean mayAffect(Selection selection) {

@@ -90,8 +90,9 @@ record Moments(WindowCall call) implements Summary {
   }
 
   /**
-   * The errors of the times deviate from their mean by at most half the slip, as a root mean square.
-   * The inequalities of Cauchy and Schwarz and of the triangle bound what that does to the sums.
+   * The errors of the times deviate from their mean by at most half the slip, as a root mean
+   * square. The inequalities of Cauchy and Schwarz and of the triangle bound what that does to the
+   * sums.
    */
   private static Range slopeDespite(long slipUs, Values summary) {
     Range errors = times(secondsAround(0, (slipUs + 1) / 2), rootOf(summary, COUNT));

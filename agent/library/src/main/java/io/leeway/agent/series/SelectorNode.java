@@ -33,6 +33,7 @@ final class SelectorNode extends Node {
   // The latest losses of each kind that may affect the leaf ended at these times.
   private long lostUntilUs = Long.MIN_VALUE;
   private long unheardUntilUs = Long.MIN_VALUE;
+  private long droppedUntilUs = Long.MIN_VALUE;
 
   private final boolean mayNeedAnEarlierRun;
   private @Nullable Gauge gauge;
@@ -163,9 +164,11 @@ final class SelectorNode extends Node {
   void onLoss(Loss loss, long untilUs) {
     if (!loss.mayAffect(selection)) {
       return;
-    }
-    unheardUntilUs = Math.max(unheardUntilUs, untilUs);
-    if (!loss.isOfUnheardMetrics()) {
+    } else if (loss.kind() == Loss.Kind.DROPPED) {
+      droppedUntilUs = Math.max(droppedUntilUs, untilUs);
+    } else if (loss.kind() == Loss.Kind.UNHEARD) {
+      unheardUntilUs = Math.max(unheardUntilUs, untilUs);
+    } else {
       lostUntilUs = Math.max(lostUntilUs, untilUs);
     }
   }
@@ -300,6 +303,8 @@ final class SelectorNode extends Node {
     if (reachesUnheard
         && (!isMetricHeard() || (nowUs - reachUs < unheardUntilUs && isMetricPushed()))) {
       return true;
+    } else if (nowUs - reachUs < droppedUntilUs) {
+      return true;
     } else if (lostUntilUs == Long.MIN_VALUE) {
       return false;
     }
@@ -309,10 +314,8 @@ final class SelectorNode extends Node {
         if (part.window().isPartial()) {
           // The query asks for what the samples so far give, however few they are.
           return false;
-        } else if (!part.feed().config().gainsMetricsUnread()) {
-          // A pushed input starts its own windows again, so they hold no sample from a loss.
-          startUs = Math.min(startUs, part.window().earliestReadUs());
         }
+        startUs = Math.min(startUs, part.window().earliestReadUs());
       }
     }
     return startUs < lostUntilUs;

@@ -169,7 +169,8 @@ final class StepWindow implements Stage {
     }
     long coveredUs = scrape.atUs() - past.timeUs(row);
     long slipUs = scrape.slipUs(coveredUs);
-    ends[to] = Range.quotientAtMost((double) Math.max(1, coveredUs - slipUs - past.doubtUs(row)), 1e6);
+    ends[to] =
+        Range.quotientAtMost((double) Math.max(1, coveredUs - slipUs - past.doubtUs(row)), 1e6);
     ends[to + 1] = 0 - Range.quotientAtMost((double) -(coveredUs + slipUs + scrape.doubtUs()), 1e6);
     int size = lastValues.length;
     boolean isUsual = true;

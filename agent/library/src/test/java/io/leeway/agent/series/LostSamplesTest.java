@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import static io.leeway.agent.series.StoreFixture.Y;
 import static io.leeway.agent.series.StoreFixture.over;
 import static io.leeway.agent.series.StoreFixture.sum;
 import static io.leeway.protocol.expression.WindowCall.Function.INCREASE;
@@ -25,7 +24,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LostSamplesTest {
   /** One run of an agent, with a page and a pushed input. */
   private static final class Run extends StoreFixture {
-    final Feed pushed = store.addFeed(EXPORTER.withLabels(Labels.of("job", "pushed")).gainingMetricsUnread());
+    final Feed pushed = store.addFeed(EXPORTER.withLabels(Labels.of("job", "pushed")));
 
     Run() {
       feed.close();
@@ -95,7 +94,8 @@ class LostSamplesTest {
   @ValueSource(booleans = {false, true})
   void aMetricThatWasNeverHeardMayHaveBeenInDroppedDatagrams(boolean isStanding) {
     LabelMatcher job = new LabelMatcher("job", LabelMatcher.Kind.EQUAL, "page");
-    ServerExpression ofPage = sum(WindowCall.of(RATE, SeriesSelector.of("y", job), Duration.ofSeconds(100)));
+    ServerExpression ofPage =
+        sum(WindowCall.of(RATE, SeriesSelector.of("y", job), Duration.ofSeconds(100)));
     Consumer<Run> ask = it -> it.want(over(INCREASE, 100), ofPage);
     if (isStanding) {
       ask.accept(run);

@@ -213,7 +213,8 @@ public final class ClockSync {
   private void compareWithWall(TimeInterval fresh, long nowUs) {
     TimeInterval own = wall.wallClockOnly().at(nowUs);
     TimeInterval lead =
-        new TimeInterval(fresh.earliestUs() - own.earliestUs(), fresh.latestUs() - own.earliestUs());
+        new TimeInterval(
+            fresh.earliestUs() - own.earliestUs(), fresh.latestUs() - own.earliestUs());
     TimeInterval best = bestLead == null ? lead : bestLead;
     long lagUs = Math.min(lead.earliestUs() - best.earliestUs(), lead.latestUs() - best.latestUs());
     boolean mayLag = lagUs > Math.max(ClockTimes.PROOF_MARGIN_US, own.widthUs());
@@ -356,8 +357,8 @@ public final class ClockSync {
   }
 
   /**
-   * Returns whether the time rests on the wall clock. No bound on its error knows of a pause of
-   * the host, so none is relied on after any sign of one, and a measured one only where it gains much.
+   * Returns whether the time rests on the wall clock. No bound on its error knows of a pause of the
+   * host, so none is relied on after any sign of one, and a measured one only where it gains much.
    */
   public boolean believesWall() {
     return wall.isErrorKnown()

@@ -128,7 +128,8 @@ class SmallLagTest {
 
     assertThat(answers)
         .filteredOn(answer -> answer.timestampUs() % BEAT_US == 0)
-        .extracting(Answer::status).hasSizeGreaterThanOrEqualTo(20)
+        .extracting(Answer::status)
+        .hasSizeGreaterThanOrEqualTo(20)
         .containsOnly(Status.BOUNDED);
   }
 
