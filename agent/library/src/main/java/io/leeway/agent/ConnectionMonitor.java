@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import java.util.function.BooleanSupplier;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.agent.JoinClient.RelayReply;
@@ -22,6 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
 final class ConnectionMonitor implements Runnable {
   private static final System.Logger LOG = System.getLogger(ConnectionMonitor.class.getName());
   private static final long TICK_MS = 1_000;
+  private static final long PAUSED_TICK_US = 5_000_000;
 
   /** Each step of a rotation takes this long to reach every agent. */
   private static final int LONGEST_QUIET_TICKS = 300;
@@ -77,9 +79,22 @@ final class ConnectionMonitor implements Runnable {
     int ticks =
         ThreadLocalRandom.current()
             .nextInt(LONGEST_QUIET_TICKS / 2, LONGEST_QUIET_TICKS - LONGEST_RETRY_TICKS);
-    for (; ticks > 0 && source.isConnected() && loop.refused() == refused; ticks--) {
+    BooleanSupplier isCalm = () -> source.isConnected() && loop.refused() == refused;
+    if (isCalm.getAsBoolean()) {
       retryTicks = 1;
+      restWhile(isCalm, ticks, Clock.SYSTEM);
+    }
+  }
+
+  /** Sleeps for up to so many ticks. A pause ends that too, since keys may have been dropped in it. */
+  static void restWhile(BooleanSupplier isCalm, int ticks, Clock clock) throws InterruptedException {
+    for (int left = ticks; left > 0 && isCalm.getAsBoolean(); left--) {
+      // The monotonic clock may stand still while the host sleeps.
+      long beforeUs = clock.wallUs();
       Thread.sleep(TICK_MS);
+      if (clock.wallUs() - beforeUs > PAUSED_TICK_US) {
+        return;
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package io.leeway.agent;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.leeway.protocol.time.Clock;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,6 +44,29 @@ class ConnectionMonitorTest {
             .keyFile(dir.resolve("own.key"), dir.resolve("join.token"));
 
     assertThat(firstLineOf(config.gauges("g").build())).contains("there is no key", "join.token");
+  }
+
+  @Test
+  void aPauseEndsTheRestBetweenChecksOfTheKey() throws Exception {
+    AtomicInteger ticks = new AtomicInteger();
+    Clock pausedInSecondTick =
+        new Clock() {
+          private int readings;
+
+          @Override
+          public long monotonicUs() {
+            return 0;
+          }
+
+          @Override
+          public long wallUs() {
+            return ++readings < 4 ? 0 : 60_000_000;
+          }
+        };
+
+    ConnectionMonitor.restWhile(() -> ticks.incrementAndGet() > 0, 4, pausedInSecondTick);
+
+    assertThat(ticks).hasValue(2);
   }
 
   private static String firstLineOf(SourceConfig config) throws Exception {
