@@ -1,4 +1,6 @@
-# Bug 2342: the manual did not say that a repeated window selects its servers anew
+# Bug 2342: extending a window by its selector drops a server that was relabelled in it
+
+**Open.** Starting a maintenance window again applies its selector anew, so a server whose labels have changed leaves the window and may page. Name the servers if the work changes their labels.
 
 Found by an independent test of alerts, with real processes.
 
@@ -6,4 +8,6 @@ Found by an independent test of alerts, with real processes.
 
 **Cause.** Starting a window again replaces it, as the manual says. The manual also said that this extends it, and did not mention the selector.
 
-**Fix.** The manual now does, and the product is unchanged. To keep the earlier servers would break the promised replacement: a script that repeats `{state="draining"}` would hide every server that had ever drained, and lose their pages.
+**Why it stays.** To keep the earlier servers would break the promised replacement: a script that repeats `{state="draining"}` would hide every server that had ever drained, and lose their pages.
+
+**Test.** `FleetTest.aRepeatedWindowKeepsAServerThatWasRelabelledInIt` is expected to fail.

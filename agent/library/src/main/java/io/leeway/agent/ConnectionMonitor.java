@@ -1,6 +1,5 @@
 package io.leeway.agent;
 
-import java.util.function.BooleanSupplier;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.agent.JoinClient.RelayReply;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 
 /**
  * Does for a source all that may block: it looks the relays' names up again, gets and renews the
@@ -86,8 +86,11 @@ final class ConnectionMonitor implements Runnable {
     }
   }
 
-  /** Sleeps for up to so many ticks. A pause ends that too, since keys may have been dropped in it. */
-  static void restWhile(BooleanSupplier isCalm, int ticks, Clock clock) throws InterruptedException {
+  /**
+   * Sleeps for up to so many ticks. A pause ends that too, since keys may have been dropped in it.
+   */
+  static void restWhile(BooleanSupplier isCalm, int ticks, Clock clock)
+      throws InterruptedException {
     for (int left = ticks; left > 0 && isCalm.getAsBoolean(); left--) {
       // The monotonic clock may stand still while the host sleeps.
       long beforeUs = clock.wallUs();

@@ -1,15 +1,15 @@
 package io.leeway.agent;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.leeway.protocol.time.Clock;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.time.Clock;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.logging.Handler;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FleetTest {
   private static final long BEAT_US = Timetable.DEFAULT.beatUs();
@@ -175,6 +176,21 @@ class FleetTest {
 
     apply(new EndMaintenance("site", ADMIN));
     assertThat(members("sum(load)")).isEqualTo(999);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 2342: a repeated window selects its servers anew",
+      withExceptions = AssertionError.class)
+  void aRepeatedWindowKeepsAServerThatWasRelabelledInIt() {
+    var window =
+        new StartMaintenance("site", List.of(), Selector.parse("{site='z0'}"), MINUTE_US, ADMIN);
+    apply(window);
+    apply(new Enrol("z0", List.of(agent("z0-0", "elsewhere", "load"))));
+
+    apply(window);
+
+    assertThat(members("sum(load)")).isEqualTo(900);
   }
 
   @Test
