@@ -73,6 +73,11 @@ final class CellKeys {
     return upper(cell) == Double.NEGATIVE_INFINITY;
   }
 
+  /** Returns whether a cell is the lowest of those that were written together for a histogram. */
+  static boolean isFirst(Key cell) {
+    return isBeforeAll(cell) || (lower(cell) == Double.NEGATIVE_INFINITY && until(cell) == upper(cell));
+  }
+
   /** Returns whether a cell stands for buckets that were left out, here or before a merge. */
   static boolean isCovering(Key cell) {
     return interpolation(cell) != Interpolation.LINEAR && span(cell).isOpen() && !isBeforeAll(cell);

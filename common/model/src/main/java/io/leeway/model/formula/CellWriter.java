@@ -118,6 +118,7 @@ public final class CellWriter {
     for (int next = 0; next < byHistogram.size(); ) {
       int histogram = histogramAt(next);
       int holders = buckets.possibly(cellAt(next));
+      int most = holders;
       boolean exists = false;
       counts.clear();
       for (; next < byHistogram.size() && histogramAt(next) == histogram; next++) {
@@ -131,12 +132,14 @@ public final class CellWriter {
             isOpen ? INFINITY : buckets.hi(cell),
             buckets.surely(cell) > 0);
         exists |= buckets.surely(cell) > 0;
+        most = Math.max(most, buckets.possibly(cell));
         areAlike &=
             buckets.surely(cell) == holders
                 && buckets.possibly(cell) == holders
                 && !Double.isNaN(span.hi());
       }
-      add(counts.toHistogram(q, kind), window, histogram, exists ? servers : 0, servers, into);
+      most = Math.min(most, servers);
+      add(counts.toHistogram(q, kind), window, histogram, exists ? most : 0, most, into);
       areAlike &= !counts.hasAddedCounts();
     }
     return areAlike;

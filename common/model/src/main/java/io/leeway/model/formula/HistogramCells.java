@@ -1,5 +1,7 @@
 package io.leeway.model.formula;
 
+import io.leeway.protocol.keyed.KeyedValue;
+import java.util.TreeMap;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.Aggregation;
@@ -127,7 +129,9 @@ public final class HistogramCells {
                   : histogram.bucketsAround(window, margin),
               fewer.keys().numberOf(key),
               places.intStream().map(cells::surely).max().orElse(0),
-              places.intStream().map(cells::possibly).max().orElse(0),
+              Math.max(
+                  places.intStream().map(cells::possibly).max().orElse(0),
+                  places.intStream().map(at -> holdersAt(cells, at)).reduce(0, HistogramCells::plus)),
               fewer);
         }
       }
@@ -234,6 +238,28 @@ public final class HistogramCells {
   /** Returns a key that all the cells of one histogram share. */
   public static Key histogramOf(Key cell) {
     return cell.withoutEdges();
+  }
+
+  /** Returns one key for each histogram, which has no value and counts the servers that have it. */
+  public static KeyedSummary holdersOf(KeyedSummary cells) {
+    Map<Key, Integer> holders = new TreeMap<>();
+    for (int cell = 0; cell < cells.size(); cell++) {
+      if (holdersAt(cells, cell) > 0) {
+        holders.merge(histogramOf(cells.key(cell)), holdersAt(cells, cell), HistogramCells::plus);
+      }
+    }
+    List<KeyedValue> counts = new ArrayList<>();
+    holders.forEach((key, count) -> counts.add(new KeyedValue(key, 0, 0, 0, count)));
+    return new KeyedSummary(counts, null);
+  }
+
+  /** Zones may have kept different buckets, so each is counted only in its first cell. */
+  private static int holdersAt(KeyedSummary cells, int cell) {
+    return CellKeys.isFirst(CellKeys.checked(cells.key(cell))) ? cells.possibly(cell) : 0;
+  }
+
+  private static int plus(int holders, int more) {
+    return Math.min(KeyedValue.MAX_HOLDERS, holders + more);
   }
 
   private static Key keyOf(CellSum sum, KeyedSummary cells) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.formula.Lineage;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.keyed.KeyedSummary;
@@ -179,14 +180,19 @@ public final class Evaluation {
    * Returns the same evaluation, with no tolerance in the values that are of some groups of series.
    * The rest stands for a group that is not listed.
    */
-  public Evaluation notTolerating(Set<Labels> groups) {
+  public Evaluation notTolerating(Set<Lineage> groups) {
     if (groups.isEmpty()) {
       return this;
     }
-    Set<Labels> unlisted = new HashSet<>(groups);
+    Set<Lineage> unlisted = new HashSet<>(groups);
+    List<List<String>> tested = groups.stream().map(Lineage::names).distinct().toList();
     List<Value> changed = new ArrayList<>(values.size());
-    values.forEach(
-        value -> changed.add(unlisted.remove(value.labels()) ? value.notTolerated() : value));
+    for (Value value : values) {
+      List<Lineage> lacking =
+          tested.stream().map(names -> Lineage.including(value.labels(), names)).filter(groups::contains).toList();
+      lacking.forEach(unlisted::remove);
+      changed.add(lacking.isEmpty() ? value : value.notTolerated());
+    }
     return new Evaluation(
         changed,
         gone,

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.formula.HistogramCells;
+import io.leeway.model.formula.Lineage;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Silence;
@@ -40,7 +42,7 @@ final class Holders {
    * @param isWarmingUp whether the query as a whole lacks only servers whose windows are filling
    * @param groups the groups of series that lack too many, although their terms may not
    */
-  record Lack(boolean isOfAll, boolean isWarmingUp, Set<Labels> groups) {
+  record Lack(boolean isOfAll, boolean isWarmingUp, Set<Lineage> groups) {
     static final Lack NONE = new Lack(false, false, Set.of());
   }
 
@@ -195,7 +197,7 @@ final class Holders {
     boolean hasSeries = terms.values().stream().anyMatch(term -> term.seen().held().cells() > 0);
     boolean isOfAll = false;
     boolean isWarmingUp = true;
-    Set<Labels> groups = new HashSet<>();
+    Set<Lineage> groups = new HashSet<>();
     for (Map.Entry<Integer, Loss> term : terms.entrySet()) {
       Seen seen = term.getValue().seen();
       LostSeries lost = term.getValue().lost();
@@ -208,13 +210,15 @@ final class Holders {
         isWarmingUp &=
             needed.without(Servers.of(seen.missing(), Reason.WARMING_UP::equals)).isEmpty();
       }
-      for (Key key : lost.byKey().keySet()) {
-        if (!lost.isWithin(query.tolerance(), seen.held(), key)) {
-          groups.add(query.expression().terms().get(term.getKey()).labelsOf(key.values()));
-        }
-      }
+      groups.addAll(
+          lost.groupsBeyond(query.tolerance(), seen.held(), key -> lineagesOf(query.expression(), term.getKey(), key)));
     }
     return new Lack(isOfAll, isOfAll && isWarmingUp, groups);
+  }
+
+  private static Set<Lineage> lineagesOf(Expression expression, int index, Key key) {
+    Labels group = expression.terms().get(index).labelsOf(key.values());
+    return Lineage.of(expression.formula(), index, group);
   }
 
   /** Returns the unheard members without which a term cannot be said to have no series. */
@@ -254,28 +258,37 @@ final class Holders {
   private static Held heldIn(Expression expression, int index, TermResult result) {
     Term term = expression.terms().get(index);
     KeyedSummary values = result.summary().values();
-    int servers = 0;
-    int cells = 0;
-    for (int cell = 0; cell < values.size(); cell++) {
-      servers = Math.max(servers, values.possibly(cell));
-      cells += values.possibly(cell);
-    }
+    Held listed = heldIn(expression, term, values);
+    int servers = listed.servers();
     if (term.reduction() instanceof Quantile && servers > 0) {
       // The cells are bins, whose values count the series.
       double series =
           IntStream.range(0, values.size()).mapToDouble(bin -> values.range(bin).middle()).sum();
       return new Held(1, Math.max(1, (int) Math.rint(series)), KeyedSummary.EMPTY, true);
     } else if (term.isOfHistogram() && servers > 0) {
-      return new Held(servers, servers, KeyedSummary.EMPTY, true);
+      KeyedSummary histograms = HistogramCells.holdersOf(values);
+      return values.hasRest() || histograms.size() == 0
+          ? new Held(servers, servers, KeyedSummary.EMPTY, true)
+          : heldIn(expression, term, histograms);
     } else if (values.hasRest()
         || (servers > 0 && expression.isRanking() && !(term.reduction() instanceof TopK))) {
       // A list that is cut or rounded shows only that there are holders.
       return new Held(1, 1, KeyedSummary.EMPTY, false);
     }
+    return listed;
+  }
+
+  private static Held heldIn(Expression expression, Term term, KeyedSummary values) {
+    int servers = 0;
+    int cells = 0;
+    for (int cell = 0; cell < values.size(); cell++) {
+      servers = Math.max(servers, values.possibly(cell));
+      cells += values.possibly(cell);
+    }
     boolean hasGroups =
         !term.keys().isEmpty()
             && term.namesKeysApart()
-            && term.keys().equals(expression.formula().labels());
+            && !expression.formula().labels().isEmpty();
     return new Held(
         servers,
         cells,

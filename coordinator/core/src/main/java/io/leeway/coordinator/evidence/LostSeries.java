@@ -1,5 +1,9 @@
 package io.leeway.coordinator.evidence;
 
+import java.util.IntSummaryStatistics;
+import java.util.function.Function;
+import java.util.Set;
+import io.leeway.model.formula.Lineage;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Grouping;
@@ -40,6 +44,21 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
 
     int holdersOf(Key key) {
       return groups.possibly(groups.find(key));
+    }
+  }
+
+  /** How many holders each of the keys that go into one group has lost, and still has. */
+  private static final class OfGroup {
+    final IntSummaryStatistics lost = new IntSummaryStatistics();
+    final IntSummaryStatistics held = new IntSummaryStatistics();
+
+    /** A group that was one server's own goes with that server, as any tolerance expects. */
+    boolean isWithin(Tolerance tolerance, int suspects) {
+      int cells = (int) lost.getSum();
+      int servers = Math.min(cells, suspects);
+      return (held.getSum() == 0 && lost.getMax() <= 1)
+          || tolerance.allows(servers, servers + Math.max(0, held.getMax()))
+          || tolerance.allows(cells, cells + (int) held.getSum());
     }
   }
 
@@ -101,8 +120,31 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
                 || tolerance.allows(cells, cells + held.cells())));
   }
 
-  /** A group that was one server's own goes with that server, as any tolerance expects. */
-  boolean isWithin(Tolerance tolerance, Held held, Key key) {
+  /** Returns the groups of the answer that lack too many, given those into which each key goes. */
+  Set<Lineage> groupsBeyond(Tolerance tolerance, Held held, Function<Key, Set<Lineage>> lineages) {
+    if (byKey.entrySet().stream()
+        .allMatch(one -> tolerance.allows(one.getValue(), one.getValue() + held.holdersOf(one.getKey())))) {
+      return Set.of();
+    }
+    Map<Lineage, OfGroup> groups = new HashMap<>();
+    byKey.forEach(
+        (key, lost) -> {
+          for (Lineage group : lineages.apply(key)) {
+            groups.computeIfAbsent(group, first -> new OfGroup()).lost.accept(Math.min(lost, suspects.count()));
+          }
+        });
+    for (int cell = 0; cell < held.groups().size(); cell++) {
+      for (Lineage group : lineages.apply(held.groups().key(cell))) {
+        if (groups.containsKey(group)) {
+          groups.get(group).held.accept(held.groups().possibly(cell));
+        }
+      }
+    }
+    groups.values().removeIf(group -> group.isWithin(tolerance, suspects.count()));
+    return groups.keySet();
+  }
+
+  private boolean isWithin(Tolerance tolerance, Held held, Key key) {
     int lost = Math.min(byKey.getOrDefault(key, 0), suspects.count());
     int all = lost + held.holdersOf(key);
     return all == 1 || tolerance.allows(lost, all);

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.formula.HistogramCells;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Silence;
@@ -87,7 +88,8 @@ final class RecordedSeries {
           }
           String id = part.id(place);
           if (absentee.given != null) {
-            absentee.series = silence.seriesOf(term, origin, id, absentee.given);
+            KeyedSummary series = silence.seriesOf(term, origin, id, absentee.given);
+            absentee.series = origin.term().isOfHistogram() ? HistogramCells.holdersOf(series) : series;
             absentee.given = null;
           } else if (!absentee.isAnswered && instantUs >= absentee.askAtUs) {
             if (absentee.askAtUs == Long.MIN_VALUE) {

@@ -1,0 +1,75 @@
+package io.leeway.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A tolerance holds among the servers of each group, however the group is made (bug 2343). */
+class HoldersOfGroupsTest {
+  private final ExporterFleet fleet = new ExporterFleet(1);
+  private final List<SourceHost> web = addServers("web", 30);
+  private final List<SourceHost> db = addServers("db", 3);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum by (job) (req)",
+        "sum by (job) (sum by (job, code) (req))",
+        "max by (job) (sum by (job, code) (req))",
+        "sum by (job) (max by (job, pod) (own))",
+        "sum without (instance, site, code) (req)",
+        "stddev by (job) (req)",
+        "label_replace(sum by (job) (req), 'team', 'x', '', '')",
+        "histogram_quantile(0.5, sum by (le, job) (time_bucket))",
+        "histogram_quantile(0.5, max by (le, job) (time_bucket))"
+      })
+  void aGroupThatLacksMostOfItsServersIsNotUsable(String expression) {
+    fleet.put("q", expression + " within 20% or 1 tolerate 20% missing");
+    fleet.runBeats(6);
+    fleet.stopShowing(web.get(0));
+    fleet.runBeats(6);
+    assertThat(usableJobs()).containsExactly("db", "web");
+
+    db.subList(0, 2).forEach(fleet::stopShowing);
+    fleet.runBeats(6);
+    assertThat(usableJobs()).containsExactly("web");
+
+    fleet.world.coordinators().forEach(Host::kill);
+    fleet.world.coordinators().forEach(Host::start);
+    fleet.runBeats(8);
+    assertThat(usableJobs()).containsExactly("web");
+
+    IntStream.range(0, 2).forEach(index -> show(db.get(index), "db", index));
+    fleet.runBeats(4);
+    assertThat(usableJobs()).containsExactly("db", "web");
+  }
+
+  private List<String> usableJobs() {
+    return fleet.latest("q").groups().stream()
+        .filter(group -> group.result().actOn() != null)
+        .map(group -> group.labels().getOrDefault("job", ""))
+        .sorted()
+        .toList();
+  }
+
+  private List<SourceHost> addServers(String job, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> show(fleet.addServer(job + index, "site" + index % 2), job, index))
+        .toList();
+  }
+
+  private SourceHost show(SourceHost server, String job, int index) {
+    Scrape.Builder page = new Scrape.Builder(name -> true);
+    List.of("200", "500").forEach(code -> page.add("req", Labels.of("code", code, "job", job), 100));
+    List.of("1", "10", "+Inf").forEach(edge -> page.add("time_bucket", Labels.of("job", job, "le", edge), 100));
+    fleet.show(server, page.add("own", Labels.of("job", job, "pod", job + index), 100).build());
+    return server;
+  }
+}
