@@ -1,6 +1,6 @@
 # Bug 2030: a tolerance cannot see which servers had the series unless it saw them go
 
-**Partly open.** A tolerance is of all selected servers, and not of those with the series, in rankings, in a rule file's alerts on each series, and for servers that fell silent before the query was put, or before both its coordinator and their relay restarted. Select the servers by a label of their own, as in `sum(rate(requests_total{pool="web"}[1m]))`.
+**Partly open.** A tolerance is of all selected servers, and not of those with the series, in rankings, in a rule file's alerts on each series, and for servers that fell silent before both a query's coordinator and their relay restarted. Of those that fell silent before it was put, only the metrics' names are known, and not labels such as `job`. Select the servers by a label of their own, as in `sum(rate(requests_total{pool="web"}[1m]))`.
 
 Found by the author of the fix of bug 1743.
 
@@ -10,8 +10,10 @@ Found by the author of the fix of bug 1743.
 
 **Fix.** A relay already keeps each server's last values. `RecordedSeries` asks for those of the missing servers on which the tolerance depends: those that a count accuses, and those that no count can have shown. A relay now hands the series of unanswering servers on from one session to the next. The counts stand in where there is no record, as in a silent zone.
 
-**What is left.** A relay has no record for a question that it never asked, and an alert's listing has only the servers at fault. A digest of each server's metric names in the catalog would cover those. It cannot replace the records, since it says nothing of `errors{code="500"}`. It changes agents, relays and stored records, and was not tried.
+A relay has no record for a question that it never asked. So each agent tells its relay the hashes of its metrics' names, in a `MetricList`. A server with no record is a holder if it had the term's metrics, and the term takes all their series. It counts for the term as a whole, since its groups are not known.
 
-**Tests.** `tolerance-of-recorded-holders.test` and `QueryScriptsTest.aToleranceIsOfTheHoldersAfterARestart`. `aToleranceIsOfHoldersThatDiedBeforeTheQuery` is expected to fail.
+**What is left.** Names say nothing of `errors{code="500"}` or `errors > 5`. To count every server with that metric would leave such a rule unknown beside any dead server. The lists are only in the memory of the relay that heard them. And an alert's listing has only the servers at fault.
 
-**Cost.** While servers are missing, a query whose tolerance could depend on them is not usable at the first beat after a put or a restart of its coordinator, [longer if many ask](bug-2251-wait-for-a-turn-hides-holders.md), and for 5 s more if no reply comes. Each such server is asked about once for each term, and a relay gives up to a sixteenth of its cells to older records. Processor time was not measured.
+**Tests.** `tolerance-of-recorded-holders.test`, `tolerance-of-named-metrics.test` and `QueryScriptsTest.aToleranceIsOfTheHoldersAfterARestart`. `aToleranceIsOfHoldersOfOneJobThatDiedBeforeTheQuery` is expected to fail.
+
+**Cost.** While servers are missing, a query whose tolerance could depend on them is not usable at the first beat after a put or a restart of its coordinator, [longer if many ask](bug-2251-wait-for-a-turn-hides-holders.md), and for 5 s more if no reply comes. Each such server is asked about once for each term, and a relay gives up to a sixteenth of its cells to older records. An agent sends two datagrams for each 250 names, one a beat, to each new relay and whenever it gains a metric. A relay keeps four bytes for each, up to 4,000 a server. Processor time was not measured.

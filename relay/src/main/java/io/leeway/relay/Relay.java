@@ -1,5 +1,7 @@
 package io.leeway.relay;
 
+import io.leeway.link.evidence.Recalled;
+import io.leeway.protocol.datagram.MetricList;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -195,6 +197,8 @@ public final class Relay implements StateMachine, Link.Listener {
       onFragment(from, fragment, salt, assignment, now);
     } else if (datagram instanceof FailingInputs failing && sender != null) {
       failingInputs.onHeard(failing, now.monotonicUs());
+    } else if (datagram instanceof MetricList part && sender != null) {
+      sender.onMetrics(part);
     } else if (datagram instanceof Streak streak && sender != null) {
       if (sender.isTrusted(streak.incarnation(), now.monotonicUs())
           && sender.limits().mayTellOfThePast(clock.monotonicUs())) {
@@ -627,7 +631,8 @@ public final class Relay implements StateMachine, Link.Listener {
         collectors.onProbe(new Probe(probe.instantUs(), admitted), this::sendDigest);
       }
     } else if (frame instanceof Recall asked) {
-      uplink.send(current.checker().recall(asked));
+      Recalled recorded = current.checker().recall(asked);
+      uplink.send(NamedMetrics.complete(recorded, asked, current.checker().layout(), sourceTable));
     } else if (frame instanceof StreakAsked asked) {
       askAgent(asked.request());
     } else if (frame instanceof ReplaysAsked asked) {

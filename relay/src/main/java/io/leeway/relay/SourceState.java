@@ -1,5 +1,7 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.datagram.MetricList;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
@@ -70,6 +72,7 @@ final class SourceState {
 
   private final LastHeard lastHeard = new LastHeard();
 
+  private final NamedMetrics metrics = new NamedMetrics();
   private final SourceLimits limits;
   private @Nullable InetSocketAddress address;
   private @Nullable Incarnation current;
@@ -212,6 +215,15 @@ final class SourceState {
     current = newcomer;
     leaving = false;
     canEcho = false;
+  }
+
+  void onMetrics(MetricList part) {
+    metrics.add(part);
+  }
+
+  /** Returns whether the metrics that it has named show that it had series of an expression. */
+  boolean hadSeriesOf(ServerExpression expression) {
+    return current != null && metrics.giveSeriesOf(expression, current.member());
   }
 
   TwinDetector twins() {

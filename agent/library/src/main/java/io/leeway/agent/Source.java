@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.datagram.MetricList;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -63,6 +64,7 @@ public final class Source implements StateMachine {
   private final ExpressionReporter expressions;
   private final GaugeSeries gaugeSeries;
   private final PastReports pastReports;
+  private final MetricAnnouncer announcer = new MetricAnnouncer();
   private final Set<String> failingInputs = new ConcurrentSkipListSet<>();
   private long failingInputsDueAtUs = Long.MIN_VALUE;
 
@@ -340,6 +342,7 @@ public final class Source implements StateMachine {
     }
     if (request.introduce()) {
       expressions.onNewReader();
+      announcer.onNewReader();
       port.send(relay, hello());
     }
   }
@@ -423,6 +426,7 @@ public final class Source implements StateMachine {
       recentreFilters(now);
       boolean wantsTime = wantsTime(now);
       report(now, lastBeatUs, wantsTime, /* isNewBeat= */ true);
+      announceMetrics();
       if (earliestUs - lastBeatUs < AnswerTimes.LOCAL_DUE_US) {
         reportedBeatAtUs = reportedAtUs;
       }
@@ -573,6 +577,13 @@ public final class Source implements StateMachine {
 
   private void sendHello(List<InetSocketAddress> addresses) {
     addresses.forEach(address -> port.send(address, hello()));
+  }
+
+  private void announceMetrics() {
+    MetricList part = enrolled ? announcer.next(id(), series, relay) : null;
+    if (part != null) {
+      port.send(relay, part);
+    }
   }
 
   private void nameFailingInputs(long nowUs) {

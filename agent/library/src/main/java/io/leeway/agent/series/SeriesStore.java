@@ -105,6 +105,15 @@ public final class SeriesStore {
     return metrics;
   }
 
+  /** Counts those metrics, once for each input that has had them. */
+  public int metricCount() {
+    int count = 0;
+    for (Feed feed : evaluator.feeds()) {
+      count += feed.metrics().size();
+    }
+    return count;
+  }
+
   /**
    * Returns the series that a metric had when it was last read, with their inputs' and the server's
    * labels. There are none while it is unknown, or has no room to be recorded. It never waits.

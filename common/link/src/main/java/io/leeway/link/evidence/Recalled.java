@@ -23,6 +23,15 @@ public record Recalled(long session, String asker, int zone, long instantUs, Lis
       return new LastValue(item, 0, 0, List.of());
     }
 
+    /** Says of a server with no record of any session only that it had the question's metrics. */
+    public static LastValue someOf(Recall.Item item) {
+      return new LastValue(item, 0, 0, List.of(KeyedValue.perhaps(Key.NONE, Range.ALL.lo(), Range.ALL.hi())));
+    }
+
+    public boolean isOnlyNamed() {
+      return count == 0 && !values.isEmpty();
+    }
+
     private void write(WireWriter out) {
       item.write(out);
       out.signed(instantUs).unsigned(count).list(values, LastValue::writeValue);

@@ -13,6 +13,7 @@ public sealed interface Datagram extends MessageCodec.Message
         Move,
         MovePause,
         FailingInputs,
+        MetricList,
         ExpressionOrder,
         StreakRequest,
         Streak,
@@ -35,6 +36,7 @@ public sealed interface Datagram extends MessageCodec.Message
           .with(10, Move.class, Move::read)
           .with(12, MovePause.class, MovePause::read)
           .with(13, FailingInputs.class, FailingInputs::read)
+          .with(14, MetricList.class, MetricList::read)
           .with(20, ExpressionOrder.class, ExpressionOrder::read)
           .with(21, Fragment.class, Fragment::read)
           .with(30, StreakRequest.class, StreakRequest::read)

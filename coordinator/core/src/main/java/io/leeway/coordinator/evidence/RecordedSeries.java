@@ -31,6 +31,10 @@ final class RecordedSeries {
     long awaitedUntilUs;
     long askAtUs = Long.MIN_VALUE;
     boolean isAnswered;
+
+    /** Whether it has no record, but had the term's metrics. */
+    boolean isNamed;
+
     @Nullable List<KeyedValue> given;
     @Nullable KeyedSummary series;
 
@@ -41,6 +45,7 @@ final class RecordedSeries {
 
     void onReply(Optional<Recalled.LastValue> last) {
       isAnswered = true;
+      isNamed = last.filter(Recalled.LastValue::isOnlyNamed).isPresent();
       // A server that has given this relay nothing may have given another some series.
       given = last.filter(value -> value.count() > 0).map(Recalled.LastValue::values).orElse(null);
     }
@@ -136,7 +141,7 @@ final class RecordedSeries {
         counted.suspects().without(new Servers(held.isCounted() ? recorded : withNone)).isEmpty()
             ? LostSeries.NONE
             : counted.clearing(new Servers(withNone));
-    if (!held.isCounted() || recorded.isEmpty()) {
+    if (!held.isCounted()) {
       return unexplained;
     }
     Map<Integer, BitSet> holders = new HashMap<>();
@@ -144,10 +149,15 @@ final class RecordedSeries {
     int cells = 0;
     for (Absentee absentee : byServer.values()) {
       KeyedSummary series = absentee.series;
-      if (series != null
-          && series.size() > 0
-          && missing.contains(absentee.zone, absentee.position)
-          && !unexplained.suspects().contains(absentee.zone, absentee.position)) {
+      if (!missing.contains(absentee.zone, absentee.position)
+          || unexplained.suspects().contains(absentee.zone, absentee.position)) {
+        continue;
+      }
+      if (absentee.isNamed) {
+        // Its keys are not known, so it is taken to have had as many as the others.
+        absentee.addTo(holders);
+        cells += Math.max(1, held.cells() / Math.max(1, held.servers()));
+      } else if (series != null && series.size() > 0) {
         absentee.addTo(holders);
         cells += held.cells() == held.servers() && !held.hasGroups() ? 1 : series.size();
         for (int cell = 0; held.hasGroups() && cell < series.size(); cell++) {

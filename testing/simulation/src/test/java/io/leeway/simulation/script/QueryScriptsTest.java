@@ -162,7 +162,27 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2030: nothing records the series of a server that died before the query")
+  @ExpectedToFail("Bug 2030: only the names of a server's metrics are known before a query")
+  void aToleranceIsOfHoldersOfOneJobThatDiedBeforeTheQuery() {
+    run(
+        "holders of a job before the query",
+        """
+        page a requests{job=web}=100
+        page b requests{job=web}=100
+        page c requests{job=db}=1
+        source a site=ams
+        source b site=ams
+        source c site=ams
+        beat 4
+        cut a
+        beat 4
+        query total sum(requests{job="web"}) within 1 tolerate 40% missing
+        beat 10
+        expect total: unusable
+        """);
+  }
+
+  @Test
   void aToleranceIsOfHoldersThatDiedBeforeTheQuery() {
     run(
         "holders before the query",
