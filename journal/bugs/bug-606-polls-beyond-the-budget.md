@@ -24,8 +24,8 @@ a coordinator sees only its own zones' readings, and the term's home sees only t
 The third attempt does that, for sums and means of gauges. A summary says how much of its width is sharp, if that is a quarter or more (`TermSummary.sharpWidth`, four bytes in protocol version 6). A query whose bound that width already breaks
 asks for no probe, and a looser query of the same term still does (`FutileProbesTest`). With 6,000 sources for 60 s, reports fell from 5.81% to 5.53%, and the bounded share from 65.5% to 65.3%. Those runs include [bug 210's 15 ms](bug-210-slewed-and-paused-clocks.md#a-lag-of-under-15-ms), which had raised reports by as much.
 
-The same holds of arithmetic, roots and logarithms of sums.
+The same holds of arithmetic, roots and logarithms of sums. A max or a min keeps the width by which a sharp part reaches beyond the least that it may be, and beyond all the other parts.
 
-**Partly open.** A max, a min and some functions are still probed when a poor clock keeps them too wide. That wastes traffic, up to a ceiling. Declare a clock in each site, or use `clock_error = "chrony"`.
+**Partly open.** Formulas of a max or a min, and some functions, are still probed when a poor clock keeps them too wide. That wastes traffic, up to a ceiling. Declare a clock in each site, or use `clock_error = "chrony"`.
 
-`aMaxThatOneReadingKeepsTooWideIsNotProbed` is expected to fail. The replay of 60,000 sources has not been repeated.
+`aSpreadThatOneReadingKeepsTooWideIsNotProbed` is expected to fail. The replay of 60,000 sources has not been repeated.

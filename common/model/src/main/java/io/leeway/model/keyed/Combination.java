@@ -34,6 +34,21 @@ public enum Combination {
     return Double.isNaN(one) || direction() * other > direction() * one ? other : one;
   }
 
+  /** Returns how far a value may reach in the direction that matters. */
+  public double reachOf(double lo, double hi) {
+    return -placeOf(lo, hi);
+  }
+
+  /**
+   * Returns the width that the combination of two values must keep, if each reaches so far and must
+   * keep so much of its own.
+   */
+  public double leastWidth(double reach, double width, double otherReach, double otherWidth) {
+    return adds()
+        ? width + otherWidth
+        : Math.max(reach, otherReach) - Math.max(reach - width, otherReach - otherWidth);
+  }
+
   /** Returns a number that is lower for a value that is more worth listing. */
   public double placeOf(double lo, double hi) {
     return direction() < 0 ? lo : -hi;

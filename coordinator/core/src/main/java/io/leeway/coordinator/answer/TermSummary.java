@@ -14,7 +14,7 @@ import java.util.List;
  * @param values their values, as the combination has made them one
  * @param peak for a max or a min, a value that a member held since the last beat, or NaN
  * @param isSharp whether no probe could narrow the values
- * @param sharpWidth of a sum without keys that is not sharp, a width that no probe could remove, or
+ * @param sharpWidth of a value without keys that is not sharp, a width that no probe could remove, or
  *     zero
  * @param absences the other members in the same zones
  */
@@ -52,7 +52,7 @@ public record TermSummary(
     return Math.max(0, summary.size() - ORDINARY_KEYS);
   }
 
-  /** Returns a width below which no probe can bring a sum without keys, and zero for the rest. */
+  /** Returns a width below which no probe can bring a value without keys, or else zero. */
   public double leastWidth() {
     return isSharp && combination.adds() ? widthOf(values) : sharpWidth;
   }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import java.util.List;
 import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
@@ -111,19 +112,21 @@ record Shortfall(Kind kind, double share, boolean isFutile) {
     return isWanted ? new Shortfall(kind, shareOf(reported, bound.allowedWidth(reported))) : null;
   }
 
-  /** Only arithmetic of sums over all their members is known to narrow as its terms do. */
+  /** Only a max, a min or arithmetic of sums, over all members, is known to narrow as terms do. */
   private static boolean isFutile(
       Result value, Range range, LiveGroup group, Certifier.Batch batch) {
     Query query = group.query().standing().query();
-    if (value.missing() > 0 || !group.isArithmeticOfSums() || !batch.lendersTo(group).isEmpty()) {
+    if (value.missing() > 0 || !batch.lendersTo(group).isEmpty()) {
       return false;
     }
     double mostAllowed =
         Math.max(
             query.bound().allowedWidth(Range.exactly(range.lo())),
             query.bound().allowedWidth(Range.exactly(range.hi())));
-    return range.width() * group.sharpShareOf(group.terms().stream().map(batch::resultOf).toList())
-        > mostAllowed;
+    List<TermResult> results = group.terms().stream().map(batch::resultOf).toList();
+    return group.isOneExtreme()
+        ? results.get(0).summary().leastWidth() > mostAllowed
+        : group.isArithmeticOfSums() && range.width() * group.sharpShareOf(results) > mostAllowed;
   }
 
   private static double shareOf(Range range, double width) {

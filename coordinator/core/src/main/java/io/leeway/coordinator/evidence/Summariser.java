@@ -38,6 +38,7 @@ public final class Summariser {
   private double peak;
   private boolean isSharp;
   private double sharpWidth;
+  private double reach;
   private int cellsAdded;
   private int beats;
   private long neededKeyBytes;
@@ -71,6 +72,7 @@ public final class Summariser {
     peak = Double.NaN;
     isSharp = true;
     sharpWidth = 0;
+    reach = Double.NEGATIVE_INFINITY;
     cellsAdded = 0;
   }
 
@@ -109,11 +111,16 @@ public final class Summariser {
   }
 
   /** Counts the members whose values have just been added. */
-  void count(int members, boolean isPartSharp, double sharpPart, double partPeak) {
+  void count(int members, boolean isPartSharp, double partPeak) {
     reporting += members;
     isSharp &= isPartSharp;
-    sharpWidth += sharpPart;
     peak = combination.further(peak, partPeak);
+  }
+
+  /** Notes how much of the width of a value that has just been added no probe could remove. */
+  void addSharpWidth(double lo, double hi, double width) {
+    sharpWidth = combination.leastWidth(reach, sharpWidth, combination.reachOf(lo, hi), width);
+    reach = Math.max(reach, combination.reachOf(lo, hi));
   }
 
   /** Says that a probe could narrow the values, although no filter has widened them. */
@@ -151,8 +158,11 @@ public final class Summariser {
       Rows values, int row, int members, boolean isPartSharp, double sharpPart, double partPeak) {
     combiner.add(values, row, members);
     cellsAdded += values.size(row);
-    double sharp = isPartSharp && combination.adds() ? widthOf(values, row) : sharpPart;
-    count(members, isPartSharp, sharp, partPeak);
+    count(members, isPartSharp, partPeak);
+    if (values.size(row) == 1) {
+      int only = values.start(row);
+      addSharpWidth(values.lo(only), values.hi(only), isPartSharp ? widthOf(values, row) : sharpPart);
+    }
   }
 
   /**

@@ -131,7 +131,8 @@ final class TermParts {
     int at = TERM_FIELDS * term;
     sum.addCell(terms[at + LO], terms[at + HI], holders(at + SURELY), holders(at + POSSIBLY));
     sum.count(
-        (int) terms[at + REPORTING], !blunt.get(term), terms[at + SHARP_WIDTH], terms[at + PEAK]);
+        (int) terms[at + REPORTING], !blunt.get(term), terms[at + PEAK]);
+    sum.addSharpWidth(terms[at + LO], terms[at + HI], terms[at + SHARP_WIDTH]);
     return true;
   }
 
@@ -194,6 +195,11 @@ final class TermParts {
     double hi = values.hi(cell);
     int at = TERM_FIELDS * term;
     boolean isFirst = terms[at + REPORTING] == 0;
+    double sharp = tallies.isSharp(tally) ? hi - lo : 0;
+    terms[at + SHARP_WIDTH] =
+        isFirst
+            ? sharp
+            : how.leastWidth(how.reachOf(terms[at + LO], terms[at + HI]), terms[at + SHARP_WIDTH], how.reachOf(lo, hi), sharp);
     terms[at + LO] = isFirst ? lo : how.lower(terms[at + LO], lo);
     terms[at + HI] = isFirst ? hi : how.upper(terms[at + HI], hi);
     terms[at + PEAK] = how.further(isFirst ? Double.NaN : terms[at + PEAK], tallies.peak(tally));
@@ -202,8 +208,6 @@ final class TermParts {
     terms[at + REPORTING] += members;
     if (!tallies.isSharp(tally)) {
       blunt.set(term);
-    } else if (how.adds()) {
-      terms[at + SHARP_WIDTH] += hi - lo;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.model.reduction.Extreme;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertDeciders;
@@ -119,6 +120,13 @@ public final class LiveGroup implements Certifier.Group {
     return terms.stream()
             .allMatch(term -> term.reduction() == Reduction.SUM && !term.term().hasKeys())
         && Sensitivity.isSmooth(expression.formula());
+  }
+
+  /** Returns whether its value is just that of a max or a min without keys. */
+  public boolean isOneExtreme() {
+    return expression.formula() instanceof Formula.Leaf
+        && terms.get(0).reduction() instanceof Extreme
+        && !terms.get(0).term().hasKeys();
   }
 
   /**

@@ -42,7 +42,14 @@ class FutileProbesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 606: only formulas of sums are known to be beyond probes")
+  @ExpectedToFail("Bug 606: a formula of a max is not known to be beyond probes")
+  void aSpreadThatOneReadingKeepsTooWideIsNotProbed() {
+    cluster.put("spread", "max(load) - min(load) within 2");
+    cluster.run(8 * BEAT_US);
+    assertIsNotProbedAfterAJump("spread");
+  }
+
+  @Test
   void aMaxThatOneReadingKeepsTooWideIsNotProbed() {
     cluster.put("most", "max(load) within 2%");
     cluster.run(8 * BEAT_US);
