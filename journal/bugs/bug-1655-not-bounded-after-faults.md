@@ -1,9 +1,17 @@
 # Bug 1655: some answers are not bounded again after the faults have ended
 
-**Open.** Rarely, a quantile of series stays `too_wide`, or an answer between beats is `clock_uncertain`, with no fault left. The intervals are true. Loosen the bound if it lasts.
+**Partly open.** Rarely, an answer between beats is `clock_uncertain` with no fault of a clock, when a gauge jumps some tens of milliseconds from its instant. The interval is true. Use the next answer.
 
 Found by a sweep of the simulation's seeds; see [the sweep](../sweeping-seeds.md).
 
-**Cause.** It is not known.
+**Cause.** A median stayed `too_wide` at a coordinator that heard one zone late at every beat. Meanwhile it spent its last pass of probes on the median of the others, and the replies replaced the bins that the true median needed.
 
-**Test.** Two seeds in `UnmendedSeedsTest`, which are expected to fail.
+In the other seed, an agent looked at 21 ms around the instant, and reported a value that was set 45 ms after it. Its clock was believed. By reading, a slot of the gauge's `History` had both values. That costs width only, and is the price of a history in fixed memory.
+
+**Fix.** A quantile is not probed for lying outside its window while missing members leave both its ends open.
+
+**What failed.** Having each probe keep its plan's bins. The seed passed, but `LateQuantileTest` was still too wide at most beats.
+
+**Tests.** `LateQuantileTest`, and two seeds in `UnmendedSeedsTest`, of which `aReadBetweenBeatsIsBounded` is expected to fail.
+
+**Cost.** The `reported` interval of such a quantile may be wider, if the query does not tolerate its missing members.

@@ -150,12 +150,13 @@ record Shortfall(Kind kind, double share, boolean isFutile) {
 
   /**
    * A few missing members may have moved a quantile into a wide bin, and yet leave room within the
-   * bound.
+   * bound. If they leave both ends open, a probe would only spend the passes that they may yet need.
    */
   private static boolean isOutsideWindow(LiveTerm term, TermResult result) {
     Range whole = result.wholeValue();
     return term.reduction() instanceof Quantile
         && whole != null
+        && (result.missing() == 0 || !whole.equals(Range.ALL))
         && result.missing() <= QuantileWindows.MOST_MISSING
         && !term.listing().window().contains(whole);
   }
