@@ -6,8 +6,10 @@ Found by a review of the documents.
 
 **Cause.** An agent reported every infinity as any value, because an end of the number line carries NaN. Rates are intervals, so a tie overlaps. A new relay session vouches for no server's targets.
 
-**Fix.** An infinity at the end that carries no NaN is reported as beyond 2^990, so `max(m) > 5` and `sum(m) > 5` fire. The other cases were not tried.
+**Fix.** An infinity at the end that carries no NaN is reported as beyond 2^990, so `max(m) > 5` and `sum(m) > 5` fire. The opposite one is reported as beyond 2^990 on its own side, so `min(m)` is bounded beside a server at +Inf.
 
-**Tests.** `QueryScriptsTest.anInfiniteSeriesFiresAnAlert`. `aSumAtMinusInfinityFiresAnAlert` is expected to fail.
+**What was rejected.** A result at that end cannot be told from NaN unless it travels as a finite number. But a sum would then cancel it against huge numbers, or against other servers' +Inf, and give a false interval. Ties and targets were not tried.
+
+**Tests.** `QueryScriptsTest.anInfiniteSeriesFiresAnAlert` and `aMaxOrAMinPassesOverAnInfinityThatLoses`. `aSumAtMinusInfinityFiresAnAlert` is expected to fail.
 
 **Cost.** None is known. Older agents still report any value.

@@ -18,7 +18,7 @@ public enum ReportedNaN {
 
   private static final Range SENT = new Range(Double.NEGATIVE_INFINITY, -0x1p1023);
 
-  /** An infinity at the end that carries no NaN. */
+  /** An infinity at the end that carries no NaN. Its negation may be NaN, but loses to numbers. */
   private static final Range INFINITE = new Range(LARGEST_ADDED, Double.POSITIVE_INFINITY);
 
   private static final Range RECEIVED = new Range(Double.NEGATIVE_INFINITY, -0x1p1022);
@@ -36,6 +36,8 @@ public enum ReportedNaN {
       return downwards(SENT);
     } else if (downwards(value).lo() == Double.POSITIVE_INFINITY) {
       return downwards(INFINITE);
+    } else if (downwards(value).hi() == Double.NEGATIVE_INFINITY) {
+      return downwards(INFINITE.negated());
     }
     return isSentAsItIs(value.lo(), value.hi()) ? value : Range.ALL;
   }

@@ -16,6 +16,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs each script in src/test/resources/queries. README.md describes their language. */
 class QueryScriptsTest {
+  private static final String TWO_HOLDERS_OF_THREE =
+        """
+        page a requests=100
+        page b requests=100
+        page c other=1
+        source a site=ams
+        source b site=ams
+        source c site=ams
+        """;
+
   @TestFactory
   List<DynamicTest> scripts() throws IOException, URISyntaxException {
     Path folder = Path.of(requireNonNull(getClass().getResource("/queries")).toURI());
@@ -186,13 +196,7 @@ class QueryScriptsTest {
   void aToleranceIsOfHoldersThatDiedBeforeTheQuery() {
     run(
         "holders before the query",
-        """
-        page a requests=100
-        page b requests=100
-        page c other=1
-        source a site=ams
-        source b site=ams
-        source c site=ams
+        TWO_HOLDERS_OF_THREE + """
         beat 4
         cut a
         beat 4
@@ -225,13 +229,7 @@ class QueryScriptsTest {
   void aToleranceIsOfTheHoldersAfterARestart() {
     run(
         "holders after a restart",
-        """
-        page a requests=100
-        page b requests=100
-        page c other=1
-        source a site=ams
-        source b site=ams
-        source c site=ams
+        TWO_HOLDERS_OF_THREE + """
         query total sum(requests) within 1 tolerate 40% missing
         beat 4
         cut a
@@ -253,6 +251,25 @@ class QueryScriptsTest {
         query early sum(lag) < 5
         beat 5
         expect early: firing
+        """);
+  }
+
+  @Test
+  void aMaxOrAMinPassesOverAnInfinityThatLoses() {
+    run(
+        "losing infinity",
+        """
+        page a left=Infinity
+        page b left=7
+        source a site=ams
+        source b site=fra
+        query soon min(left) < 5
+        query most max(-left) within 1
+        query total sum(-left) > 5
+        beat 5
+        expect soon: bounded, holds 7, clear
+        expect most: bounded, holds -7
+        expect total: unknown
         """);
   }
 
@@ -354,13 +371,7 @@ class QueryScriptsTest {
   void aToleranceIsOfTheHoldersAfterMaintenance() {
     run(
         "holders after maintenance",
-        """
-        page a requests=100
-        page b requests=100
-        page c other=1
-        source a site=ams
-        source b site=ams
-        source c site=ams
+        TWO_HOLDERS_OF_THREE + """
         query total sum(avg_over_time(requests[1m])) within 1 tolerate 40% missing
         beat 40
         rest a
