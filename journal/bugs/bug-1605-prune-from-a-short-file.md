@@ -1,5 +1,7 @@
 # Bug 1605: `apply --prune` on a file that was cut short deleted the rest
 
+**Partly open.** `apply --prune` takes a file that was cut off between two rules for an edit, if it kept most of them. Apply only complete files, such as those of a commit.
+
 Found by the test of the fix for bug 117.
 
 **How it showed.** A file that was cut off between two queries lost all those after the cut, with exit code 0.
@@ -8,6 +10,6 @@ Found by the test of the fix for bug 117.
 
 **Fix.** So does a prune of several queries, rules or metrics, if the file has no more than it loses. A file that loses less cannot be told from an ordinary edit, and is pruned as asked.
 
-**Test.** `ApplyRulesTest.aFileThatWasCutShortPrunesNothingUnlessForced`.
+**Test.** `ApplyRulesTest.aFileThatWasCutShortPrunesNothingUnlessForced`. `aFileThatWasCutShortByOneRulePrunesNothing` is expected to fail.
 
 **Cost.** A large clean-up needs `--force`.

@@ -1,12 +1,12 @@
 # Bug 1655: some answers are not bounded again after the faults have ended
 
-**Partly open.** Rarely, an answer between beats is `clock_uncertain` with no fault of a clock, when a gauge jumps some tens of milliseconds from its instant. The interval is true. Use the next answer.
+**Partly open.** Rarely, an answer between beats is `clock_uncertain` with no fault of a clock, if a gauge jumps near its instant on an agent with few `historySlots`. The interval is true. Use the next answer.
 
 Found by a sweep of the simulation's seeds; see [the sweep](../sweeping-seeds.md).
 
 **Cause.** A median stayed `too_wide` at a coordinator that heard one zone late at every beat. Meanwhile it spent its last pass of probes on the median of the others, and the replies replaced the bins that the true median needed.
 
-In the other seed, an agent looked at 21 ms around the instant, and reported a value that was set 45 ms after it. Its clock was believed. By reading, a slot of the gauge's `History` had both values. That costs width only, and is the price of a history in fixed memory.
+In the other seed, an agent looked at 21 ms around the instant, and reported a value that was set 45 ms after it. Its clock was believed. By reading, a slot of the gauge's `History` had both values: a trial's slots last 23 or 188 ms, and the default is 3 ms. That costs width only, and is the price of a history in fixed memory.
 
 **Fix.** A quantile is not probed for lying outside its window while missing members leave both its ends open.
 

@@ -1,11 +1,13 @@
 # Bug 2232: an apply that changed nothing took over a minute
 
+**Partly open.** `leeway apply` takes a beat or two for every 16 recorded names with no colon that rules read. Put a colon in recorded names.
+
 Shown on real processes by an independent test of the fix of [bug 1855](bug-1855-recorded-name-hides-series.md). With 400 recorded names it took 53 s, and 99 s while a server was dead.
 
 **Cause.** It asked the fleet about 16 names at a time, and each question took a beat or two.
 
 **Fix.** One question covers all the names with a colon.
 
-**Test.** `ApplyRulesTest.oneQuestionCoversAllRecordedNamesWithAColon`.
+**Test.** `ApplyRulesTest.oneQuestionCoversAllRecordedNamesWithAColon`. `oneQuestionCoversManyRecordedNamesWithNoColon` is expected to fail.
 
 **Cost.** Names with no colon are still asked for 16 at a time.

@@ -7,16 +7,15 @@ import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
-import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.keyed.EncodedExpression;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The metrics that one server has said it has. They show that it had the series of a question which
@@ -30,7 +29,10 @@ final class NamedMetrics {
     Map<Recall.Item, Recalled.LastValue> values = new LinkedHashMap<>();
     reply.values().forEach(value -> values.put(value.item(), value));
     List<Recall.Item> unanswered =
-        asked.items().stream().filter(item -> values.getOrDefault(item, Recalled.LastValue.nothingOf(item)).count() == 0).toList();
+        asked.items().stream()
+            .filter(
+                item -> values.getOrDefault(item, Recalled.LastValue.nothingOf(item)).count() == 0)
+            .toList();
     if (unanswered.isEmpty()) {
       return reply;
     }
@@ -45,7 +47,12 @@ final class NamedMetrics {
         values.put(item, Recalled.LastValue.someOf(item));
       }
     }
-    return new Recalled(reply.session(), reply.asker(), reply.zone(), reply.instantUs(), List.copyOf(values.values()));
+    return new Recalled(
+        reply.session(),
+        reply.asker(),
+        reply.zone(),
+        reply.instantUs(),
+        List.copyOf(values.values()));
   }
 
   void add(MetricList part) {
@@ -63,7 +70,8 @@ final class NamedMetrics {
           && selector.partialReach().isEmpty()
           && parts.stream().anyMatch(list -> list.includes(selector.metric()));
     } else if (part instanceof Binary binary) {
-      return binary.operator().kind() != Operator.Kind.FILTER && binary.operator().kind() != Operator.Kind.SET;
+      return binary.operator().kind() != Operator.Kind.FILTER
+          && binary.operator().kind() != Operator.Kind.SET;
     }
     return !(part instanceof Call call && call.function() == Call.Function.ABSENT);
   }

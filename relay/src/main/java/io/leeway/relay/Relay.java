@@ -1,7 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.link.evidence.Recalled;
-import io.leeway.protocol.datagram.MetricList;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -18,6 +16,7 @@ import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.ReplaysAsked;
 import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.StreakAsked;
@@ -31,6 +30,7 @@ import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;

@@ -1,7 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.datagram.MetricList;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
@@ -9,9 +7,11 @@ import io.leeway.model.membership.RunId;
 import io.leeway.model.roster.Fingerprint;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.time.ClockStep;

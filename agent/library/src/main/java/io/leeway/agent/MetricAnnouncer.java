@@ -24,7 +24,9 @@ final class MetricAnnouncer {
 
   /** Returns the one part, if any, to send at this beat. */
   @Nullable MetricList next(String source, SeriesStore series, InetSocketAddress relay) {
-    if (series.hasInputs() && unsent.isEmpty() && !(relay.equals(told) && count == series.metricCount())) {
+    if (series.hasInputs()
+        && unsent.isEmpty()
+        && !(relay.equals(told) && count == series.metricCount())) {
       told = relay;
       count = series.metricCount();
       List<MetricList> parts = MetricList.of(source, series.metrics());

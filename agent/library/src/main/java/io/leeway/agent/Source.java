@@ -1,6 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.MetricList;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -9,6 +8,7 @@ import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class ApplyRulesTest {
@@ -345,17 +347,42 @@ class ApplyRulesTest {
     assertThat(textOf("Busy")).startsWith("sum(load or busy)").doesNotContain("recorded");
   }
 
-  @Test
-  void aReaderDoesNotComeToDependOnServersThatItsRecordLeavesOut() throws IOException {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          load{rack="a"} ; busy           ; load{rack="a"} > 3 ; busy
+          sum(load)      ; sum(busy)      ; sum(               ; busy
+          load           ; busy{site="a"} ; load{site="a"} > 3 ; busy{site="a"}
+          load           ; busy{id="a"}   ; load{id="a"} > 3   ; busy{id="a"}
+          """)
+  void aReaderKeepsItsOwnMembersAndWatchesWhatItWouldRead(
+      String recorded, String reader, String start, String watched) throws IOException {
     apply(
-        file("a.yml", "{record: busy, expr: 'load{rack=\"a\"}'}", "{alert: Busy, expr: busy > 3}"));
-    assertThat(textOf("Busy")).startsWith("load{rack=\"a\"} > 3");
+        file(
+            "a.yml",
+            "{record: busy, expr: '" + recorded + "'}",
+            "{alert: Busy, expr: '" + reader + " > 3'}"));
+    assertThat(textOf("Busy")).startsWith(start).endsWith(" recorded (" + watched + ")");
   }
 
   @Test
-  void readersOfARecordedTotalWouldSeeSeriesThatComeLater() throws IOException {
-    apply(file("a.yml", "{record: busy, expr: sum(load)}", "{alert: Busy, expr: sum(busy) > 3}"));
-    assertThat(textOf("Busy")).endsWith(" recorded (busy)");
+  @ExpectedToFail("Bug 2232: one question has room for only 16 names with no colon")
+  void oneQuestionCoversManyRecordedNamesWithNoColon() throws IOException {
+    List<String> rules = new ArrayList<>();
+    for (int index = 0; index < 17; index++) {
+      rules.add("{record: r%d, expr: load}".formatted(index));
+      rules.add("{alert: A%1$d, expr: r%1$d > 3}".formatted(index));
+      coordinator.reply("PUT /v1/queries/r" + index, 200, "{}");
+      coordinator.reply("PUT /v1/queries/A" + index, 200, "{}");
+    }
+    String file = file("a.yml", rules.toArray(String[]::new));
+    apply(file);
+
+    apply(file);
+
+    assertThat(coordinator.received.get("POST /v1/ask")).contains("r0", "r9", "r16");
   }
 
   @Test
@@ -367,19 +394,6 @@ class ApplyRulesTest {
 
     assertThat(coordinator.received.get("POST /v1/ask")).contains(".*:.*");
     assertThat(textOf("Busy")).startsWith("(load or a:busy) > 3");
-  }
-
-  @Test
-  void aReaderIsStoppedOnlyByTheSeriesThatItWouldRead() throws IOException {
-    apply(
-        file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: 'busy{site=\"a\"} > 3'}"));
-    assertThat(textOf("Busy")).endsWith(" recorded (busy{site=\"a\"})");
-  }
-
-  @Test
-  void aReaderThatTestsAnIdGainsNoUndeclaredMetric() throws IOException {
-    apply(file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: 'busy{id=\"a\"} > 3'}"));
-    assertThat(textOf("Busy")).startsWith("load{id=\"a\"} > 3");
   }
 
   @Test
@@ -460,6 +474,14 @@ class ApplyRulesTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 1605: a file that lost its last rule is the same as one that was so edited")
+  void aFileThatWasCutShortByOneRulePrunesNothing() throws IOException {
+    apply(file("a.yml", DOWN, WARM, HOT));
+    apply(file("a.yml", DOWN, WARM), "--prune");
+    assertThat(registered).hasSize(3);
+  }
+
+  @Test
   void aLaterFileReadsARecordingRuleThatCannotRunByItself() throws IOException {
     refuseARankingAsBusy();
     assertThat(apply(file("a.yml", "{record: busy, expr: 'topk by (queue) (1, load)'}")).exit())
@@ -532,6 +554,18 @@ class ApplyRulesTest {
     assertThat(apply(second, "--renamed-from", first).exit()).isZero();
     assertThat(apply(second).out()).isEqualTo("Nothing to change.\n");
     assertThat(registered).containsOnlyKeys("Down", "Hot");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2003: a file with a new path and new rules may be another team's")
+  void aFileThatIsRenamedMovedAndWhollyEditedDoesNotDoubleItsRules() throws IOException {
+    String first = file("one/a.yml", HOT);
+    apply(first);
+    Files.delete(Path.of(first));
+
+    apply(file("two/b.yml", HOT.replace("90", "95")));
+
+    assertThat(registered).containsOnlyKeys("Hot");
   }
 
   @Test

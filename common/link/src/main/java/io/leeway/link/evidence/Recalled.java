@@ -25,7 +25,8 @@ public record Recalled(long session, String asker, int zone, long instantUs, Lis
 
     /** Says of a server with no record of any session only that it had the question's metrics. */
     public static LastValue someOf(Recall.Item item) {
-      return new LastValue(item, 0, 0, List.of(KeyedValue.perhaps(Key.NONE, Range.ALL.lo(), Range.ALL.hi())));
+      return new LastValue(
+          item, 0, 0, List.of(KeyedValue.perhaps(Key.NONE, Range.ALL.lo(), Range.ALL.hi())));
     }
 
     public boolean isOnlyNamed() {

@@ -75,7 +75,8 @@ final class CellKeys {
 
   /** Returns whether a cell is the lowest of those that were written together for a histogram. */
   static boolean isFirst(Key cell) {
-    return isBeforeAll(cell) || (lower(cell) == Double.NEGATIVE_INFINITY && until(cell) == upper(cell));
+    return isBeforeAll(cell)
+        || (lower(cell) == Double.NEGATIVE_INFINITY && until(cell) == upper(cell));
   }
 
   /** Returns whether a cell stands for buckets that were left out, here or before a merge. */

@@ -1,7 +1,5 @@
 package io.leeway.model.formula;
 
-import io.leeway.protocol.keyed.KeyedValue;
-import java.util.TreeMap;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.Aggregation;
@@ -12,6 +10,7 @@ import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -23,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
@@ -131,7 +131,10 @@ public final class HistogramCells {
               places.intStream().map(cells::surely).max().orElse(0),
               Math.max(
                   places.intStream().map(cells::possibly).max().orElse(0),
-                  places.intStream().map(at -> holdersAt(cells, at)).reduce(0, HistogramCells::plus)),
+                  places
+                      .intStream()
+                      .map(at -> holdersAt(cells, at))
+                      .reduce(0, HistogramCells::plus)),
               fewer);
         }
       }

@@ -9,9 +9,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordedRulesTest {
   private final RecordedRules rules = new RecordedRules(name -> false, name -> false);
+
+  @Test
+  @ExpectedToFail("Bug 2231: servers have too many names with no colon for one list")
+  void namesWithNoColonShareOneWatch() {
+    assertThat(Query.parse("sum(m) within 1 recorded (all_m)").watchedTerms())
+        .isEqualTo(Query.parse("sum(n) within 1 recorded (all_n)").watchedTerms());
+  }
 
   @Test
   void namesWithAColonShareOneWatch() {

@@ -23,7 +23,11 @@ public record MetricList(String source, int index, int parts, Bytes hashes) impl
   /** Returns the parts of a list. It leaves out the names for which there is no room. */
   public static List<MetricList> of(String source, Set<String> metrics) {
     int[] all =
-        metrics.stream().mapToInt(MetricList::hashOf).sorted().limit((long) MAX_PARTS * NAMES_PER_PART).toArray();
+        metrics.stream()
+            .mapToInt(MetricList::hashOf)
+            .sorted()
+            .limit((long) MAX_PARTS * NAMES_PER_PART)
+            .toArray();
     int count = Math.max(1, (all.length + NAMES_PER_PART - 1) / NAMES_PER_PART);
     List<MetricList> parts = new ArrayList<>();
     for (int index = 0; index < count; index++) {

@@ -87,7 +87,8 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 Arbitraries.bytes().array(byte[].class).map(Bytes::of))
             .as(Fragment::new),
         combine(id, name.list().ofMaxSize(9)).as(FailingInputs::new),
-        combine(id, name.set().ofMaxSize(9)).as((source, names) -> MetricList.of(source, names).get(0)),
+        combine(id, name.set().ofMaxSize(9))
+            .as((source, names) -> MetricList.of(source, names).get(0)),
         streakRequests(),
         replayRequests(),
         combine(

@@ -1,7 +1,7 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.formula.Lineage;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Lineage;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Query;
@@ -189,7 +189,10 @@ public final class Evaluation {
     List<Value> changed = new ArrayList<>(values.size());
     for (Value value : values) {
       List<Lineage> lacking =
-          tested.stream().map(names -> Lineage.including(value.labels(), names)).filter(groups::contains).toList();
+          tested.stream()
+              .map(names -> Lineage.including(value.labels(), names))
+              .filter(groups::contains)
+              .toList();
       lacking.forEach(unlisted::remove);
       changed.add(lacking.isEmpty() ? value : value.notTolerated());
     }

@@ -14,8 +14,8 @@ import java.util.List;
  * @param values their values, as the combination has made them one
  * @param peak for a max or a min, a value that a member held since the last beat, or NaN
  * @param isSharp whether no probe could narrow the values
- * @param sharpWidth of a value without keys that is not sharp, a width that no probe could remove, or
- *     zero
+ * @param sharpWidth of a value without keys that is not sharp, a width that no probe could remove,
+ *     or zero
  * @param absences the other members in the same zones
  */
 public record TermSummary(

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evaluation;
 
-import java.util.List;
 import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
@@ -19,6 +18,7 @@ import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,7 +150,8 @@ record Shortfall(Kind kind, double share, boolean isFutile) {
 
   /**
    * A few missing members may have moved a quantile into a wide bin, and yet leave room within the
-   * bound. If they leave both ends open, a probe would only spend the passes that they may yet need.
+   * bound. If they leave both ends open, a probe would only spend the passes that they may yet
+   * need.
    */
   private static boolean isOutsideWindow(LiveTerm term, TermResult result) {
     Range whole = result.wholeValue();

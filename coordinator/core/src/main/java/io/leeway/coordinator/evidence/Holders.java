@@ -1,13 +1,13 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.formula.HistogramCells;
-import io.leeway.model.formula.Lineage;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.LostSeries.Held;
+import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Lineage;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
@@ -211,7 +211,10 @@ final class Holders {
             needed.without(Servers.of(seen.missing(), Reason.WARMING_UP::equals)).isEmpty();
       }
       groups.addAll(
-          lost.groupsBeyond(query.tolerance(), seen.held(), key -> lineagesOf(query.expression(), term.getKey(), key)));
+          lost.groupsBeyond(
+              query.tolerance(),
+              seen.held(),
+              key -> lineagesOf(query.expression(), term.getKey(), key)));
     }
     return new Lack(isOfAll, isOfAll && isWarmingUp, groups);
   }
@@ -286,9 +289,7 @@ final class Holders {
       cells += values.possibly(cell);
     }
     boolean hasGroups =
-        !term.keys().isEmpty()
-            && term.namesKeysApart()
-            && !expression.formula().labels().isEmpty();
+        !term.keys().isEmpty() && term.namesKeysApart() && !expression.formula().labels().isEmpty();
     return new Held(
         servers,
         cells,

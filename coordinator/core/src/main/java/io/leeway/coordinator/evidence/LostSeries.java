@@ -1,15 +1,15 @@
 package io.leeway.coordinator.evidence;
 
-import java.util.IntSummaryStatistics;
-import java.util.function.Function;
-import java.util.Set;
 import io.leeway.model.formula.Lineage;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.keyed.Key;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 
 /**
  * What a term has lost with its missing members. Summaries count the servers that hold each key
@@ -123,14 +123,19 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
   /** Returns the groups of the answer that lack too many, given those into which each key goes. */
   Set<Lineage> groupsBeyond(Tolerance tolerance, Held held, Function<Key, Set<Lineage>> lineages) {
     if (byKey.entrySet().stream()
-        .allMatch(one -> tolerance.allows(one.getValue(), one.getValue() + held.holdersOf(one.getKey())))) {
+        .allMatch(
+            one ->
+                tolerance.allows(one.getValue(), one.getValue() + held.holdersOf(one.getKey())))) {
       return Set.of();
     }
     Map<Lineage, OfGroup> groups = new HashMap<>();
     byKey.forEach(
         (key, lost) -> {
           for (Lineage group : lineages.apply(key)) {
-            groups.computeIfAbsent(group, first -> new OfGroup()).lost.accept(Math.min(lost, suspects.count()));
+            groups
+                .computeIfAbsent(group, first -> new OfGroup())
+                .lost
+                .accept(Math.min(lost, suspects.count()));
           }
         });
     for (int cell = 0; cell < held.groups().size(); cell++) {

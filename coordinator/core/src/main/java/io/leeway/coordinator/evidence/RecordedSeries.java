@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.formula.HistogramCells;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Silence;
@@ -8,6 +7,7 @@ import io.leeway.coordinator.evidence.Holders.Sources;
 import io.leeway.coordinator.evidence.LostSeries.Held;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -94,7 +94,8 @@ final class RecordedSeries {
           String id = part.id(place);
           if (absentee.given != null) {
             KeyedSummary series = silence.seriesOf(term, origin, id, absentee.given);
-            absentee.series = origin.term().isOfHistogram() ? HistogramCells.holdersOf(series) : series;
+            absentee.series =
+                origin.term().isOfHistogram() ? HistogramCells.holdersOf(series) : series;
             absentee.given = null;
           } else if (!absentee.isAnswered && instantUs >= absentee.askAtUs) {
             if (absentee.askAtUs == Long.MIN_VALUE) {

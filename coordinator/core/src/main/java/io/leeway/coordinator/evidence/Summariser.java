@@ -161,7 +161,8 @@ public final class Summariser {
     count(members, isPartSharp, partPeak);
     if (values.size(row) == 1) {
       int only = values.start(row);
-      addSharpWidth(values.lo(only), values.hi(only), isPartSharp ? widthOf(values, row) : sharpPart);
+      addSharpWidth(
+          values.lo(only), values.hi(only), isPartSharp ? widthOf(values, row) : sharpPart);
     }
   }
 

@@ -130,8 +130,7 @@ final class TermParts {
     }
     int at = TERM_FIELDS * term;
     sum.addCell(terms[at + LO], terms[at + HI], holders(at + SURELY), holders(at + POSSIBLY));
-    sum.count(
-        (int) terms[at + REPORTING], !blunt.get(term), terms[at + PEAK]);
+    sum.count((int) terms[at + REPORTING], !blunt.get(term), terms[at + PEAK]);
     sum.addSharpWidth(terms[at + LO], terms[at + HI], terms[at + SHARP_WIDTH]);
     return true;
   }
@@ -199,7 +198,11 @@ final class TermParts {
     terms[at + SHARP_WIDTH] =
         isFirst
             ? sharp
-            : how.leastWidth(how.reachOf(terms[at + LO], terms[at + HI]), terms[at + SHARP_WIDTH], how.reachOf(lo, hi), sharp);
+            : how.leastWidth(
+                how.reachOf(terms[at + LO], terms[at + HI]),
+                terms[at + SHARP_WIDTH],
+                how.reachOf(lo, hi),
+                sharp);
     terms[at + LO] = isFirst ? lo : how.lower(terms[at + LO], lo);
     terms[at + HI] = isFirst ? hi : how.upper(terms[at + HI], hi);
     terms[at + PEAK] = how.further(isFirst ? Double.NaN : terms[at + PEAK], tallies.peak(tally));

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.model.reduction.Extreme;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertDeciders;
@@ -19,6 +18,7 @@ import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
+import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.datagram.HalfWidth;

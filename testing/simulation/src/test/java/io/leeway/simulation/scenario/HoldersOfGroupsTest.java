@@ -67,8 +67,10 @@ class HoldersOfGroupsTest {
 
   private SourceHost show(SourceHost server, String job, int index) {
     Scrape.Builder page = new Scrape.Builder(name -> true);
-    List.of("200", "500").forEach(code -> page.add("req", Labels.of("code", code, "job", job), 100));
-    List.of("1", "10", "+Inf").forEach(edge -> page.add("time_bucket", Labels.of("job", job, "le", edge), 100));
+    List.of("200", "500")
+        .forEach(code -> page.add("req", Labels.of("code", code, "job", job), 100));
+    List.of("1", "10", "+Inf")
+        .forEach(edge -> page.add("time_bucket", Labels.of("job", job, "le", edge), 100));
     fleet.show(server, page.add("own", Labels.of("job", job, "pod", job + index), 100).build());
     return server;
   }

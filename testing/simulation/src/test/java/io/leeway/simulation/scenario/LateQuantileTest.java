@@ -18,7 +18,8 @@ class LateQuantileTest {
     ExporterFleet fleet = new ExporterFleet(1);
     for (int index = 0; index < 12; index++) {
       String site = index == 0 ? "late" : "ams";
-      fleet.show(fleet.addServer("s" + index, site), "free", "disk", Map.of("a", 100.1 + 10 * index));
+      fleet.show(
+          fleet.addServer("s" + index, site), "free", "disk", Map.of("a", 100.1 + 10 * index));
     }
     fleet.put("median", "quantile(0.5, free) within 1%");
     fleet.runBeats(8);
@@ -26,7 +27,8 @@ class LateQuantileTest {
         .world
         .network()
         .impair(
-            (from, to) -> fleet.world.relaysOf("late").contains(from) && to instanceof CoordinatorHost,
+            (from, to) ->
+                fleet.world.relaysOf("late").contains(from) && to instanceof CoordinatorHost,
             Conditions.delayed(delayUs, 0));
     fleet.runBeats(4);
 

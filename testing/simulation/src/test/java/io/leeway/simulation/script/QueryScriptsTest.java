@@ -16,16 +16,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs each script in src/test/resources/queries. README.md describes their language. */
 class QueryScriptsTest {
-  private static final String TWO_HOLDERS_OF_THREE =
-        """
-        page a requests=100
-        page b requests=100
-        page c other=1
-        source a site=ams
-        source b site=ams
-        source c site=ams
-        """;
-
   @TestFactory
   List<DynamicTest> scripts() throws IOException, URISyntaxException {
     Path folder = Path.of(requireNonNull(getClass().getResource("/queries")).toURI());
@@ -196,7 +186,8 @@ class QueryScriptsTest {
   void aToleranceIsOfHoldersThatDiedBeforeTheQuery() {
     run(
         "holders before the query",
-        TWO_HOLDERS_OF_THREE + """
+        threeServers("requests=100", "requests=100")
+            + """
         beat 4
         cut a
         beat 4
@@ -229,7 +220,8 @@ class QueryScriptsTest {
   void aToleranceIsOfTheHoldersAfterARestart() {
     run(
         "holders after a restart",
-        TWO_HOLDERS_OF_THREE + """
+        threeServers("requests=100", "requests=100")
+            + """
         query total sum(requests) within 1 tolerate 40% missing
         beat 4
         cut a
@@ -301,13 +293,8 @@ class QueryScriptsTest {
   void anUnrelatedExporterLeavesSeriesThatNeverExistedDecided() {
     run(
         "never held",
-        """
-        page a other=1
-        page b other=1
-        page c other=1
-        source a site=ams
-        source b site=ams
-        source c site=ams
+        threeServers("other=1", "other=1")
+            + """
         fail b
         source b site=ams
         beat 3
@@ -348,13 +335,8 @@ class QueryScriptsTest {
   void pagesOfSeveralGroupsEndWhenTheirCulpritReturnsFirst() {
     run(
         "shared silence",
-        """
-        page a errors{code=500}=5 errors{code=503}=5
-        page b other=1
-        page c other=1
-        source a site=ams
-        source b site=ams
-        source c site=ams
+        threeServers("errors{code=500}=5 errors{code=503}=5", "other=1")
+            + """
         query failing sum by (code) (errors) > 0 tolerate 2 missing allow no series
         beat 12
         pages failing
@@ -371,7 +353,8 @@ class QueryScriptsTest {
   void aToleranceIsOfTheHoldersAfterMaintenance() {
     run(
         "holders after maintenance",
-        TWO_HOLDERS_OF_THREE + """
+        threeServers("requests=100", "requests=100")
+            + """
         query total sum(avg_over_time(requests[1m])) within 1 tolerate 40% missing
         beat 40
         rest a
@@ -455,6 +438,19 @@ class QueryScriptsTest {
         beat 6
         expect reader: bounded
         """);
+  }
+
+  /** Starts the servers a and b with these pages, and c with an unrelated one. */
+  private static String threeServers(String pageOfA, String pageOfB) {
+    return """
+        page a %s
+        page b %s
+        page c other=1
+        source a site=ams
+        source b site=ams
+        source c site=ams
+        """
+        .formatted(pageOfA, pageOfB);
   }
 
   private static void run(String name, String text) {
