@@ -232,7 +232,7 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     long nextUs = Long.MAX_VALUE;
     if (assignment != null && !assignment.active()) {
-      nextUs = standbyCheck.poll(sourceTable.roster(), nowUs, assignment.timetable());
+      nextUs = standbyCheck.poll(sourceTable.roster(), nowUs, assignment.timetable(), uplink::send);
     }
     uplink.noteClock(time.believesWall());
     uplink.noteHearing(
@@ -581,6 +581,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
       sourceTable.onNewOwner(nowUs);
+      standbyCheck.onNewOwner();
     }
     TimeFix now = provable.read();
     if (takingOver && now != null) {

@@ -73,6 +73,7 @@ final class SourceState {
   private final LastHeard lastHeard = new LastHeard();
 
   private final NamedMetrics metrics = new NamedMetrics();
+  private final StandbyAsks standbyAsks = new StandbyAsks();
   private final SourceLimits limits;
   private @Nullable InetSocketAddress address;
   private @Nullable Incarnation current;
@@ -366,6 +367,10 @@ final class SourceState {
     boolean isFirst = excusedForUs != instantUs;
     excusedForUs = instantUs;
     return isFirst;
+  }
+
+  StandbyAsks standbyAsks() {
+    return standbyAsks;
   }
 
   SourceLimits limits() {

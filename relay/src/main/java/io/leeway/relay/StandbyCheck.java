@@ -3,11 +3,13 @@ package io.leeway.relay;
 import io.leeway.link.Frame;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.SoughtSources;
+import io.leeway.link.Unanswering;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.Timetable;
 import java.net.InetSocketAddress;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * turn that it stands by, and each sends that back.
  *
  * <p>Any number of agents may be down. So after a miss it asks several, and after another it asks
- * all, as it would in a takeover. It is deaf if none of those answers.
+ * all, as it would in a takeover. It is deaf if none of those answers. It also asks each agent that
+ * it has not heard yet, or that has missed its turn, and tells the zone's owner which do not
+ * answer.
  */
 final class StandbyCheck {
   /** While agents answer, one is asked after so many beats in which none was heard. */
@@ -52,6 +56,14 @@ final class StandbyCheck {
   /** Only agents of version 5 give no dating. */
   private long undatedReportsInARow;
 
+  private long datedReportsInARow = Integer.MAX_VALUE;
+
+  /** Whether it has just stopped being deaf, so that its misses say nothing of single agents. */
+  private boolean hearsAgain;
+
+  private long followUpAtUs = Long.MIN_VALUE;
+  private BitSet told = new BitSet();
+
   StandbyCheck(DatagramPort port) {
     this.port = port;
   }
@@ -64,11 +76,20 @@ final class StandbyCheck {
 
   /** Returns what to tell of the active relay of so many sources. */
   Hearing hearingWhileActive(int sources) {
-    return undatedReportsInARow > 2L * sources ? Hearing.UNKNOWN : Hearing.AGENTS;
+    if (undatedReportsInARow > 2L * sources) {
+      return Hearing.UNKNOWN;
+    }
+    return datedReportsInARow > 2L * sources ? Hearing.AGENTS : Hearing.SOME_AGENTS;
   }
 
   void onReport(Report report) {
     undatedReportsInARow = report.dating() == null ? undatedReportsInARow + 1 : 0;
+    datedReportsInARow = report.dating() == null ? 0 : datedReportsInARow + 1;
+  }
+
+  void onNewOwner() {
+    told = new BitSet();
+    followUpAtUs = Long.MIN_VALUE;
   }
 
   void onAgentHeard(SourceState source, long nowUs, Timetable timetable) {
@@ -76,6 +97,7 @@ final class StandbyCheck {
     if (sought.contains(source.id())) {
       found.add(source.id());
     }
+    source.standbyAsks().onHeard();
     onHello(nowUs, timetable);
   }
 
@@ -88,27 +110,56 @@ final class StandbyCheck {
       found.clear();
     }
     sought = new LinkedHashSet<>(silent.sources());
-    sought.stream().map(sources::find).filter(Objects::nonNull).forEach(this::ask);
+    sought.stream().map(sources::find).filter(Objects::nonNull).forEach(this::greet);
   }
 
   /** Any agent shows that the key and the port work, even one that is not enrolled. */
   void onHello(long nowUs, Timetable timetable) {
+    if (unansweredRounds > MISSES_UNTIL_DEAF) {
+      hearsAgain = true;
+      followUpAtUs = nowUs;
+    }
     unansweredRounds = 0;
     deafAtUs = nowUs + BEATS_UNTIL_DEAF * timetable.beatUs();
     askAtUs = nowUs + BEATS_BETWEEN_CHECKS * timetable.beatUs();
   }
 
   /** Asks the next agents if it is time to, and returns when to be called again. */
-  long poll(List<SourceState> roster, long nowUs, Timetable timetable) {
+  long poll(List<SourceState> roster, long nowUs, Timetable timetable, Consumer<Frame> toOwner) {
     if (nowUs >= askAtUs) {
       Set<SourceState> asked = nextToAsk(roster);
-      asked.forEach(this::ask);
+      asked.forEach(source -> ask(source, nowUs, timetable));
       if (!asked.isEmpty()) {
         unansweredRounds = Math.min(unansweredRounds + 1, MISSES_UNTIL_DEAF + 1);
       }
       askAtUs = nowUs + timetable.beatUs() / 2;
     }
-    return askAtUs;
+    if (nowUs >= followUpAtUs) {
+      followUp(roster, nowUs, timetable, toOwner);
+    }
+    return Math.min(askAtUs, followUpAtUs);
+  }
+
+  private void followUp(
+      List<SourceState> roster, long nowUs, Timetable timetable, Consumer<Frame> toOwner) {
+    if (hearsAgain) {
+      hearsAgain = false;
+      roster.forEach(source -> source.standbyAsks().forget());
+    }
+    BitSet unanswering = new BitSet();
+    for (SourceState source : roster) {
+      if (nowUs >= source.standbyAsks().dueAtUs()) {
+        ask(source, nowUs, timetable);
+      }
+      if (source.position() >= 0 && source.standbyAsks().isUnanswering()) {
+        unanswering.set(source.position());
+      }
+    }
+    if (!unanswering.equals(told)) {
+      told = unanswering;
+      toOwner.accept(new Unanswering(unanswering));
+    }
+    followUpAtUs = nowUs + timetable.beatUs() / 2;
   }
 
   private Set<SourceState> nextToAsk(List<SourceState> roster) {
@@ -132,7 +183,14 @@ final class StandbyCheck {
     return asked;
   }
 
-  private void ask(SourceState source) {
+  private void ask(SourceState source, long nowUs, Timetable timetable) {
+    if (source.address() != null) {
+      greet(source);
+      source.standbyAsks().onAsked(nowUs, timetable.beatUs());
+    }
+  }
+
+  private void greet(SourceState source) {
     InetSocketAddress address = source.address();
     if (address != null) {
       port.send(address, new StandbyReply(source.id()));

@@ -48,7 +48,9 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
     /** Agents answer this standby, or those of this active relay would answer one. */
     AGENTS,
     /** No agent answers this standby. */
-    NOBODY
+    NOBODY,
+    /** Some of this active relay's agents are of version 5, and would not answer a standby. */
+    SOME_AGENTS
   }
 
   @Override

@@ -21,6 +21,7 @@ import io.leeway.link.RunRecords;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.SoughtSources;
 import io.leeway.link.Twins;
+import io.leeway.link.Unanswering;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import io.leeway.model.membership.Pins;
@@ -32,6 +33,7 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,6 +87,8 @@ public final class OwnedZone {
 
   private final Map<String, Listing> directory = new LinkedHashMap<>();
 
+  private final Map<RelayConnection, StandbyReach> reaches = new HashMap<>();
+  private BitSet lastPresent = new BitSet();
   private Twins twins = Twins.NONE;
   private @Nullable RelayConnection active;
   private @Nullable RelaySession relaySession;
@@ -271,7 +275,14 @@ public final class OwnedZone {
     }
   }
 
+  void onUnanswering(RelayConnection from, Unanswering told, long nowUs) {
+    reaches
+        .computeIfAbsent(from, first -> new StandbyReach())
+        .onUnanswering(told.positions(), lastPresent, nowUs);
+  }
+
   void remove(RelayConnection relay) {
+    reaches.remove(relay);
     choice.remove(relay);
     assigned.remove(relay);
     withRecords.remove(relay);
@@ -296,6 +307,10 @@ public final class OwnedZone {
     seekSilent(claims, nowUs);
     session.noteOverheard(source -> mayStandbyHear(source, nowUs));
     digestBudget.take(session.steps() - stepsBefore, nowUs);
+    lastPresent = digest.presence().present();
+    for (StandbyReach reach : reaches.values()) {
+      reach.onPresent(lastPresent, timetable.beatUs(), nowUs);
+    }
     // No other relay can do better for a zone of twins, and each change would renew the doubt.
     boolean areAllTwins =
         digest.presence().twins().cardinality() >= Math.max(1, session.zone().size());
@@ -465,10 +480,14 @@ public final class OwnedZone {
     if (!started || relay.status().active()) {
       return Duty.STARTING;
     }
-    if (relay.status().hearing() != Hearing.NOBODY
-        || active == null
-        || active.status().hearing() == Hearing.UNKNOWN) {
+    if (active == null || active.status().hearing() == Hearing.UNKNOWN) {
       return Duty.STANDBY;
+    } else if (relay.status().hearing() != Hearing.NOBODY) {
+      StandbyReach reach = reaches.get(relay);
+      if (reach == null || !reach.missesAny() || active.status().hearing() != Hearing.AGENTS) {
+        return Duty.STANDBY;
+      }
+      return reach.keepsMissing(timetable.beatUs()) ? Duty.DEAF : Duty.STARTING;
     } else if (active.status().active() && isRecent(choice.sourcesHeardAtUs(), active, nowUs)) {
       return Duty.DEAF;
     }

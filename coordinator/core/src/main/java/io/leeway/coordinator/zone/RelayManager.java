@@ -31,6 +31,7 @@ import io.leeway.link.RunRecords;
 import io.leeway.link.SoughtSources;
 import io.leeway.link.Stamp;
 import io.leeway.link.Twins;
+import io.leeway.link.Unanswering;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.ReplaysTold;
@@ -451,6 +452,8 @@ public final class RelayManager {
       }
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory, nowUs);
+    } else if (frame instanceof Unanswering unanswering) {
+      ownedZone.onUnanswering(connection, unanswering, nowUs);
     } else if (frame instanceof Twins twins) {
       ownedZone.onTwins(connection, twins);
     } else if (frame instanceof RunClaims claims) {

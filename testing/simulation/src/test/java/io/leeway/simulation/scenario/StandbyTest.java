@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby is called deaf when it could not take over, and at no other time. */
 class StandbyTest {
@@ -139,7 +138,6 @@ class StandbyTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1657: a standby that hears any agent is taken to hear all")
   void aStandbyThatHearsOnlyHalfOfItsZoneIsNotReady() {
     fleet
         .world
@@ -149,6 +147,38 @@ class StandbyTest {
     startStandby();
 
     assertThat(dutiesDuring(20)).endsWith(Duty.DEAF);
+  }
+
+  @Test
+  void aNewStandbyThatOneServerCannotReachIsNotReadyUntilItCan() {
+    Runnable unblock =
+        fleet
+            .world
+            .network()
+            .impair((from, to) -> from == servers.get(70) && to == standby, Conditions.CUT);
+    fleet.runBeats(4);
+    standby.start();
+
+    assertThat(dutiesDuring(12)).containsOnly(Duty.STARTING, Duty.DEAF).endsWith(Duty.DEAF);
+
+    unblock.run();
+    assertThat(dutiesDuring(7)).endsWith(Duty.STANDBY);
+  }
+
+  @Test
+  void serversThatComeBackOneAfterAnotherDoNotMakeAStandbyDeaf() {
+    fleet.runBeats(4);
+    List<Runnable> mends =
+        servers.subList(0, 20).stream()
+            .map(down -> fleet.world.network().impair((from, to) -> from == down, Conditions.CUT))
+            .toList();
+    startStandby();
+
+    for (Runnable mend : mends) {
+      mend.run();
+      assertThat(dutiesDuring(1)).doesNotContain(Duty.DEAF);
+    }
+    assertThat(dutiesDuring(8)).doesNotContain(Duty.DEAF).endsWith(Duty.STANDBY);
   }
 
   private static List<Message> inVersionFive(Message message) {
