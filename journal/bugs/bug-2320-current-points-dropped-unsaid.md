@@ -15,3 +15,6 @@ reads warned, as one that the index evicts does.
 failed before.
 
 **Cost.** A token whose last two minutes fill the whole history shortens the others' to one page, or to as long as its own.
+
+**Failed attempt.** At first a modest token could still take a page back from the busy one in place of overwriting its own older points. The
+script's reads were then whole or refused, but up to 5 of 30 were refused.

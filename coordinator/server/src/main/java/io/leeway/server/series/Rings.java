@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Divides a fixed number of pages among the tokens' rings. Points that are over 15 minutes old go
@@ -58,13 +59,16 @@ final class Rings {
     }
     Ring largest = Collections.max(all, Comparator.comparingInt(Ring::pages));
     Ring bySize = largest.pages() > needy.pages() + 1 ? largest : needy;
-    long keptFromUs =
-        bySize.oldestUs() > nowUs - RECENT_US ? bySize.oldestUs() : nowUs - SHELTERED_US;
-    Ring giver =
+    ToLongFunction<Ring> lossUs = ring -> ring == needy ? ring.oldestUs() : ring.lastToGoUs();
+    Ring byAge =
         all.stream()
-            .filter(ring -> ring.pages() > 1 && ring.lastToGoUs() < keptFromUs)
-            .min(Comparator.comparingLong(Ring::lastToGoUs))
-            .orElse(bySize);
+            .filter(ring -> ring.pages() > (ring == needy ? 0 : 1))
+            .min(Comparator.comparingLong(lossUs))
+            .orElseThrow();
+    boolean goesByAge =
+        lossUs.applyAsLong(byAge) < nowUs - SHELTERED_US
+            || lossUs.applyAsLong(bySize) > nowUs - RECENT_US;
+    Ring giver = goesByAge ? byAge : bySize;
     if (giver == needy) {
       needy.wrap();
     } else {

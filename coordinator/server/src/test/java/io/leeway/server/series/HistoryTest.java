@@ -78,14 +78,15 @@ class HistoryTest {
         .hasSize(7 * Page.POINTS / 200);
   }
 
-  @Test
-  void aBusyTokenKeepsItsLatestAnswersAmongManyModestOnes() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300})
+  void aBusyTokenKeepsItsLatestAnswersAmongManyModestOnes(int modestQueries) {
     History shared = new History(16L * Page.POINTS * Page.BYTES_PER_POINT);
     int busyQueries = Page.POINTS / 2;
 
     for (int second = 1; second <= 200; second++) {
       for (int token = 0; token < 8; token++) {
-        int queries = token > 0 ? 100 : second > 150 ? busyQueries : 0;
+        int queries = token > 0 ? modestQueries : second > 150 ? busyQueries : 0;
         for (int n = 0; n < queries; n++) {
           shared.onCharged(token + "-" + n, "token" + token);
           shared.onAnswers(List.of(answer(token + "-" + n, second, Status.BOUNDED)));
