@@ -65,4 +65,4 @@ One daemon with `state_dir` read a page of 2,000 counters each second, for 19 ra
 A crash now costs a whole window, however long that is. Before, a rate went on if the last checkpoint was under a fifth of its window old, so this run's short window shows no difference.
 
 OpenTelemetry's JavaScript SDK sent a counter, a gauge and a histogram in protobuf, and was killed and restarted once. No bounded answer was wrong.
-A page over HTTPS was read with its own `ca_file`, and was down with another. `[host]` has not been run on real bonds or bridges.
+A page over HTTPS was read with its own `ca_file`, and was down with another. `[host]` gave 8.0 for 8 Mbit/s that left by a real bridge. It has not been run on a real bond.

@@ -1,7 +1,10 @@
 # Bug 1684: no cluster has run on a real chronyd
 
-**Open.** No cluster has run on a real chronyd, and no test steps a real clock. Try it on a few servers first.
+**Partly open.** No cluster has run on a real chronyd. Try it on a few servers first.
 
 Found by a review of the documents and the journal. [covers-and-clocks](../covers-and-clocks.md) has what is known of it.
 
-**Test.** It is a gap in the evidence, which no small test can show. It takes a machine whose clock may be changed.
+**Test.** No test stepped a real process's clock either. `testing/tools/stepped-clocks.py` now does, with faketime, and is not part of CI. In one run no bounded answer was wrong.
+An agent's clock and a relay's each went to +0.5 s, -5 s, +1 h and back, which cost no answer. A lone coordinator's went 5 s back and then forwards, and answers were bounded again after about 30 and 45 s.
+
+The rest is a gap in the evidence, which no small test can show. It takes a machine whose clock may be changed.

@@ -2,7 +2,7 @@
 """Steps the wall clock of a real agent, relay and coordinator in turn, and checks every answer.
 
 Each process has a clock of its own from faketime, which must be installed. The machine's clock is
-left alone, and gives the truth. This takes about five minutes, and uses only loopback.
+left alone, and gives the truth. This takes about three minutes, and uses only loopback.
 """
 
 from __future__ import annotations
