@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +61,16 @@ class StatsdSeriesTest {
     readAfter(290, "depth");
     send("depth:2|g|#q:b");
     assertThat(readAfter(0, "depth")).isEqualTo("[q, b]=2.0");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2348: a dead sender's series are taken to have ended after forget_after")
+  void aDeadSendersGaugeStaysUnknown() {
+    readAfter(0, "depth");
+    send("depth:200|g");
+
+    assertThat(readAfter(11, "depth")).isEqualTo("INPUT_FAILED");
+    assertThat(readAfter(300, "depth")).isEqualTo("INPUT_FAILED");
   }
 
   @Test
