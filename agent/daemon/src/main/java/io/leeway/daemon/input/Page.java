@@ -168,23 +168,23 @@ final class Page {
       LineSplitter.Shortcut shortcut)
       throws IOException {
     LineSplitter splitter = new LineSplitter();
-    long totalBytes = 0;
     boolean withinLine = false;
     boolean isZipped = "gzip".equalsIgnoreCase(connection.getContentEncoding());
-    try (InputStream sent = connection.getInputStream();
+    SentBody sent = new SentBody(connection.getInputStream());
+    long statedBytes = connection.getContentLengthLong();
+    try (sent;
         InputStream body = isZipped ? new GZIPInputStream(sent, buffer.length) : sent) {
       for (int count = body.read(buffer); count >= 0; count = body.read(buffer)) {
         millisUntil(deadlineNs);
         splitter.feed(buffer, count, lines, shortcut);
-        totalBytes += count;
         withinLine = count > 0 ? buffer[count - 1] != '\n' : withinLine;
       }
+      sent.requireEnd(statedBytes);
     }
     // With neither a length nor chunks, only an unfinished line shows that the server died. A
     // gzipped page ends in its own checksum.
-    long statedBytes = connection.getContentLengthLong();
     boolean framed = statedBytes >= 0 || connection.getHeaderField("Transfer-Encoding") != null;
-    if (!isZipped && (totalBytes < statedBytes || (withinLine && !framed))) {
+    if (!isZipped && withinLine && !framed) {
       throw new IOException("it was cut short");
     }
     splitter.finish(lines);
