@@ -66,7 +66,9 @@ final class ConnectionMonitor implements Runnable {
           ThreadLocalRandom.current().nextLong(KEYLESS_RETRY_MS / 2, KEYLESS_RETRY_MS * 3 / 2));
       return;
     }
-    Thread.sleep(retryTicks * TICK_MS);
+    if (!restWhile(() -> true, retryTicks, Clock.SYSTEM)) {
+      return;
+    }
     retryTicks = Math.min(2 * retryTicks, LONGEST_RETRY_TICKS);
     if (healthy) {
       awaitTrouble(refused);
@@ -87,18 +89,19 @@ final class ConnectionMonitor implements Runnable {
   }
 
   /**
-   * Sleeps for up to so many ticks. A pause ends that too, since keys may have been dropped in it.
+   * Sleeps for up to so many ticks. Returns false if a pause ends that, in which keys may change.
    */
-  static void restWhile(BooleanSupplier isCalm, int ticks, Clock clock)
+  static boolean restWhile(BooleanSupplier isCalm, int ticks, Clock clock)
       throws InterruptedException {
     for (int left = ticks; left > 0 && isCalm.getAsBoolean(); left--) {
       // The monotonic clock may stand still while the host sleeps.
       long beforeUs = clock.wallUs();
       Thread.sleep(TICK_MS);
       if (clock.wallUs() - beforeUs > PAUSED_TICK_US) {
-        return;
+        return false;
       }
     }
+    return true;
   }
 
   /** Returns whether the source is enrolled, connected and has its current keys. */

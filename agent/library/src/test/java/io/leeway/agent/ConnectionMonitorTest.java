@@ -64,8 +64,9 @@ class ConnectionMonitorTest {
           }
         };
 
-    ConnectionMonitor.restWhile(() -> ticks.incrementAndGet() > 0, 4, pausedInSecondTick);
-
+    assertThat(
+            ConnectionMonitor.restWhile(() -> ticks.incrementAndGet() > 0, 4, pausedInSecondTick))
+        .isFalse();
     assertThat(ticks).hasValue(2);
   }
 
