@@ -43,3 +43,5 @@ With replays turned off, 22 of the 24 runs of `AggregateWaitsAcrossGapsTest` fai
 That test also caught two wrong guesses. A first answer that was too wide made the wait drop its gaps, though the next answer to the same beat held, and the alert fired across a dip. And a `max` that held in another zone had the gap judged while the stalled zone was still silent.
 
 A run on real processes caught a third. One outdated agent in the zone, which tells nothing, kept every dip from counting. A dip now counts if the condition held again without such agents.
+
+The simulation, run with replays for every `for`, caught a fourth: an agent vouched for beats at which its server was no member. A coordinator that has seen a group missing from its answer now counts no earlier beat as held.

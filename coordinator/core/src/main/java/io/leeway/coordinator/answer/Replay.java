@@ -56,6 +56,7 @@ public final class Replay {
   private List<MissingMembers> stillMissing = List.of();
 
   private boolean isDue;
+  private long absentAtUs;
 
   Replay(Replayer replayer, List<UnseenBeat> beats, long heldAgainUs) {
     this.replayer = replayer;
@@ -101,6 +102,11 @@ public final class Replay {
     return List.copyOf(questions);
   }
 
+  /** Its group may have had no members at this instant, of which their agents know nothing. */
+  public void vouchOnlyAfter(long instantUs) {
+    absentAtUs = instantUs;
+  }
+
   public void onTold(Question question, Map<Long, List<KeyedValue>> byBeat) {
     told.put(question, byBeat);
   }
@@ -110,7 +116,10 @@ public final class Replay {
     if (!isDue && IntStream.range(0, witnesses.size()).anyMatch(this::stillLacksTooMany)) {
       return;
     }
-    beats.forEach(beat -> beat.decide(judge(beat)));
+    for (UnseenBeat beat : beats) {
+      Outcome held = beat.atUs > absentAtUs ? Outcome.HELD : Outcome.UNTOLD;
+      beat.decide(judge(beat).andThen(outcome -> outcome == Outcome.HELD ? held : outcome));
+    }
     forget();
   }
 

@@ -51,6 +51,8 @@ final class AlertPages {
   /** When each row that is closing was first seen here, by its version. */
   private final Map<Long, Long> closingSinceUs = new HashMap<>();
 
+  private long lackedAGroupAtUs;
+
   AlertPages(Recalls recalls) {
     this.recalls = recalls;
     this.absentees = new Absentees(recalls);
@@ -67,6 +69,11 @@ final class AlertPages {
     if (row.phase() == Page.Phase.CLOSING) {
       closingSinceUs.merge(row.version(), nowUs, Math::min);
     }
+  }
+
+  /** Returns the latest instant at which some row's group may have had no members. */
+  long lackedAGroupAtUs() {
+    return lackedAGroupAtUs;
   }
 
   boolean hasUnwritten() {
@@ -144,6 +151,8 @@ final class AlertPages {
           advance(row, isOverflowClear ? Sighting.clear(instantUs) : sightings.undecided());
         } else if (!decisions.containsKey(row.labels())) {
           advance(row, sightings.ofAbsent(row));
+          lackedAGroupAtUs =
+              answer.reason() == Reason.CATALOG_UNCONFIRMED ? lackedAGroupAtUs : instantUs;
         }
       }
       awaitSilent(silent);

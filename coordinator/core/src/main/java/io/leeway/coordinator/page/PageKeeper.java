@@ -115,7 +115,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
         gaps.askAbout(query.query(), answer, replica.catalog());
       }
       if (requireNonNull(query.query().alert()).forUs() > 0) {
-        replays.askAbout(answer, replica.catalog());
+        replays.askAbout(answer, followed.pages.lackedAGroupAtUs(), replica.catalog());
       }
       return review.told();
     } catch (RuntimeException e) {

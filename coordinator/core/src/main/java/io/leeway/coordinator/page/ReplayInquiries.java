@@ -104,12 +104,16 @@ final class ReplayInquiries {
     this.failures = failures;
   }
 
-  void askAbout(Answer answer, Catalog catalog) {
+  /** Takes what {@link Replay#vouchOnlyAfter} does. */
+  void askAbout(Answer answer, long absentAtUs, Catalog catalog) {
     advanceTo(answer.timestampUs(), catalog.settings().timetable());
     askAbout(
-        answer.result(), () -> catalog.pages().rowOf(answer.query(), Collections.emptySortedMap()));
+        answer.result(),
+        absentAtUs,
+        () -> catalog.pages().rowOf(answer.query(), Collections.emptySortedMap()));
     for (Answer.Group group : answer.groups()) {
-      askAbout(group.result(), () -> catalog.pages().rowOf(answer.query(), group.labels()));
+      askAbout(
+          group.result(), absentAtUs, () -> catalog.pages().rowOf(answer.query(), group.labels()));
     }
   }
 
@@ -158,11 +162,12 @@ final class ReplayInquiries {
     }
   }
 
-  private void askAbout(Result result, Supplier<Page> row) {
+  private void askAbout(Result result, long absentAtUs, Supplier<Page> row) {
     for (Replay replay : requireNonNull(result.alertDecision()).finding().replays()) {
       Inquiry inquiry = inquiries.computeIfAbsent(replay, Inquiry::new);
       if (inquiry.askedAtUs != beatUs && !replay.isOver()) {
         inquiry.askedAtUs = beatUs;
+        replay.vouchOnlyAfter(absentAtUs);
         ask(inquiry, row.get().isActive());
       }
     }

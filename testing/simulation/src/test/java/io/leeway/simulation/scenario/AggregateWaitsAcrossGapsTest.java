@@ -84,11 +84,9 @@ class AggregateWaitsAcrossGapsTest {
       int dip = incident % 2 == 0 ? random.nextInt(unseen) : -1;
       IntStream.range(0, unseen).forEach(beat -> beat(beat != dip));
       mend.run();
-      // Coordinators that have restarted may ask agents for nothing at their first two beats.
-      int unread = incident / 2 == 2 ? 1 : 0;
-      for (int mended = 0;
-          mended < 8 || heldBeats < WINDOW_BEATS + unread * (unseen + 2);
-          mended++) {
+      // After the coordinators restart, zones resume at different beats, which can break a wait.
+      int least = incident / 2 == 2 ? WINDOW_BEATS + 3 : 8;
+      for (int mended = 0; mended < least || heldBeats < WINDOW_BEATS; mended++) {
         beat(true);
       }
       assertThat(states())
@@ -113,7 +111,7 @@ class AggregateWaitsAcrossGapsTest {
 
   @Test
   void aWaitOutlastsARestartOfEverythingAtOnce() {
-    fleet.put("q", "sum(temp) > 100 for 27s tolerate 1 missing");
+    fleet.put("q", "max(steady{instance='s0'}) > 80 for 27s tolerate 1 missing");
     fleet.runBeats(3);
     IntStream.range(0, 13).forEach(hot -> beat(true));
     Runnable coordinators = kill(fleet.world.coordinators());

@@ -223,6 +223,21 @@ class PagesEndOnEvidenceTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 2350: a page whose instance was replaced does not know its server")
+  void retiringAServerEndsItsPageThoughItsInstanceWasReplaced() {
+    List<SourceHost> hot = List.of(serverAt("retired", "ams", 95), serverAt("dead", "ams", 95));
+    serverAt("well", "ams", 50);
+    fleet.put("q", "label_replace(temp, 'instance', '$1:9100', 'instance', '(.*)') > 80");
+    fleet.runBeats(4);
+    hot.forEach(Host::kill);
+    fleet.runBeats(4);
+    fleet.submit(new Command.Retire(List.of("retired")));
+    fleet.runBeats(8);
+
+    assertThat(pagedServers()).containsExactly("dead:9100");
+  }
+
+  @Test
   @ExpectedToFail("Bug 1624: only the series that an answer lists get pages")
   void everySeriesOfAWideIncidentHasAPage() {
     IntStream.range(0, 130).forEach(n -> serverAt("h" + n, "ams", 100 + 10 * n));

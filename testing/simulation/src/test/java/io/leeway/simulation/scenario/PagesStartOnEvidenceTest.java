@@ -2,9 +2,11 @@ package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
@@ -131,6 +133,17 @@ class PagesStartOnEvidenceTest {
     fleet.runBeats(12);
 
     assertThat(fleet.activePages("q")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2349: a tolerance passes over an expected server that never starts")
+  void aRuleOnDeadServersIsNotClearWhileAnExpectedOneNeverStarts() {
+    fleet.put("q", "leeway_source_up == 0 tolerate 1 missing");
+    fleet.submit(
+        new FleetChange.Expect(List.of(new Member("never", new TreeMap<>(Map.of("site", "ams"))))));
+    fleet.runBeats(80);
+
+    assertThat(fleet.latest("q").result().alert()).isNotEqualTo(AlertState.CLEAR);
   }
 
   @Test
