@@ -219,6 +219,9 @@ final class Evaluator {
               feed.noteMetricsOf(scrape);
               graph.onMoreMetricsOf(feed);
             }
+            if (feed.noteGoneMetricsOf(scrape)) {
+              graph.renewNames();
+            }
             if (scrape.mayHaveLostMetrics() != (feed.loss() != null)) {
               wakeAll();
               graph.endLossOf(feed);

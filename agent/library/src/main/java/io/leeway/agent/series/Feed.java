@@ -1,5 +1,8 @@
 package io.leeway.agent.series;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.stream.Stream;
+import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Unknown;
@@ -54,6 +57,8 @@ public final class Feed implements AutoCloseable {
 
   /** Every metric that the input has had, because a page that lacks one may only be incomplete. */
   private volatile Set<String> metrics = Set.of();
+
+  private Set<String> goneMetrics = Set.of();
 
   private Set<String> formerMetrics = Set.of();
 
@@ -341,6 +346,22 @@ public final class Feed implements AutoCloseable {
           all.size() > SeriesLimits.SERIES_PER_INPUT || characters > MAX_NAME_CHARACTERS;
       metrics = Set.copyOf(all);
     }
+  }
+
+  /** Notes which of its metrics a whole scrape lacks, and returns whether that has changed. */
+  boolean noteGoneMetricsOf(Scrape scrape) {
+    Set<String> listed = scrape.metrics().keySet();
+    if (!listsAllItsMetrics
+        || (listed.size() + goneMetrics.size() >= metrics.size() && Collections.disjoint(listed, goneMetrics))) {
+      return false;
+    }
+    goneMetrics = metrics.stream().filter(name -> !listed.contains(name)).collect(toSet());
+    return true;
+  }
+
+  /** Returns the metrics that it has had, but for those that its last whole scrape lacked. */
+  Stream<String> presentMetrics() {
+    return metrics.stream().filter(name -> !goneMetrics.contains(name));
   }
 
   /** Returns whether the input has come to have any metric, as one may that has shown none. */

@@ -80,8 +80,12 @@ final class Graph {
 
   void onMoreMetricsOf(Feed feed) {
     feed.setEdition(++edition);
-    nodes.values().forEach(node -> node.changed |= node instanceof NamesNode);
+    renewNames();
     countWindows();
+  }
+
+  void renewNames() {
+    nodes.values().forEach(node -> node.changed |= node instanceof NamesNode);
   }
 
   /**

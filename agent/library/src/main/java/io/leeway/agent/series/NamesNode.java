@@ -56,7 +56,7 @@ final class NamesNode extends Node {
     Recording recording = feed.recording();
     selection.budget().spend(feed.metrics().size());
     if (asked.equals(NameSeries.METRICS)) {
-      words.addAll(feed.metrics());
+      feed.presentMetrics().forEach(words::add);
     } else if (recording != null) {
       Labels origin = feed.config().labels().from(selection.server());
       for (String metric : feed.metrics()) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import java.util.Map;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Lineage;
 import io.leeway.model.formula.Truth;
@@ -178,20 +179,21 @@ public final class Evaluation {
 
   /**
    * Returns the same evaluation, with no tolerance in the values that are of some groups of series.
-   * The rest stands for a group that is not listed.
+   * The rest stands for a group that is not listed, unless the map says that it may go.
    */
-  public Evaluation notTolerating(Set<Lineage> groups) {
+  public Evaluation notTolerating(Map<Lineage, Boolean> groups) {
     if (groups.isEmpty()) {
       return this;
     }
-    Set<Lineage> unlisted = new HashSet<>(groups);
-    List<List<String>> tested = groups.stream().map(Lineage::names).distinct().toList();
+    Set<Lineage> unlisted = new HashSet<>(groups.keySet());
+    unlisted.removeIf(group -> groups.getOrDefault(group, false));
+    List<List<String>> tested = groups.keySet().stream().map(Lineage::names).distinct().toList();
     List<Value> changed = new ArrayList<>(values.size());
     for (Value value : values) {
       List<Lineage> lacking =
           tested.stream()
               .map(names -> Lineage.including(value.labels(), names))
-              .filter(groups::contains)
+              .filter(groups::containsKey)
               .toList();
       lacking.forEach(unlisted::remove);
       changed.add(lacking.isEmpty() ? value : value.notTolerated());

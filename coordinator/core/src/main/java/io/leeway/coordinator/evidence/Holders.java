@@ -40,10 +40,10 @@ final class Holders {
    * What lacks more holders than the query tolerates.
    *
    * @param isWarmingUp whether the query as a whole lacks only servers whose windows are filling
-   * @param groups the groups of series that lack too many, although their terms may not
+   * @param groups the groups of series that lack too many, although their terms may not, and whether each may go unlisted
    */
-  record Lack(boolean isOfAll, boolean isWarmingUp, Set<Lineage> groups) {
-    static final Lack NONE = new Lack(false, false, Set.of());
+  record Lack(boolean isOfAll, boolean isWarmingUp, Map<Lineage, Boolean> groups) {
+    static final Lack NONE = new Lack(false, false, Map.of());
   }
 
   /**
@@ -197,7 +197,7 @@ final class Holders {
     boolean hasSeries = terms.values().stream().anyMatch(term -> term.seen().held().cells() > 0);
     boolean isOfAll = false;
     boolean isWarmingUp = true;
-    Set<Lineage> groups = new HashSet<>();
+    Map<Lineage, Boolean> groups = new HashMap<>();
     for (Map.Entry<Integer, Loss> term : terms.entrySet()) {
       Seen seen = term.getValue().seen();
       LostSeries lost = term.getValue().lost();
@@ -210,11 +210,7 @@ final class Holders {
         isWarmingUp &=
             needed.without(Servers.of(seen.missing(), Reason.WARMING_UP::equals)).isEmpty();
       }
-      groups.addAll(
-          lost.groupsBeyond(
-              query.tolerance(),
-              seen.held(),
-              key -> lineagesOf(query.expression(), term.getKey(), key)));
+      lost.groupsBeyond(query.tolerance(), seen.held(), key -> lineagesOf(query.expression(), term.getKey(), key)).forEach((group, mayGo) -> groups.merge(group, mayGo, Boolean::logicalAnd));
     }
     return new Lack(isOfAll, isOfAll && isWarmingUp, groups);
   }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.stream.Collectors.toMap;
 import io.leeway.model.formula.Lineage;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Tolerance;
@@ -52,13 +53,15 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
     final IntSummaryStatistics lost = new IntSummaryStatistics();
     final IntSummaryStatistics held = new IntSummaryStatistics();
 
-    /** A group that was one server's own goes with that server, as any tolerance expects. */
+    boolean wasOneServersOwn() {
+      return held.getSum() == 0 && lost.getMax() <= 1;
+    }
+
     boolean isWithin(Tolerance tolerance, int suspects) {
       int cells = (int) lost.getSum();
       int servers = Math.min(cells, suspects);
-      return (held.getSum() == 0 && lost.getMax() <= 1)
-          || tolerance.allows(servers, servers + Math.max(0, held.getMax()))
-          || tolerance.allows(cells, cells + (int) held.getSum());
+      return cells == 0 || (!wasOneServersOwn() && (tolerance.allows(servers, servers + Math.max(0, held.getMax()))
+          || tolerance.allows(cells, cells + (int) held.getSum())));
     }
   }
 
@@ -120,13 +123,13 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
                 || tolerance.allows(cells, cells + held.cells())));
   }
 
-  /** Returns the groups of the answer that lack too many, given those into which each key goes. */
-  Set<Lineage> groupsBeyond(Tolerance tolerance, Held held, Function<Key, Set<Lineage>> lineages) {
-    if (byKey.entrySet().stream()
-        .allMatch(
-            one ->
-                tolerance.allows(one.getValue(), one.getValue() + held.holdersOf(one.getKey())))) {
-      return Set.of();
+  /**
+   * Returns the groups of the answer that lack too many, given those into which each key goes. Each
+   * says whether it was one server's own, and so may go with that server, as any tolerance expects.
+   */
+  Map<Lineage, Boolean> groupsBeyond(Tolerance tolerance, Held held, Function<Key, Set<Lineage>> lineages) {
+    if (byKey.keySet().stream().allMatch(key -> held.holdersOf(key) > 0 && isWithin(tolerance, held, key))) {
+      return Map.of();
     }
     Map<Lineage, OfGroup> groups = new HashMap<>();
     byKey.forEach(
@@ -146,7 +149,7 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
       }
     }
     groups.values().removeIf(group -> group.isWithin(tolerance, suspects.count()));
-    return groups.keySet();
+    return groups.entrySet().stream().collect(toMap(Map.Entry::getKey, one -> one.getValue().wasOneServersOwn()));
   }
 
   private boolean isWithin(Tolerance tolerance, Held held, Key key) {

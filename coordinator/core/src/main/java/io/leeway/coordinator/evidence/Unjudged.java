@@ -19,6 +19,12 @@ final class Unjudged {
 
   private long sinceUs;
 
+  /**
+   * Of the servers that are still without a value, those that have failed, then begun to fill their
+   * windows, then failed again, and so on until a third failure.
+   */
+  private final Servers[] bySpell = {Servers.NONE, Servers.NONE, Servers.NONE, Servers.NONE, Servers.NONE};
+
   /** Returns whether a rule about reboots lacks the very samples that would show one. */
   static boolean mayHideReboot(Query query, List<TermResult> terms) {
     return query.alert() != null
@@ -39,6 +45,7 @@ final class Unjudged {
     }
     if (listing.isSettled()) {
       Servers now = Servers.of(listing.missingMembers(), Reason.VALUE_UNKNOWN::equals);
+      followSpells(now, listing);
       failing = failing.within(now);
       lasting = lasting.within(now);
       if (failing.isEmpty() || listing.instantUs() >= sinceUs + AnswerTimes.LASTING_FAILURE_US) {
@@ -47,6 +54,19 @@ final class Unjudged {
         sinceUs = listing.instantUs();
       }
     }
-    return !lasting.isEmpty();
+    return !lasting.isEmpty() || !bySpell[bySpell.length - 1].isEmpty();
+  }
+
+  private void followSpells(Servers failed, TermResult listing) {
+    if (failed.isEmpty() && bySpell[0].isEmpty()) {
+      return;
+    }
+    Servers filling = Servers.of(listing.missingMembers(), Reason.WARMING_UP::equals);
+    Servers missing = Servers.of(listing.missingMembers(), any -> true);
+    Servers before = missing;
+    for (int spell = 0; spell < bySpell.length; spell++) {
+      bySpell[spell] = bySpell[spell].within(missing).with(before.within(spell % 2 == 0 ? failed : filling));
+      before = bySpell[spell];
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.leeway.simulation.script;
 
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -438,6 +440,56 @@ class QueryScriptsTest {
         beat 6
         expect reader: bounded
         """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2352: a group that only one server had goes with that server")
+  void anAlertOnALowSumIsNotClearWithoutAGroupsOnlyHolder() {
+    run(
+        "only holder",
+        threeServers("req{job=db}=100", "req{job=web}=100")
+            + """
+            query low sum by (job) (req) < 50 tolerate 1 missing allow no series
+            beat 6
+            cut a
+            beat 8
+            expect low: unknown
+            """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2344: only a coordinator's memory has the holders that are in maintenance")
+  void anAbsentStaysUnknownThroughARestartInMaintenance() {
+    assertAbsentIsUnknownAfter("rest a\nbeat 4\nrestart");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2351: nothing tells which server had series that went before its maintenance")
+  void anAbsentIsUnknownInAMaintenanceThatFollowsItsSeries() {
+    assertAbsentIsUnknownAfter("page a other=1\nbeat 2\nrest a");
+  }
+
+  private static void assertAbsentIsUnknownAfter(String steps) {
+    run(
+        "absent in maintenance",
+        threeServers("db_up=1", "other=1")
+            + "query gone absent(db_up) for 10s tolerate 1 missing allow no series\nbeat 8\n"
+            + steps
+            + "\nbeat 20\nexpect gone: unknown");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2347: a server with too many names with a colon lists none")
+  void aReaderIsStoppedByAServerWithManyNames() {
+    String names = IntStream.range(0, 600).mapToObj(n -> "job:m" + n + "=1").collect(joining(" "));
+    run(
+        "many names",
+        threeServers("temp=10", names)
+            + """
+            query reader sum(temp) within 1% recorded (job:m7)
+            beat 8
+            expect reader: unavailable
+            """);
   }
 
   /** Starts the servers a and b with these pages, and c with an unrelated one. */

@@ -1,0 +1,13 @@
+# Bug 2345: a tolerance passed for ever over a server whose exporter flapped
+
+Shown on real processes by an independent test of alerts.
+
+**How it showed.** An exporter was down for 8 s in every 30, so no window of 30 s ever filled. Its rules were clear, and nobody was told.
+
+**Cause.** `Unjudged` followed only an unbroken `value_unknown`. This server alternated between that and `warming_up`.
+
+**Fix.** From a server's third failure with no value in between, no tolerance clears an alert on each series, until that server has a value. Two failures do not count, since a deploy and its rollback make them.
+
+**Test.** `tolerance-of-a-flapping-exporter.test`.
+
+**Cost.** After three quick restarts of an exporter, such an alert is unknown for one window. Other servers' pages still start and end.
