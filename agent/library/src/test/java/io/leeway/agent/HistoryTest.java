@@ -13,6 +13,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoryTest {
   private static final long HORIZON_US = 3_000_000;
@@ -113,5 +115,19 @@ class HistoryTest {
     assertThat(inner).isNotNull();
     assertThat(requireNonNull(outer).lo()).isLessThanOrEqualTo(requireNonNull(inner).lo());
     assertThat(outer.hi()).isGreaterThanOrEqualTo(inner.hi());
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1655: a slot does not say when each of its values was set")
+  void aShortHistoryLeavesOutAValueThatWasSetLater() {
+    ManualClock clock = new ManualClock();
+    History history = new History(clock, 16);
+    long setAtUs = clock.monotonicUs();
+    history.add(1);
+    clock.pass(60_000);
+    history.add(9);
+
+    assertThat(history.between(setAtUs + 5_000, setAtUs + 25_000, FOR_EVER))
+        .isEqualTo(new Hull(1, 1));
   }
 }

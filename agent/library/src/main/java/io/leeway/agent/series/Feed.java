@@ -1,14 +1,13 @@
 package io.leeway.agent.series;
 
-import static java.util.stream.Collectors.toSet;
-import java.util.stream.Stream;
-import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -352,7 +352,8 @@ public final class Feed implements AutoCloseable {
   boolean noteGoneMetricsOf(Scrape scrape) {
     Set<String> listed = scrape.metrics().keySet();
     if (!listsAllItsMetrics
-        || (listed.size() + goneMetrics.size() >= metrics.size() && Collections.disjoint(listed, goneMetrics))) {
+        || (listed.size() + goneMetrics.size() >= metrics.size()
+            && Collections.disjoint(listed, goneMetrics))) {
       return false;
     }
     goneMetrics = metrics.stream().filter(name -> !listed.contains(name)).collect(toSet());

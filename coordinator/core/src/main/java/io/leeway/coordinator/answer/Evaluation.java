@@ -1,6 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import java.util.Map;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Lineage;
 import io.leeway.model.formula.Truth;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;

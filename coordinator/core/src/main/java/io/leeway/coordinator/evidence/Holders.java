@@ -19,7 +19,6 @@ import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,7 +39,8 @@ final class Holders {
    * What lacks more holders than the query tolerates.
    *
    * @param isWarmingUp whether the query as a whole lacks only servers whose windows are filling
-   * @param groups the groups of series that lack too many, although their terms may not, and whether each may go unlisted
+   * @param groups the groups of series that lack too many, although their terms may not, and
+   *     whether each may go unlisted
    */
   record Lack(boolean isOfAll, boolean isWarmingUp, Map<Lineage, Boolean> groups) {
     static final Lack NONE = new Lack(false, false, Map.of());
@@ -210,7 +210,11 @@ final class Holders {
         isWarmingUp &=
             needed.without(Servers.of(seen.missing(), Reason.WARMING_UP::equals)).isEmpty();
       }
-      lost.groupsBeyond(query.tolerance(), seen.held(), key -> lineagesOf(query.expression(), term.getKey(), key)).forEach((group, mayGo) -> groups.merge(group, mayGo, Boolean::logicalAnd));
+      lost.groupsBeyond(
+              query.tolerance(),
+              seen.held(),
+              key -> lineagesOf(query.expression(), term.getKey(), key))
+          .forEach((group, mayGo) -> groups.merge(group, mayGo, Boolean::logicalAnd));
     }
     return new Lack(isOfAll, isOfAll && isWarmingUp, groups);
   }

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.evidence;
 
 import static java.util.stream.Collectors.toMap;
+
 import io.leeway.model.formula.Lineage;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Tolerance;
@@ -60,8 +61,10 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
     boolean isWithin(Tolerance tolerance, int suspects) {
       int cells = (int) lost.getSum();
       int servers = Math.min(cells, suspects);
-      return cells == 0 || (!wasOneServersOwn() && (tolerance.allows(servers, servers + Math.max(0, held.getMax()))
-          || tolerance.allows(cells, cells + (int) held.getSum())));
+      return cells == 0
+          || (!wasOneServersOwn()
+              && (tolerance.allows(servers, servers + Math.max(0, held.getMax()))
+                  || tolerance.allows(cells, cells + (int) held.getSum())));
     }
   }
 
@@ -127,8 +130,10 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
    * Returns the groups of the answer that lack too many, given those into which each key goes. Each
    * says whether it was one server's own, and so may go with that server, as any tolerance expects.
    */
-  Map<Lineage, Boolean> groupsBeyond(Tolerance tolerance, Held held, Function<Key, Set<Lineage>> lineages) {
-    if (byKey.keySet().stream().allMatch(key -> held.holdersOf(key) > 0 && isWithin(tolerance, held, key))) {
+  Map<Lineage, Boolean> groupsBeyond(
+      Tolerance tolerance, Held held, Function<Key, Set<Lineage>> lineages) {
+    if (byKey.keySet().stream()
+        .allMatch(key -> held.holdersOf(key) > 0 && isWithin(tolerance, held, key))) {
       return Map.of();
     }
     Map<Lineage, OfGroup> groups = new HashMap<>();
@@ -149,7 +154,8 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
       }
     }
     groups.values().removeIf(group -> group.isWithin(tolerance, suspects.count()));
-    return groups.entrySet().stream().collect(toMap(Map.Entry::getKey, one -> one.getValue().wasOneServersOwn()));
+    return groups.entrySet().stream()
+        .collect(toMap(Map.Entry::getKey, one -> one.getValue().wasOneServersOwn()));
   }
 
   private boolean isWithin(Tolerance tolerance, Held held, Key key) {

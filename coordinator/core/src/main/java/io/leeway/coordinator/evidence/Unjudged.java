@@ -23,7 +23,9 @@ final class Unjudged {
    * Of the servers that are still without a value, those that have failed, then begun to fill their
    * windows, then failed again, and so on until a third failure.
    */
-  private final Servers[] bySpell = {Servers.NONE, Servers.NONE, Servers.NONE, Servers.NONE, Servers.NONE};
+  private final Servers[] bySpell = {
+    Servers.NONE, Servers.NONE, Servers.NONE, Servers.NONE, Servers.NONE
+  };
 
   /** Returns whether a rule about reboots lacks the very samples that would show one. */
   static boolean mayHideReboot(Query query, List<TermResult> terms) {
@@ -65,7 +67,8 @@ final class Unjudged {
     Servers missing = Servers.of(listing.missingMembers(), any -> true);
     Servers before = missing;
     for (int spell = 0; spell < bySpell.length; spell++) {
-      bySpell[spell] = bySpell[spell].within(missing).with(before.within(spell % 2 == 0 ? failed : filling));
+      bySpell[spell] =
+          bySpell[spell].within(missing).with(before.within(spell % 2 == 0 ? failed : filling));
       before = bySpell[spell];
     }
   }

@@ -1,8 +1,7 @@
 package io.leeway.simulation.script;
 
-import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
@@ -464,7 +464,8 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2351: nothing tells which server had series that went before its maintenance")
+  @ExpectedToFail(
+      "Bug 2351: nothing tells which server had series that went before its maintenance")
   void anAbsentIsUnknownInAMaintenanceThatFollowsItsSeries() {
     assertAbsentIsUnknownAfter("page a other=1\nbeat 2\nrest a");
   }
