@@ -1,7 +1,5 @@
 # Bug 2035: a server that fell silent with the one at fault kept its page open
 
-**Partly open.** If a relay is replaced while two servers are silent, a page that one of them caused stays open after that one has recovered, until the other is heard. Retire the silent server, or put it in maintenance.
-
 Found by an independent test of the fix of bug 1743.
 
 **How it showed.** Two servers fell silent in one beat. The one with errors returned without them, but the page of `sum(errors{code="500"}) > 0` waited for the other.
@@ -16,6 +14,4 @@ Found by an independent test of the fix of bug 1743.
 
 **Cost.** That of bug 2030.
 
-**What is left.** The record dies with its relay. `Holders` keeps the copy that it has fetched, and finds nothing lost. But a page ends only on a record that is fetched after the instant, since with an older copy
-the server may have returned, fired at another coordinator and fallen silent again. Relays would have to pass their records to each other, which would still not cover a lone relay's restart.
-`QueryScriptsTest.aPageEndsWhenItsCulpritReturnsFirstToANewRelay` is expected to fail.
+**After a change of relay** the record is gone, and the page ends on the zone's owner's copy. That is bug 1623's fix, and has its limits. `QueryScriptsTest.aPageEndsWhenItsCulpritReturnsFirstToANewRelay` shows it.

@@ -307,7 +307,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2035: a new relay has no record of a server that is still silent")
   void aPageEndsWhenItsCulpritReturnsFirstToANewRelay() {
     run(
         "shared silence and a new relay",
