@@ -90,12 +90,12 @@ final class WriteOrder {
 
   /** Counts a refusal in the log against the tokens whose writes made it stale. */
   void recordRefusal(WriteKey key, List<Edit> edits, long stampUs) {
-    overtakenThings(key, edits).forEach(thing -> turns.onStale(thing, key.writer(), stampUs));
+    overtakenThings(key, edits).forEach(thing -> turns.onStale(thing, key, stampUs));
   }
 
   /** Returns whether a stale write must reach the log, so that it is counted. */
   boolean wouldCountRefusal(WriteKey key, List<Edit> edits) {
-    return overtakenThings(key, edits).anyMatch(thing -> turns.wouldCount(thing, key.writer()));
+    return overtakenThings(key, edits).anyMatch(thing -> turns.wouldCount(thing, key));
   }
 
   boolean mustPause(WriteKey key, List<Edit> edits, long nowUs) {
@@ -141,7 +141,7 @@ final class WriteOrder {
     if (key.check() != Check.PART) {
       lastOfAny = ++sequence;
       edits.forEach(this::markWritten);
-      edits.forEach(edit -> turns.onWritten(edit.thing(), key.writer()));
+      edits.forEach(edit -> turns.onWritten(edit.thing(), key.writer(), sequence));
     }
     edits.stream().filter(edit -> !edit.changesNothing()).forEach(edit -> log(key, edit, stampUs));
   }

@@ -22,7 +22,10 @@ final class WriteTurns {
     /** How many of them have made another token's write stale. */
     int overtakings;
 
-    boolean isLastCounted;
+    /** The sequences of the last of them, and of the last that made another's stale. */
+    long last;
+
+    long lastCounted;
     long countedAtUs;
 
     Turn(String writer) {
@@ -33,10 +36,10 @@ final class WriteTurns {
   /** By the thing, the least recently written first. */
   private final Map<String, Turn> turns = new LinkedHashMap<>();
 
-  void onWritten(String thing, String writer) {
+  void onWritten(String thing, String writer, long sequence) {
     Turn last = turns.remove(thing);
     Turn turn = last != null && last.writer.equals(writer) ? last : new Turn(writer);
-    turn.isLastCounted = false;
+    turn.last = sequence;
     turns.put(thing, turn);
     if (turns.size() > THINGS_KEPT) {
       turns.remove(turns.keySet().iterator().next());
@@ -44,19 +47,25 @@ final class WriteTurns {
   }
 
   /** Each write counts once, so stale tries cannot be repeated to keep its token out. */
-  void onStale(String thing, String writer, long stampUs) {
+  void onStale(String thing, WriteKey stale, long stampUs) {
     Turn turn = turns.get(thing);
-    if (turn != null && wouldCount(thing, writer)) {
+    if (turn != null && wouldCount(thing, stale)) {
       turn.overtakings++;
-      turn.isLastCounted = true;
+      turn.lastCounted = turn.last;
       turn.countedAtUs = stampUs;
     }
   }
 
-  /** Returns whether a stale write of this token would count against another. */
-  boolean wouldCount(String thing, String writer) {
+  /**
+   * Returns whether a stale write would count against another token. It does not if its client has
+   * yet to see the write that last counted, since no pause could let such a try succeed.
+   */
+  boolean wouldCount(String thing, WriteKey stale) {
     Turn turn = turns.get(thing);
-    return turn != null && !turn.isLastCounted && !turn.writer.equals(writer);
+    return turn != null
+        && turn.lastCounted != turn.last
+        && stale.sequence() >= turn.lastCounted
+        && !turn.writer.equals(stale.writer());
   }
 
   /** One stale try is ordinary, since a client first names the last sequence that it heard of. */

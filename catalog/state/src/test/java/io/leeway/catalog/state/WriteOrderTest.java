@@ -270,6 +270,21 @@ class WriteOrderTest {
   }
 
   @Test
+  void aStaleTryThatIsRepeatedBlindlyPausesNobody() {
+    Command begin = new Command.BeginWrite(Command.BeginWrite.Scope.PLAN);
+    apply(new Request(keyOf("script", Check.STRICT), begin));
+    long seen = catalog.writeSequence();
+
+    for (int count = 0; count < 5; count++) {
+      apply(new Request(keyOf("team", Check.STRICT), begin));
+      WriteKey stale = new WriteKey("key" + keys++, Check.PLANNED, seen, "script");
+      assertThat(apply(new Request(stale, put("1%")))).isEqualTo(Kind.STALE);
+
+      assertThat(catalog.mustPause(keyOf("team", Check.STRICT), begin, NOW_US)).isFalse();
+    }
+  }
+
+  @Test
   void aPauseEndsOnceTheOtherTokenHasWritten() {
     for (int count = 0; count < 2; count++) {
       Request late = new Request(keyOf("admin", Check.STRICT), put("1%"));
