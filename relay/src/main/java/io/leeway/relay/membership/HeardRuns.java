@@ -55,6 +55,7 @@ public final class HeardRuns {
 
   private long tookOverAtUs = Run.NEVER;
   private long lastTurnAtUs = Run.NEVER;
+  private long stoodDownAtUs = Run.NEVER;
   private long fullAtUs = Run.NEVER;
   private long wrongTokenAtUs = Run.NEVER;
   private boolean hasNews;
@@ -264,8 +265,15 @@ public final class HeardRuns {
     timetable = assignment.timetable();
     if (takesOver) {
       // The relays of a zone whose servers are all silent take turns at every beat.
-      tookOverAtUs = nowUs - lastTurnAtUs > 2 * RunTimes.keptUs(timetable) ? nowUs : tookOverAtUs;
+      // But one that has stood by for long has forgotten runs that the other still listed.
+      boolean takesTurns =
+          nowUs - lastTurnAtUs <= 2 * RunTimes.keptUs(timetable)
+              && nowUs - stoodDownAtUs < RunTimes.keptUs(timetable);
+      tookOverAtUs = takesTurns ? tookOverAtUs : nowUs;
       lastTurnAtUs = nowUs;
+    }
+    if (!assignment.active() && stoodDownAtUs < lastTurnAtUs) {
+      stoodDownAtUs = nowUs;
     }
     if (isServing() != assignment.active()) {
       onOwnerLost();

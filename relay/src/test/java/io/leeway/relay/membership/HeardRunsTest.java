@@ -15,6 +15,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Limits;
+import io.leeway.protocol.time.RunTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
@@ -146,6 +147,22 @@ class HeardRunsTest {
     greet(2, inPool("q", 7), false, 0);
 
     assertThat(states()).containsOnly(RunState.JOINING);
+  }
+
+  @Test
+  void aRelayThatHasStoodByLongEnoughToForgetRunsOnlyAddsToTheLastList() {
+    long forgottenAtUs = SECOND_US + RunTimes.keptUs(Timetable.DEFAULT);
+    runs.onAssignment(
+        new Assignment(2, false, Timetable.DEFAULT, 0, List.of(), List.of()),
+        false,
+        SECOND_US,
+        SECOND_US);
+    nowUs = forgottenAtUs + SECOND_US;
+
+    runs.onAssignment(
+        new Assignment(3, true, Timetable.DEFAULT, 0, List.of(), List.of()), true, nowUs, nowUs);
+
+    assertThat(list().extent()).isEqualTo(UndescribedRuns.Extent.SINCE_TAKEOVER);
   }
 
   @Test
