@@ -3,9 +3,11 @@
 import math
 from collections import defaultdict
 
+from .record import Record
 from .results import Result, allowed_width, results, results_in
 from .truth import BEAT_US, aggregate
 
+FIRST_COORDINATORS = {"c1", "c2", "c3"}
 ANY_STATUS = ("bounded", "widened", "unavailable")
 # A width this near to the bound, as a share of it, may be judged either way in floating point.
 ROUNDING = 1e-9
@@ -53,7 +55,28 @@ def the_missing_cost_their_own_range(record):
             if all(r.truth.first_outside_us(id, metric) > r.answer["at_us"] for id in r.named):
                 rounding = len(r.named) * r.truth.metrics[metric]["resolution"]
                 extra = _width(r.said) - _width(r.said["reported"])
-                yield extra <= _width_of_the_missing(r) + rounding, r.evidence
+                is_narrow = extra <= _width_of_the_missing(r) + rounding
+                yield is_narrow or _misses_a_forgotten_zone(record, r), r.evidence
+
+
+def _misses_a_forgotten_zone(record: Record, r: Result) -> bool:
+    """No range is assumed in a zone that nothing has counted since all coordinators were dead."""
+    deaths_us = [
+        fault["from_us"]
+        for fault in record.faults
+        if fault["name"] == "kill" and fault["from_us"] < r.at_us
+        if FIRST_COORDINATORS <= set(fault["hosts"])
+    ]
+    if not deaths_us:
+        return False
+    counted = {
+        record.truth.labels[id]["site"]
+        for other in results(record, "bounded")
+        if max(deaths_us) < other.at_us < r.at_us - BEAT_US
+        for members in other.rosters
+        for id in members
+    }
+    return not counted.issuperset(r.answer["data"].get("unheard_zones", ()))
 
 
 def _width(interval):

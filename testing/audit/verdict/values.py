@@ -3,7 +3,8 @@
 Here and in the other checks, a check yields (kept, evidence) for each thing that it looks at.
 """
 
-from .results import allowed_width, results, rosters_of
+from .record import Record
+from .results import Result, allowed_width, results, rosters_of
 from .truth import BEAT_US, LEASE_US
 
 # The fine print: a silence that outlasts the lease by less than this need not be shown.
@@ -54,7 +55,14 @@ def groups_are_complete(record):
             wanted = [sorted({record.truth.labels[id][by] for id in roster}) for roster in rosters]
             all_bounded = all(group["status"] == "bounded" for group in groups)
             complete = sorted(group["labels"][by] for group in groups) in wanted
-            yield complete and all_bounded == (data["status"] == "bounded"), answer
+            is_whole = all_bounded and not _may_lack_a_group(record, answer, put["query"])
+            yield complete and is_whole == (data["status"] == "bounded"), answer
+
+
+def _may_lack_a_group(record: Record, answer: dict, query: dict) -> bool:
+    """Whether it is widened for an unheard zone at a site that it selects."""
+    whole = Result(record.truth, answer, query, answer["data"], query["where"])
+    return answer["data"]["status"] == "widened" and whole.lacks_a_list
 
 
 def no_evidence_is_missing(record):
