@@ -1,5 +1,7 @@
 # Bug 2343: a group's tolerance ignored its holders unless the group was a term's own
 
+**Partly open.** A tolerance does not hold for each group that an outer aggregate merges, so `min(sum by (job) (req))` is usable without most of one job. Keep `job` among the answer's labels, or select that job.
+
 Shown on real processes by an independent test of tolerances.
 
 **How it showed.** Two of three database servers were missing, beside 40 web servers. The group `job="db"` was usable at a sum of 100 for 300, or a median of 0.05 s for 2.6 s, and rules paged on that. It took `histogram_quantile`, `sum without`, `stddev`, nested aggregates, or a recording rule with `labels`.
@@ -10,6 +12,6 @@ Shown on real processes by an independent test of tolerances.
 
 **What was rejected.** Judging each inner group by itself. `max(sum by (shard) (lag))` would then be unknown for as long as one replica of any shard was dead. So a group that the formula drops, or whose labels `label_replace` overwrites, is judged with the others of its term.
 
-**Test.** `HoldersOfGroupsTest`.
+**Test.** `HoldersOfGroupsTest`. `QueryScriptsTest.aMinOfGroupsIsNotUsableWithoutHalfOfOne` is expected to fail.
 
 **Cost.** Such groups are now unusable where a plain `sum by` was. A relay sends the cells of a histogram that few of its servers have again when their number changes.

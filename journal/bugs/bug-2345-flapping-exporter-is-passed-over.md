@@ -1,5 +1,7 @@
 # Bug 2345: a tolerance passed for ever over a server whose exporter flapped
 
+**Partly open.** A tolerant alert on an aggregate, such as a `max`, stays clear over a server whose exporter keeps failing before its window has filled. Alert on each series too, which raises `LeewayAlertUnknown`.
+
 Shown on real processes by an independent test of alerts.
 
 **How it showed.** An exporter was down for 8 s in every 30, so no window of 30 s ever filled. Its rules were clear, and nobody was told.
@@ -8,6 +10,6 @@ Shown on real processes by an independent test of alerts.
 
 **Fix.** From a server's third failure with no value in between, no tolerance clears an alert on each series, until that server has a value. Two failures do not count, since a deploy and its rollback make them.
 
-**Test.** `tolerance-of-a-flapping-exporter.test`.
+**Test.** `tolerance-of-a-flapping-exporter.test`. `QueryScriptsTest.aMaxIsNotClearOverAFlappingExporter` is expected to fail.
 
 **Cost.** After three quick restarts of an exporter, such an alert is unknown for one window. Other servers' pages still start and end.

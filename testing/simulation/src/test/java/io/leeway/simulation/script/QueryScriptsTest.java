@@ -469,6 +469,33 @@ class QueryScriptsTest {
     assertAbsentIsUnknownAfter("page a other=1\nbeat 2\nrest a");
   }
 
+  @Test
+  @ExpectedToFail("Bug 2345: only an alert on each series follows a server's failures")
+  void aMaxIsNotClearOverAFlappingExporter() {
+    run(
+        "flapping under a max",
+        threeServers("errors=0", "errors=0")
+            + "query high max(avg_over_time(errors[30s])) > 5 tolerate 1 missing\nbeat 24\n"
+            + "fail a\nbeat 5\npage a errors=9\nbeat 8\n".repeat(6)
+            + "expect high: unknown");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2343: a group that the formula drops is judged with the others of its term")
+  void aMinOfGroupsIsNotUsableWithoutHalfOfOne() {
+    run(
+        "inner group",
+        threeServers("req{job=db}=100", "req{job=db}=100 req{job=web}=900")
+            + """
+            page c req{job=web}=900
+            query least min(sum by (job) (req)) within 1 tolerate 40% missing
+            beat 6
+            cut a
+            beat 8
+            expect least: unusable
+            """);
+  }
+
   private static void assertAbsentIsUnknownAfter(String steps) {
     run(
         "absent in maintenance",
