@@ -83,7 +83,7 @@ class PrometheusInputTest {
         .isEqualTo(
             "[exported_job, own, job, web, le, 0.5]=3.0 [exported_job, own, job, web, le, +Inf]=4.0");
     assertThat(reader.series.read("wait_seconds_bucket_x")).isEqualTo("[job, web]=5.0");
-    assertThat(reader.series.read("wait_seconds_sum")).endsWith("-Infinity..Infinity");
+    assertThat(reader.series.read("wait_seconds_sum")).endsWith("-Infinity.." + -0x1p990);
     assertThat(reader.series.read("none")).isEmpty();
   }
 
