@@ -12,7 +12,7 @@ Found by [the audit](../check-of-the-release.md), at seed 18005. Its `doubt_reco
 
 **Fix.** On a short path the margin is 3 ms, and rises only while proofs fail (`ProofMargin`). The cover grows only if the relay's echo shows that a longer one would have saved the report. It halves at each beat, within a budget of one second report in 44 beats. Neither length bears on truth.
 
-With seed 22103 on crowded cores, a quicker decay alone left 297 of 298 agents over the audit's 12 ms. With the steady margin too, 293 were, since failovers had spent their budgets.
+With seed 22103 on crowded cores, a quicker decay alone left 297 of 298 agents over the audit's 12 ms. With the steady margin too, 293 were, since failovers had spent their budgets. With the whole fix, none was.
 
 **Why the rest stays.** A host cannot tell which way of a round trip took the time, so no narrower interval is sure to hold it.
 
