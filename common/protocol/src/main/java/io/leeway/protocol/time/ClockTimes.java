@@ -62,6 +62,14 @@ public final class ClockTimes {
    */
   public static final long PROOF_MARGIN_US = 5_000;
 
+  public static final long LONGEST_PROOF_MARGIN_US = PROOF_MARGIN_US + UNSEEN_LAG_US;
+
+  /** A near relay's margin is this, or this for each proof that has lately failed. */
+  public static final long NEAR_PROOF_MARGIN_US = 3_000;
+
+  /** A relay forgets one failed proof in this time. */
+  public static final long FAILED_PROOF_MEMORY_US = 1_000_000;
+
   /** A far relay repeats a stamp after this long, and again after four times as long. */
   public static final long STAMP_REPEAT_US = 30_000;
 
