@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.leeway.agent.SourceFixture.MS;
 import static io.leeway.agent.SourceFixture.RELAY;
 import static io.leeway.agent.SourceFixture.SECOND;
@@ -178,6 +179,49 @@ class ReportedSeriesTest {
 
     assertThat(reportOf(standing)).isEqualTo("4500.0");
     assertThat(reported.values()).contains("4200.0", "TOO_MANY_SERIES");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x a b c d, false", "a b c d x, false", "a b x c d, true"})
+  void theTokenThatNeedsMostSeriesLosesAMetric(String metrics, boolean needsTheOthersToo) {
+    List<String> all = List.of(metrics.split(" "));
+    exporter = scrape -> all.forEach(it -> addSeries(scrape, it, it.equals("x") ? 4_500 : 4_000));
+    ServerExpression modest = sumOf(SeriesSelector.of("x"));
+    order(modest, 11);
+    all.stream()
+        .filter(metric -> needsTheOthersToo || !metric.equals("x"))
+        .forEach(it -> order(Aggregation.of(Aggregation.Function.COUNT, SeriesSelector.of(it)), 22));
+
+    passBeats(2);
+
+    assertThat(reportOf(modest)).isEqualTo("4500.0");
+    assertThat(reported.values()).containsOnlyOnce("TOO_MANY_SERIES");
+  }
+
+  @Test
+  void aTokenThatTakesAllTheWorkLeavesAnothersNewExpressionItsValue() {
+    AtomicInteger names = new AtomicInteger(10_000_000);
+    exporter =
+        scrape -> {
+          addSeries(scrape, "small", 1);
+          for (int i = 0; i < 500; i++) {
+            scrape.add("x", Labels.of("k", "request-" + names.incrementAndGet()), 1);
+          }
+        };
+    for (int i = 0; i < 20; i++) {
+      order(matching(".*.*.*.*.*.*q" + i), 22);
+    }
+    passBeats(2);
+    for (int scrape = 0; scrape < 15; scrape++) {
+      publish();
+    }
+    ServerExpression trivial = sumOf(SeriesSelector.of("small"));
+
+    order(trivial, 11);
+    passBeats(1);
+
+    assertThat(reportOf(trivial)).isEqualTo("1.0");
+    assertThat(reported.values()).contains("TOO_MUCH_WORK");
   }
 
   @Test

@@ -137,6 +137,20 @@ final class Evaluator {
     return !requested.metrics().getOrDefault(metric, true);
   }
 
+  /** Returns the tokens whose standing queries need each metric, and takes no lock to do so. */
+  Map<String, Set<Integer>> tokensByMetric() {
+    Request request = requested;
+    Map<String, Set<Integer>> tokens = new HashMap<>();
+    for (Demand demand : request.demands) {
+      if (!request.questions.contains(demand)) {
+        demand.metrics().stream()
+            .flatMap(metric -> Stream.of(metric, SampleNotes.creationMetricOf(metric)))
+            .forEach(it -> tokens.computeIfAbsent(it, first -> new HashSet<>()).add(demand.token));
+      }
+    }
+    return tokens;
+  }
+
   /** Notes that the server's id is new, and takes no lock to do so. */
   void onNewId() {
     isIdNew = true;
@@ -383,7 +397,7 @@ final class Evaluator {
         hasPutOffSome = true;
       }
       root.resumeIfDue(graph, nowUs, feed.isOfGauges());
-      budget.beginTurn(root.hasHadAValue(), root.isQuestion(), nowUs);
+      budget.beginTurn(root.hasHadAValue(), root.isQuestion(), root.demand().token, nowUs);
       try {
         for (Node node : root.nodes()) {
           update(root, node, change, nowUs);

@@ -79,9 +79,14 @@ public final class Feed implements AutoCloseable {
     return evaluator.isOnlyAskedAbout(metric);
   }
 
+  /** Returns, by metric, the numbers of the tokens whose standing queries need it. */
+  public Map<String, Set<Integer>> tokensByMetric() {
+    return evaluator.tokensByMetric();
+  }
+
   /** Begins a scrape that gathers what the expressions need. */
   public Scrape.Builder newScrape() {
-    return new Scrape.Builder(this::wants).givingUpFirst(this::isOnlyAskedAbout);
+    return new Scrape.Builder(this::wants).givingUpFirst(this::isOnlyAskedAbout).sharedAmong(this::tokensByMetric);
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.leeway.agent.series;
 
+import java.util.function.Supplier;
+import java.util.LinkedHashMap;
+import java.util.Collections;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
@@ -120,6 +123,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     private final Predicate<String> wanted;
     private final Predicate<String> welcome;
     private Predicate<String> expendable = metric -> false;
+    private Supplier<Map<String, Set<Integer>>> tokensByMetric = Map::of;
     private final Map<String, Gathered> gathered = new HashMap<>();
     private final Map<String, Family> unknown = new HashMap<>();
     private Family others = Family.NONE;
@@ -149,6 +153,12 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     /** Names the wanted metrics that get only the room which the other wanted ones leave. */
     public Builder givingUpFirst(Predicate<String> metrics) {
       expendable = metrics;
+      return this;
+    }
+
+    /** Says how to find the tokens that need each metric, should the room run out. */
+    public Builder sharedAmong(Supplier<Map<String, Set<Integer>>> tokens) {
+      tokensByMetric = tokens;
       return this;
     }
 
@@ -324,13 +334,33 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
           && spareBytes <= Math.min(maxBytes, SeriesLimits.INPUT_BYTES) / SPARE_SHARE;
     }
 
-    private String metricToGiveUp(ToLongFunction<Gathered> size) {
-      return gathered.entrySet().stream()
-          .filter(it -> !it.getValue().isSpare && !it.getValue().series.isEmpty())
-          .max(
-              Comparator.comparing((Map.Entry<String, Gathered> it) -> expendable.test(it.getKey()))
-                  .thenComparingLong(it -> size.applyAsLong(it.getValue())))
-          .orElseThrow()
+    /**
+     * Returns the largest metric of the token that holds most. One that several need is judged by
+     * the most modest of them.
+     */
+    private String metricToGiveUp(ToLongFunction<Gathered> sizeOf) {
+      Map<String, Set<Integer>> tokens = tokensByMetric.get();
+      Map<String, Long> sizes = new LinkedHashMap<>();
+      Map<Integer, Long> held = new HashMap<>();
+      gathered.forEach(
+          (metric, family) -> {
+            if (!family.isSpare && !family.series.isEmpty()) {
+              long size = sizeOf.applyAsLong(family);
+              sizes.put(metric, size);
+              tokens.getOrDefault(metric, Set.of()).forEach(it -> held.merge(it, size, Long::sum));
+            }
+          });
+      ToLongFunction<Map.Entry<String, Long>> heldByItsToken =
+          it ->
+              tokens.getOrDefault(it.getKey(), Set.of()).stream()
+                  .mapToLong(token -> held.getOrDefault(token, 0L))
+                  .min()
+                  .orElse(it.getValue());
+      return Collections.max(
+              sizes.entrySet(),
+              Comparator.comparing((Map.Entry<String, Long> it) -> expendable.test(it.getKey()))
+                  .thenComparingLong(heldByItsToken)
+                  .thenComparingLong(Map.Entry::getValue))
           .getKey();
     }
   }

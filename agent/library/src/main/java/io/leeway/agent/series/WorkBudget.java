@@ -6,7 +6,7 @@ package io.leeway.agent.series;
  *
  * <p>Steps accrue at a steady rate, up to a limit. Each expression in turn may spend half of those
  * that are left. Half of the limit is reserved for expressions that have had a value, so no stream
- * of new ones can starve them.
+ * of new ones can starve them. Where less is left, a modest token has its {@link AssuredSteps}.
  *
  * <p>Questions have steps of their own, which accrue only while the others' are at their limit.
  *
@@ -44,6 +44,12 @@ final class WorkBudget {
   /** While a report waits, filling leaves this much unspent. */
   private static final long FILLING_HELD_BACK = MOST_FILLING * 9 / 10;
 
+  /** Tokens are sure of one part in so many of the steps. */
+  private static final int ASSURED_PARTS = 5;
+
+  private final AssuredSteps assured =
+      new AssuredSteps(STEPS_PER_US / ASSURED_PARTS, MOST_STEPS / ASSURED_PARTS);
+  private int tokenOfTurn;
   private long filling = MOST_FILLING;
   private long steps = MOST_STEPS;
   private long stepsOfQuestions = MOST_STEPS;
@@ -69,10 +75,13 @@ final class WorkBudget {
 
   /** Gives the next expression its share. */
   void beginTurn(boolean mayUseReserve, long nowUs) {
-    beginTurn(mayUseReserve, false, nowUs);
+    beginTurn(mayUseReserve, false, 0, nowUs);
   }
 
-  void beginTurn(boolean mayUseReserve, boolean isQuestion, long nowUs) {
+  void beginTurn(boolean mayUseReserve, boolean isQuestion, int token, long nowUs) {
+    assured.spend(tokenOfTurn, isTurnOfQuestion ? 0 : stepsTaken());
+    assured.accrue(nowUs - accruedAtUs);
+    tokenOfTurn = token;
     long accrued =
         Math.max(0, steps - (isTurnOfQuestion ? 0 : spent)) + (nowUs - accruedAtUs) * STEPS_PER_US;
     steps = Math.min(MOST_STEPS, accrued);
@@ -84,7 +93,7 @@ final class WorkBudget {
     long left = isQuestion ? stepsOfQuestions : steps;
     filling = Math.min(MOST_FILLING, filling + (nowUs - accruedAtUs) * FILLING_PER_US);
     accruedAtUs = nowUs;
-    share = Math.max(0, mayUseReserve ? left : left - MOST_STEPS / 2) / 2;
+    share = Math.max(isQuestion ? 0 : assured.leftTo(token), mayUseReserve ? left : left - MOST_STEPS / 2) / 2;
     allowance -= drawsOnAllowance ? spent : 0;
     drawsOnAllowance = delaysReport && !mayUseReserve;
     long allowed = Math.max(FEW_STEPS, allowance / 2);
