@@ -247,6 +247,11 @@ public final class Columns {
     return tokenById.getOrDefault(expression, 0);
   }
 
+  /** Returns those numbers by the expressions' ids, always in the same object. */
+  public Map<Long, Integer> tokens() {
+    return tokenById;
+  }
+
   /** Returns about how much of the heap the members of the layout's subjects take. */
   public long memberBytes() {
     return memberBytes;

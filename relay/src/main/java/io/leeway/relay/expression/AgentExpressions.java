@@ -18,6 +18,7 @@ public final class AgentExpressions {
 
   private final ReadingsDecoder decoder = new ReadingsDecoder();
 
+  private final TokenChanges tokenChanges = new TokenChanges();
   private final int version;
   private Readings latest = Readings.NONE;
   private long nextOrderAtUs = Long.MIN_VALUE;
@@ -109,6 +110,10 @@ public final class AgentExpressions {
     restoreAtUs = nowUs + ReportTimes.WITHHELD_US;
     withheldTokens.add(token);
     refusedBytes = Math.max(refusedBytes, refused.footprint());
+  }
+
+  TokenChanges tokenChanges() {
+    return tokenChanges;
   }
 
   IntSet withheldTokens() {

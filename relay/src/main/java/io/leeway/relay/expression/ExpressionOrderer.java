@@ -1,5 +1,6 @@
 package io.leeway.relay.expression;
 
+import java.util.Map;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Report;
@@ -19,6 +20,7 @@ public final class ExpressionOrderer {
   private final IntFunction<@Nullable RunningAgent> agents;
   private final DatagramPort port;
   private @Nullable Columns columns;
+  private TokenChanges.Charges charges = new TokenChanges.Charges(Map.of());
 
   /** By source, the list of expressions that was last found to be just what the columns need. */
   private final @Nullable Object[] settled;
@@ -40,6 +42,7 @@ public final class ExpressionOrderer {
   public void follow(Columns next, long nowUs) {
     Columns previous = columns;
     columns = next;
+    charges = next == previous ? charges : new TokenChanges.Charges(next.tokens());
     for (int source = 0; source < sources && next != previous; source++) {
       if (previous == null || previous.fingerprintOf(source) != next.fingerprintOf(source)) {
         settled[source] = null;
@@ -63,6 +66,9 @@ public final class ExpressionOrderer {
     if (!report.questions().isEmpty()) {
       promote(source, report.questions(), nowUs);
     }
+    if (sent != null) {
+      recharge(source);
+    }
     if (sent != null || (columns != null && columns.countOrderedOf(source) > 0)) {
       order(source, expressions -> expressions.heldAfter(report), false, nowUs);
     }
@@ -73,6 +79,17 @@ public final class ExpressionOrderer {
     if (columns != null && agent != null && agent.expressions().takeTurnToPromote(nowUs)) {
       ExpressionOrders.promoting(agent, questions, columns)
           .forEach(order -> port.send(agent.address(), order));
+    }
+  }
+
+  private void recharge(int source) {
+    RunningAgent agent = agents.apply(source);
+    if (columns != null && agent != null && !agent.expressions().isOldAgent()) {
+      List<Long> due = agent.expressions().tokenChanges().takeDue(charges);
+      if (!due.isEmpty()) {
+        ExpressionOrders.promoting(agent, due, columns)
+            .forEach(order -> port.send(agent.address(), order));
+      }
     }
   }
 

@@ -57,10 +57,10 @@ final class ExpressionOrders {
     return batch.orders;
   }
 
-  /** Orders again what an agent takes for questions, if a standing query needs it. */
-  static List<ExpressionOrder> promoting(RunningAgent agent, List<Long> questions, Columns plan) {
+  /** Orders again what an agent charges to questions or a former token, if a standing query needs it. */
+  static List<ExpressionOrder> promoting(RunningAgent agent, List<Long> ids, Columns plan) {
     ExpressionOrders batch = new ExpressionOrders(agent.source(), agent.incarnation());
-    for (long id : new LinkedHashSet<>(questions)) {
+    for (long id : new LinkedHashSet<>(ids)) {
       if (plan.tokenOf(id) != ExpressionOrder.TOKEN_OF_QUESTIONS
           && plan.isOrderedOf(agent.position(), id)) {
         batch.add(plan.expressionOf(id), plan);

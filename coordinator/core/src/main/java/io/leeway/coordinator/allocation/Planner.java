@@ -83,7 +83,7 @@ public final class Planner {
     }
     if (isFull || registry.version() != sweptVersion) {
       sweptVersion = registry.version();
-      tasks.forEach(plans.all(), ZONES_PER_TASK, this::dropUnused);
+      tasks.forEach(plans.all(), ZONES_PER_TASK, zone -> sweep(zone, isFull));
     }
     List<SumRules> sums = new ArrayList<>();
     tasks.forEach(
@@ -99,9 +99,12 @@ public final class Planner {
     tasks.forEach(plans.all(), ZONES_PER_TASK, plans::send);
   }
 
-  private void dropUnused(ZonePlan zone) {
+  private void sweep(ZonePlan zone, boolean isFull) {
     plans.send(zone);
     zone.dropUnused();
+    if (isFull) {
+      zone.passOnAbandoned();
+    }
     plans.send(zone);
   }
 

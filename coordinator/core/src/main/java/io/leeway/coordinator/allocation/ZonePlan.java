@@ -74,7 +74,7 @@ public final class ZonePlan {
 
   private long members;
 
-  /** A subject is charged to the token that first needed it, and to questions only if none does. */
+  /** A subject is charged to the first token that still needs it, and to questions only if none does. */
   private final Map<PlannedSubject, String> owners = new HashMap<>();
 
   /** The numbers of the subjects that are charged to questions. */
@@ -232,14 +232,45 @@ public final class ZonePlan {
     for (LiveGroup group : term.groups()) {
       String owner = group.query().standing().owner();
       if (!owner.equals(StandingQuery.QUESTION_OWNER)) {
+        chargeTo(planned, owner);
+        return;
+      }
+    }
+  }
+
+  /** Passes each subject that its token no longer needs to a token that does. */
+  void passOnAbandoned() {
+    for (PlannedSubject planned : byNumber) {
+      String heir = planned == null ? null : heirOf(planned);
+      if (planned != null && heir != null) {
+        chargeTo(planned, heir);
+      }
+    }
+  }
+
+  /** Returns null if the subject's token still needs it, or no other does. */
+  private @Nullable String heirOf(PlannedSubject planned) {
+    String present = owners.get(planned);
+    String heir = null;
+    for (LiveTerm term : planned.terms()) {
+      for (LiveGroup group : term.groups()) {
+        String owner = group.query().standing().owner();
+        if (owner.equals(present)) {
+          return null;
+        } else if (heir == null && !owner.equals(StandingQuery.QUESTION_OWNER)) {
+          heir = owner;
+        }
+      }
+    }
+    return heir;
+  }
+
+  private void chargeTo(PlannedSubject planned, String owner) {
         int size = planned.subject().sources().size();
         charge(requireNonNull(owners.put(planned, owner)), -size);
         charge(owner, size);
         ofQuestions.clear(planned.number());
         promoted.add(new Plan.Promotion(planned.number(), numberOfToken(owner)));
-        return;
-      }
-    }
   }
 
   /**
