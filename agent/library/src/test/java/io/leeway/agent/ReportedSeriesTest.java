@@ -1,6 +1,5 @@
 package io.leeway.agent;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.leeway.agent.SourceFixture.MS;
 import static io.leeway.agent.SourceFixture.RELAY;
 import static io.leeway.agent.SourceFixture.SECOND;
@@ -34,6 +33,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -190,7 +190,8 @@ class ReportedSeriesTest {
     order(modest, 11);
     all.stream()
         .filter(metric -> needsTheOthersToo || !metric.equals("x"))
-        .forEach(it -> order(Aggregation.of(Aggregation.Function.COUNT, SeriesSelector.of(it)), 22));
+        .forEach(
+            it -> order(Aggregation.of(Aggregation.Function.COUNT, SeriesSelector.of(it)), 22));
 
     passBeats(2);
 

@@ -1,12 +1,12 @@
 package io.leeway.relay.expression;
 
-import java.util.Map;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.relay.evidence.Columns;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;

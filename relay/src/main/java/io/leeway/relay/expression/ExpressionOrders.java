@@ -57,7 +57,10 @@ final class ExpressionOrders {
     return batch.orders;
   }
 
-  /** Orders again what an agent charges to questions or a former token, if a standing query needs it. */
+  /**
+   * Orders again what an agent charges to questions or a former token, if a standing query needs
+   * it.
+   */
   static List<ExpressionOrder> promoting(RunningAgent agent, List<Long> ids, Columns plan) {
     ExpressionOrders batch = new ExpressionOrders(agent.source(), agent.incarnation());
     for (long id : new LinkedHashSet<>(ids)) {

@@ -28,7 +28,8 @@ final class TokenChanges {
     private List<Long> changedSince(Map<Long, Integer> earlier) {
       return changes.computeIfAbsent(
           earlier,
-          first -> first.entrySet().stream().filter(this::hasChanged).map(Map.Entry::getKey).toList());
+          first ->
+              first.entrySet().stream().filter(this::hasChanged).map(Map.Entry::getKey).toList());
     }
 
     /** Reports name what their agents take for questions, so that needs no tracking. */

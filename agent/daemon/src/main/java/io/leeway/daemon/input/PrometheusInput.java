@@ -185,7 +185,8 @@ public final class PrometheusInput implements Input {
     }
     Scrape.Builder builder =
         new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes)
-            .givingUpFirst(this::isOnlyAskedAbout).sharedAmong(() -> requireNonNull(feeds).up().tokensByMetric());
+            .givingUpFirst(this::isOnlyAskedAbout)
+            .sharedAmong(() -> requireNonNull(feeds).up().tokensByMetric());
     PageParser parser = new PageParser(builder, lastSamples, sample.wallUs());
     TimeInterval when = sample.time(() -> fetch(parser));
 

@@ -86,7 +86,9 @@ public final class Feed implements AutoCloseable {
 
   /** Begins a scrape that gathers what the expressions need. */
   public Scrape.Builder newScrape() {
-    return new Scrape.Builder(this::wants).givingUpFirst(this::isOnlyAskedAbout).sharedAmong(this::tokensByMetric);
+    return new Scrape.Builder(this::wants)
+        .givingUpFirst(this::isOnlyAskedAbout)
+        .sharedAmong(this::tokensByMetric);
   }
 
   /**

@@ -1,19 +1,19 @@
 package io.leeway.agent.series;
 
-import java.util.function.Supplier;
-import java.util.LinkedHashMap;
-import java.util.Collections;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -93,7 +93,11 @@ final class WorkBudget {
     long left = isQuestion ? stepsOfQuestions : steps;
     filling = Math.min(MOST_FILLING, filling + (nowUs - accruedAtUs) * FILLING_PER_US);
     accruedAtUs = nowUs;
-    share = Math.max(isQuestion ? 0 : assured.leftTo(token), mayUseReserve ? left : left - MOST_STEPS / 2) / 2;
+    share =
+        Math.max(
+                isQuestion ? 0 : assured.leftTo(token),
+                mayUseReserve ? left : left - MOST_STEPS / 2)
+            / 2;
     allowance -= drawsOnAllowance ? spent : 0;
     drawsOnAllowance = delaysReport && !mayUseReserve;
     long allowed = Math.max(FEW_STEPS, allowance / 2);

@@ -74,7 +74,10 @@ public final class ZonePlan {
 
   private long members;
 
-  /** A subject is charged to the first token that still needs it, and to questions only if none does. */
+  /**
+   * A subject is charged to the first token that still needs it, and to questions only if none
+   * does.
+   */
   private final Map<PlannedSubject, String> owners = new HashMap<>();
 
   /** The numbers of the subjects that are charged to questions. */
@@ -266,11 +269,11 @@ public final class ZonePlan {
   }
 
   private void chargeTo(PlannedSubject planned, String owner) {
-        int size = planned.subject().sources().size();
-        charge(requireNonNull(owners.put(planned, owner)), -size);
-        charge(owner, size);
-        ofQuestions.clear(planned.number());
-        promoted.add(new Plan.Promotion(planned.number(), numberOfToken(owner)));
+    int size = planned.subject().sources().size();
+    charge(requireNonNull(owners.put(planned, owner)), -size);
+    charge(owner, size);
+    ofQuestions.clear(planned.number());
+    promoted.add(new Plan.Promotion(planned.number(), numberOfToken(owner)));
   }
 
   /**

@@ -9,6 +9,7 @@ import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.server.series.TrackIndex.Listed;
+import io.leeway.server.series.TrackIndex.Stretch;
 import io.leeway.server.series.TrackIndex.Track;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -68,7 +69,9 @@ public final class History implements AnswerListener {
 
   @Override
   public synchronized void onCharged(String query, String owner) {
-    owners.put(query, owner);
+    if (!owner.equals(owners.put(query, owner))) {
+      index.tracksOf(query).forEach(track -> track.nextRing = rings.of(owner));
+    }
   }
 
   @Override
@@ -149,20 +152,27 @@ public final class History implements AnswerListener {
   /** Shows a track's points, newest first, for as long as the visitor returns true. */
   synchronized void walkBack(Map<String, String> labels, Visitor visitor) {
     Track track = index.find(labels);
-    if (track == null) {
-      return;
+    Stretch stretch = track == null ? null : track.points();
+    while (stretch != null && walkToStartOf(stretch, visitor)) {
+      stretch = stretch.earlier();
     }
-    long number = track.newest;
-    while (track.ring.holds(number)
-        && visitor.visit(
-            track.ring.page(number).get(slot(number)),
-            track.ring.page(number).endUs(slot(number)))) {
-      int distance = track.ring.page(number).distancesBack[slot(number)];
+  }
+
+  /** Returns false if the visitor has had enough, or the stretch has lost its first points. */
+  private static boolean walkToStartOf(Stretch stretch, Visitor visitor) {
+    long number = stretch.newest();
+    while (stretch.ring().holds(number)) {
+      Page page = stretch.ring().page(number);
+      if (!visitor.visit(page.get(slot(number)), page.endUs(slot(number)))) {
+        return false;
+      }
+      int distance = page.distancesBack[slot(number)];
       if (distance == 0) {
-        return;
+        return true;
       }
       number -= distance;
     }
+    return false;
   }
 
   /** A group or a leader ends with the first answer that lacks it, as it does in a scrape. */
@@ -242,7 +252,7 @@ public final class History implements AnswerListener {
   private Track extend(@Nullable Track known, Supplier<Map<String, String>> labels, long atUs) {
     Ring ring =
         known != null
-            ? known.ring
+            ? known.nextRing
             : rings.of(owners.getOrDefault(Series.queryOf(labels.get()), ""));
     if (ring.needsPage()) {
       long horizonUs = rings.oldestUs();
@@ -254,13 +264,17 @@ public final class History implements AnswerListener {
     Track track = known != null && known.isIndexed() ? known : index.add(labels.get(), ring);
     track.isRefreshed = track == known;
     page.tracks[slot(number)] = track;
-    page.distancesBack[slot(number)] = track == known ? (int) (number - track.newest) : 0;
+    boolean goesOn = track == known && track.ring == ring;
+    page.distancesBack[slot(number)] = goesOn ? (int) (number - track.newest) : 0;
+    if (track.ring != ring) {
+      track.move();
+    }
     track.newest = number;
     return track;
   }
 
-  private void onDropped(Track track, long number) {
-    if (track.newest != number) {
+  private void onDropped(Track track, Ring ring, long number) {
+    if (track.ring != ring || track.newest != number) {
       return;
     }
     if (endOf(track) > newestUs) {

@@ -3,20 +3,23 @@ package io.leeway.server.series;
 import io.leeway.server.series.TrackIndex.Track;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 
 /** One token's latest points, numbered as they come, in pages that it may gain and give up. */
 final class Ring {
+  /** Is told of each point that is dropped. */
+  interface DropListener {
+    void accept(Track track, Ring ring, long number);
+  }
+
   /** From the oldest point's to the newest's. A page that is being overwritten is at both ends. */
   private final List<Page> inOrder = new ArrayList<>();
 
-  private final ObjLongConsumer<Track> onDropped;
+  private final DropListener onDropped;
   private int pages;
   private long count;
   private long oldest;
 
-  /** The listener is told the track and the number of each point that is dropped. */
-  Ring(ObjLongConsumer<Track> onDropped) {
+  Ring(DropListener onDropped) {
     this.onDropped = onDropped;
   }
 
@@ -86,7 +89,7 @@ final class Ring {
   }
 
   private void dropOldest() {
-    onDropped.accept(page(oldest).removeTrack(slot(oldest)), oldest);
+    onDropped.accept(page(oldest).removeTrack(slot(oldest)), this, oldest);
     if (slot(++oldest) == 0) {
       inOrder.remove(0);
     }

@@ -1,13 +1,11 @@
 package io.leeway.server.series;
 
-import io.leeway.server.series.TrackIndex.Track;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -24,13 +22,13 @@ final class Rings {
   /** Where there are more tokens than can have so many each, some share a ring. */
   private static final int PAGES_PER_RING = 2;
 
-  private final ObjLongConsumer<Track> onDropped;
+  private final Ring.DropListener onDropped;
   private final int mostRings;
   private final List<Ring> all = new ArrayList<>();
   private final Map<String, Ring> byOwner = new HashMap<>();
   private int unusedPages;
 
-  Rings(int pages, ObjLongConsumer<Track> onDropped) {
+  Rings(int pages, Ring.DropListener onDropped) {
     this.onDropped = onDropped;
     this.mostRings = Math.max(1, pages / PAGES_PER_RING);
     this.unusedPages = pages;

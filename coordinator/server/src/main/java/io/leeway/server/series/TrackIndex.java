@@ -2,6 +2,7 @@ package io.leeway.server.series;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,10 +22,29 @@ final class TrackIndex {
   /** About what a track, or one of its labels, takes besides its characters. */
   private static final int ENTRY_BYTES = 140;
 
+  /** A track keeps its points through so many changes of hands. */
+  private static final int MOST_STRETCHES = 8;
+
+  /** Some points of a track in one ring, by the number of the last, and those before them. */
+  record Stretch(Ring ring, long newest, @Nullable Stretch earlier) {
+    private @Nullable Stretch held(int most) {
+      return most > 0 && ring.holds(newest)
+          ? new Stretch(ring, newest, earlier == null ? null : earlier.held(most - 1))
+          : null;
+    }
+  }
+
   /** What the index knows of a track. */
   static final class Track {
-    /** It stays in the ring in which it began, even if its query changes hands. */
-    final Ring ring;
+    /**
+     * The rings of its newest point and of its next, which differ if its query has changed hands.
+     */
+    Ring ring;
+
+    Ring nextRing;
+
+    /** Its points from before it came to this ring. */
+    @Nullable Stretch earlier;
 
     long newest;
     long newestUs;
@@ -44,6 +64,17 @@ final class TrackIndex {
 
     Track(Ring ring) {
       this.ring = ring;
+      this.nextRing = ring;
+    }
+
+    Stretch points() {
+      return new Stretch(ring, newest, earlier);
+    }
+
+    /** Turns to its next ring, in which it must be given a point at once. */
+    void move() {
+      earlier = points().held(MOST_STRETCHES);
+      ring = nextRing;
     }
 
     Page newestPage() {
@@ -112,6 +143,11 @@ final class TrackIndex {
         .flatMap(share -> share.tracks.keySet().stream())
         .map(TrackKey::labels)
         .toList();
+  }
+
+  Collection<Track> tracksOf(String query) {
+    Share share = byQuery.get(query);
+    return share == null ? List.of() : share.tracks.values();
   }
 
   @Nullable Track find(Map<String, String> labels) {

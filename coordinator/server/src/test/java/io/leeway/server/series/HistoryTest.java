@@ -59,6 +59,29 @@ class HistoryTest {
   }
 
   @Test
+  void aQueryThatChangesHandsIsNoLongerShortenedByItsFormerToken() {
+    History shared = new History(8L * Page.POINTS * Page.BYTES_PER_POINT);
+    IntStream.range(0, 200).forEach(n -> shared.onCharged("q" + n, "greedy"));
+
+    for (int second = 1; second <= 1_000; second++) {
+      for (int n = 0; n < 200; n++) {
+        shared.onAnswers(List.of(answer("q" + n, second, Status.BOUNDED)));
+      }
+      if (second == 100 || second == 110 || second == 120) {
+        shared.onCharged("q0", second == 110 ? "greedy" : "another");
+      } else if (second == 130) {
+        assertThat(shared.between(Series.trackOf("q0"), 0, Long.MAX_VALUE, 1_000))
+            .extracting(Point::timestampUs)
+            .hasSize(130)
+            .doesNotHaveDuplicates()
+            .isSorted();
+      }
+    }
+
+    assertThat(shared.between(Series.trackOf("q0"), 0, Long.MAX_VALUE, 1_000)).hasSize(880);
+  }
+
+  @Test
   void oneTokensManyQueriesDoNotShortenAnothersHistory() {
     History shared = new History(8L * Page.POINTS * Page.BYTES_PER_POINT);
     IntStream.range(0, 200).forEach(n -> shared.onCharged("q" + n, "greedy"));

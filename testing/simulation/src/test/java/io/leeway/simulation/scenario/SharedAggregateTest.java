@@ -1,33 +1,22 @@
 package io.leeway.simulation.scenario;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.catalog.state.Command;
-import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Status;
-import io.leeway.coordinator.question.QuestionResult;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.datagram.ExpressionOrder;
-import io.leeway.protocol.number.Range;
-import io.leeway.protocol.time.QuestionTimes;
-import io.leeway.protocol.time.Timetable;
-import io.leeway.simulation.world.CoordinatorHost;
-import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -72,8 +61,15 @@ class SharedAggregateTest {
 
   private void loseOrders(int count) {
     AtomicInteger left = new AtomicInteger(count);
-    fleet.world.network().corrupt(fleet.world.relaysOf("a").get(0),
-        sent -> sent instanceof ExpressionOrder && left.getAndDecrement() > 0 ? List.of() : List.of(sent));
+    fleet
+        .world
+        .network()
+        .corrupt(
+            fleet.world.relaysOf("a").get(0),
+            sent ->
+                sent instanceof ExpressionOrder && left.getAndDecrement() > 0
+                    ? List.of()
+                    : List.of(sent));
   }
 
   private void put(String owner, String id, String query) {
