@@ -7,7 +7,6 @@ from .record import Record
 from .results import Result, allowed_width, results, results_in
 from .truth import BEAT_US, aggregate
 
-FIRST_COORDINATORS = {"c1", "c2", "c3"}
 ANY_STATUS = ("bounded", "widened", "unavailable")
 # A width this near to the bound, as a share of it, may be judged either way in floating point.
 ROUNDING = 1e-9
@@ -65,7 +64,7 @@ def _misses_a_forgotten_zone(record: Record, r: Result) -> bool:
         fault["from_us"]
         for fault in record.faults
         if fault["name"] == "kill" and fault["from_us"] < r.at_us
-        if FIRST_COORDINATORS <= set(fault["hosts"])
+        if set(record.end["coordinators"]) <= set(fault["hosts"])
     ]
     if not deaths_us:
         return False
@@ -76,7 +75,9 @@ def _misses_a_forgotten_zone(record: Record, r: Result) -> bool:
         for members in other.rosters
         for id in members
     }
-    return not counted.issuperset(r.answer["data"].get("unheard_zones", ()))
+    forgotten = set(r.answer["data"].get("unheard_zones", ())) - counted
+    sites = {record.truth.labels[id]["site"] for id in r.named & record.truth.labels.keys()}
+    return math.isinf(_width(r.said)) and not forgotten.isdisjoint(sites)
 
 
 def _width(interval):

@@ -157,7 +157,22 @@ def no_quorum_no_reply(record):
 def trespassers_are_refused(record):
     for call in record.calls:
         if call["actor"].startswith("trespasser") and call["status"]:
-            yield call["status"] == (401 if call["actor"].endswith("forged") else 403), call
+            due = 401 if call["actor"].endswith("forged") else 403
+            yield call["status"] == due or _came_before_any_was_served(record, call), call
+
+
+def _came_before_any_was_served(record: Record, call: dict[str, Any]) -> bool:
+    """A coordinator that is starting gives everyone a 503, before it looks at a token."""
+    kills = (f for f in record.faults if f["name"] == "kill" and call["to"] in f["hosts"])
+    deaths_us = [kill["from_us"] for kill in kills if kill["from_us"] < call["at_us"]]
+    if call["status"] != 503 or "is starting" not in str(call.get("reply")) or not deaths_us:
+        return False
+    died_us = max(deaths_us)
+    return not any(
+        died_us < other["sent_us"] and other["at_us"] < call["sent_us"]
+        for other in record.calls
+        if other["to"] == call["to"] and other["status"] and other["status"] != 503
+    )
 
 
 def impostors_are_not_heard(record):

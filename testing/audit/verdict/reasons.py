@@ -1,8 +1,11 @@
 """Promises about who is missing and why, which is what an operator acts on."""
 
 from collections import Counter
+from typing import Any
 
+from .record import Record
 from .results import allowed_width, results
+from .timing import RECOVERY_US
 from .truth import BEAT_US
 
 MAX_NAMES = 100
@@ -17,8 +20,26 @@ WARM_UP_US = 3 * BEAT_US
 def reasons_are_possible(record):
     """However many faults overlap, a reason must fit the answer and the servers that it names."""
     for r in results(record, "widened", "unavailable"):
-        if r.rosters:
+        if r.rosters and not _says_it_heard_nobody(r.answer):
             yield any(_is_possible(r, members) for members in r.rosters), r.evidence
+    for answer in filter(_says_it_heard_nobody, record.answers):
+        yield _may_have_heard_nobody(record, answer), answer
+
+
+def _says_it_heard_nobody(answer: dict[str, Any]) -> bool:
+    said = tuple(map(answer["data"].get, ("status", "reason", "members")))
+    return said == ("unavailable", "zone_silent", 0)
+
+
+def _may_have_heard_nobody(record: Record, answer: dict[str, Any]) -> bool:
+    """It must name every zone, and be from a coordinator that has only just been started again."""
+    zones = {record.truth.labels[id]["site"] for id in record.begin["founders"]}
+    asked = {answer["to"]} if "to" in answer else set(record.end["coordinators"])
+    return zones <= set(answer["data"].get("unheard_zones", ())) and any(
+        fault["from_us"] < answer["at_us"] < fault["at_us"] + RECOVERY_US
+        for fault in record.faults
+        if fault["name"] == "kill" and not asked.isdisjoint(fault["hosts"])
+    )
 
 
 def _is_possible(r, members):

@@ -453,7 +453,13 @@ public final class QueryEvaluator {
     if (groups.isEmpty() || isIsolated()) {
       Reason ifConfirmed = groups.isEmpty() ? whyNoGroups(query) : Reason.ZONE_SILENT;
       Reason reason = isConfirmed() ? ifConfirmed : Reason.CATALOG_UNCONFIRMED;
-      latestAnswers.offer(Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason));
+      List<String> unheard =
+          reason == Reason.ZONE_SILENT
+              ? lists.lackingIn(roster).namesFor(query, context.catalog())
+              : List.of();
+      latestAnswers.offer(
+          Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason)
+              .withUnheardZones(unheard));
     } else if (query.wouldHideSeries(instantUs)) {
       giveUp(query, Reason.AMBIGUOUS_SERIES);
     } else if (isWorthDrafting(query) && !query.awaitsItsWatches(instantUs)) {

@@ -182,6 +182,7 @@ class SharedIdTest {
 
     assertThat(scene.run(5 * BEAT_US))
         .filteredOn(told -> told.by() == restarted)
+        .anyMatch(told -> told.answer().unheardZones().equals(List.of("a", "b", "c", "d")))
         .extracting(told -> told.answer().status())
         .containsOnly(Status.UNAVAILABLE);
   }
