@@ -3,8 +3,10 @@
 import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
+from typing import Any
 
 from .reasons import MAX_NAMES
+from .record import Record
 from .truth import BEAT_US, LEASE_US
 
 # A relay believes neither twin until it has not heard them alternate for two leases.
