@@ -34,7 +34,8 @@ class RelayLearnsTest {
 
   @Test
   void aZoneWithNoMemberOfAQueryIsNotSentItsTotal() {
-    assertThat(hostsSentTheTotalOfAAndB()).doesNotContain(fleet.world.relaysOf("c").get(0));
+    assertThat(hostsSentTheTotalOfAAndB())
+        .isSubsetOf(fleet.world.relaysOf("a").get(0), fleet.world.relaysOf("b").get(0));
   }
 
   private Set<Host> hostsSentTheTotalOfAAndB() {
