@@ -1,14 +1,13 @@
-# Bug 2228: a selection of a query with `every` can go back between coordinators
-
-**Open.** Polls of `leeway_query_*` of a query with `every` that alternate between coordinators can go back by under a beat. Send them to
-one, or read `/v1/queries/ID/answer`.
+# Bug 2228: a selection of a query with `every` went back between coordinators
 
 Found by an independent test of the API.
 
 **How it showed.** Twice, by up to 0.9 s, while one coordinator was cut from the catalog.
 
-**Cause.** The fix of bug 2100 waits for beats, and not for the instants between them.
+**Cause.** The fix of bug 2100 waited for beats, and not for the instants between them.
 
-**Fix.** None has been tried.
+**Fix.** A selection also waits until each query with `every` has been answered for its last instant, or its answer has expired. The first attempt left out the queries that lack members, on the guess that only beats answer those. The simulation showed that guess wrong.
 
-**Test.** It has none yet.
+**Test.** `ReadOrderTest.aSelectionOfAnswersWaitsForAnInstantBetweenBeats` and `AwaitedInstantsTest`.
+
+**Cost.** Where any query has `every`, a selection may wait for up to two of its instants. Each wait is given up after about 2 s.

@@ -302,6 +302,11 @@ public final class CoordinatorApi {
     return now.time().latestUs() < nextBeatUs && rounds.hasBeatClosed(now);
   }
 
+  /** Returns whether another may have answers between beats, until then, that this one lacks. */
+  public boolean awaitsInstantUntil(long untilUs) {
+    return rounds.awaitsInstantUntil(untilUs);
+  }
+
   /** Calls back with true once no coordinator would give a later read an older answer than this. */
   public void recordRead(Answer answer, Consumer<Boolean> done) {
     readOrder.record(new RecordRead(answer.query(), answer.timestampUs()), done);

@@ -46,22 +46,32 @@ class ReadOrderTest implements ClusterMode {
 
   @Test
   void aSelectionOfAnswersWaitsForThePresentBeat(@TempDir Path dir) throws Exception {
+    assertThatASelectionWaits(dir, "sum(load) within 1", 0);
+  }
+
+  @Test
+  void aSelectionOfAnswersWaitsForAnInstantBetweenBeats(@TempDir Path dir) throws Exception {
+    assertThatASelectionWaits(dir, "sum(load) within 1 every 1s", Timetable.DEFAULT.beatUs() / 2);
+  }
+
+  private void assertThatASelectionWaits(Path dir, String query, long afterBeatUs)
+      throws Exception {
     try (Cluster cluster = newCluster(dir)) {
       CoordinatorHost host = cluster.coordinator("c1");
       LeewayClient client = cluster.client(host);
       client.putMetric(Cluster.LOAD);
       cluster.agent("a", cluster.builtInRelay("ams", host).address(), 10);
-      client.putQuery("total", "sum(load) within 1");
+      client.putQuery("total", query);
       await(() -> client.answer("total"), answer -> answer.members() == 1 && answer.missing() == 0);
       Http http = new Http(host.httpAddress());
       String selection = "/api/v1/query?query=leeway_query_timestamp_seconds";
       http.get(selection);
 
-      long beatUs = Timetable.DEFAULT.beatAfter(Clock.SYSTEM.wallUs());
-      TimeUnit.MICROSECONDS.sleep(beatUs + 1_000 - Clock.SYSTEM.wallUs());
+      long instantUs = Timetable.DEFAULT.beatAfter(Clock.SYSTEM.wallUs()) + afterBeatUs;
+      TimeUnit.MICROSECONDS.sleep(instantUs + 1_000 - Clock.SYSTEM.wallUs());
       double seconds = http.get(selection).json().at("/data/result/0/value/1").asDouble();
 
-      assertThat(Math.round(seconds * 1_000)).isGreaterThanOrEqualTo(beatUs / 1_000);
+      assertThat(Math.round(seconds * 1_000)).isGreaterThanOrEqualTo(instantUs / 1_000);
     }
   }
 

@@ -2,6 +2,7 @@ package io.leeway.coordinator.round;
 
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.OutlierRegistry;
@@ -311,14 +312,29 @@ public final class Rounds {
     long dueUs = scheduledUntilUs;
     scheduledUntilUs = timetable().beatAfter(earliestUs);
     for (StandingQuery query : registry.frequent()) {
-      int wanted = timetable().partsNoLongerThan(query.query().everyUs());
-      int parts = context.catalog().slowedQueries().getOrDefault(query.id(), wanted);
+      int parts = partsOf(query);
       if (isAlive(dueUs, now) && timetable().subBeatAfter(dueUs - 1, parts) == dueUs) {
         want(new Refresh(dueUs, query.id()), now);
       }
       scheduledUntilUs = Math.min(scheduledUntilUs, timetable().subBeatAfter(earliestUs, parts));
     }
     return scheduledUntilUs;
+  }
+
+  private int partsOf(StandingQuery frequent) {
+    int wanted = timetable().partsNoLongerThan(frequent.query().everyUs());
+    return context.catalog().slowedQueries().getOrDefault(frequent.id(), wanted);
+  }
+
+  /** Whether a query with {@code every} lacks its answer for some instant until then. */
+  public boolean awaitsInstantUntil(long untilUs) {
+    for (StandingQuery query : registry.frequent()) {
+      Answer last = latestAnswers.current(query, untilUs);
+      if (last != null && timetable().subBeatAfter(last.timestampUs(), partsOf(query)) <= untilUs) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A digest opens no round between beats, so a relay cannot use up the limit on open rounds. */

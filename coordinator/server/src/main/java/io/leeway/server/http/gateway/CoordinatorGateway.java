@@ -73,7 +73,11 @@ public final class CoordinatorGateway {
                       coordinatorApi.whenAnswered(Set.of(), () -> reply.accept(true))));
   private final SingleFlight<Void> beatClosed =
       new SingleFlight<>(
-          () -> awaitClosedBeat(Clock.SYSTEM.monotonicUs() + AnswerTimes.LATEST_DEADLINE_US));
+          () ->
+              await(
+                  CoordinatorApi::hasBeatClosed,
+                  Clock.SYSTEM.monotonicUs() + AnswerTimes.LATEST_DEADLINE_US));
+  private final SingleFlight<Void> instantsAnswered = new SingleFlight<>(this::awaitInstantsSoFar);
   private long allKeptUntilUs = Long.MIN_VALUE;
   private int waiting;
   private final long startedAtUs;
@@ -247,18 +251,28 @@ public final class CoordinatorGateway {
         : readAnswers(ids);
   }
 
-  /** Completes once the present beat's answers have been given. */
+  /**
+   * Completes once the answers for the present beat, and for the instants since, have been given.
+   */
   public Future<Void> awaitPresentBeat() {
-    return beatClosed.ask();
+    // The first wait may have begun before this call, and so have left out an instant.
+    return Future.all(beatClosed.ask(), instantsAnswered.ask())
+        .compose(given -> instantsAnswered.ask());
   }
 
-  private Future<Void> awaitClosedBeat(long giveUpAtUs) {
-    return ask(api -> api.hasBeatClosed() || Clock.SYSTEM.monotonicUs() >= giveUpAtUs)
+  private Future<Void> awaitInstantsSoFar() {
+    long giveUpAtUs = Clock.SYSTEM.monotonicUs() + AnswerTimes.EXTRA_INSTANT_US;
+    return ask(CoordinatorApi::nowUs)
+        .compose(untilUs -> await(api -> !api.awaitsInstantUntil(untilUs), giveUpAtUs));
+  }
+
+  private Future<Void> await(Predicate<CoordinatorApi> condition, long giveUpAtUs) {
+    return ask(api -> condition.test(api) || Clock.SYSTEM.monotonicUs() >= giveUpAtUs)
         .compose(
             isOver ->
                 isOver
                     ? Future.succeededFuture()
-                    : vertx.timer(BEAT_POLL_MS).compose(later -> awaitClosedBeat(giveUpAtUs)));
+                    : vertx.timer(BEAT_POLL_MS).compose(later -> await(condition, giveUpAtUs)));
   }
 
   /** Has every query answered here for the next few minutes, and completes once they are. */
