@@ -19,6 +19,12 @@ rules, 74% of the answers were usable after 19 s. With all of them, three runs w
 about 4 s apart. In the first two a profiler was then started on the same core, and the cluster collapsed again for the 50 s that were left,
 of which the profiler ran for 30.
 
+**An attempt at the rest.** A late coordinator evicted no peer that was still connected. Three coordinators with 800 servers and about 5,000
+queries, which needed half a core, were held to a quarter and then an eighth of one for a minute, in one run each. Evictions fell from six
+to none, and all answers were usable 5 s afterwards at one coordinator, where it had taken 9 s. But no look found a usable answer meanwhile,
+since they still stood down for want of the catalog's replies. The rule would also delay a busy cluster's failover from a peer that hangs,
+so it was not kept. To answer anything in that state, a coordinator would have to give up whole queries, which has not been tried.
+
 **Test.** `QuestionLifeTest.aCoordinatorThatStaysLateRefusesNewWorkUntilItKeepsUp` shows the refusal. The simulation does not model the cost
 of work, so no test shows the recovery. `QuestionLifeTest.coordinatorsThatAreAllOverloadedStillGiveSomeUsableAnswers` plays what is left as
 pauses, and is expected to fail.

@@ -21,4 +21,6 @@ That would be [bug 977](bug-977-burst-of-costly-queries.md), but the runs with t
 **What is left to try.** Evaluate a new question only after a report has gone. That cannot serve a question of gauges, whose value is that of the report's instant.
 [Bug 2200](bug-2200-questions-of-gauges-delay-queries.md), and the probes of [bug 1642](bug-1642-token-crowds-out-others.md), were two other ways in which questions could widen a query. Both were mended before these runs.
 
+**An attempt.** A budget that a process's agents share was tried for bug 977, with standing queries. It left some beats late and held up new expressions for longer than a question waits, so it was not tried with questions.
+
 **Test.** `ReportingThreadTest.fortyAgentsOnOneCoreMeetABurstOfQuestionsWithinAReportsDeadline` shows the suspected cause, and not the widened answer.

@@ -10,8 +10,8 @@ Found by an independent test of teams that share a cluster.
 
 **Fix.** Each full plan passes the subjects that their tokens have left to a token that needs them. The relay orders an expression whose token has changed in reply to each of the agent's next four reports (`TokenChanges`).
 
-**Not chosen.** To charge a shared aggregate to the token with the fewest members would let a token with a few huge queries adopt others' aggregates, and blind them. A whole fix has orders carry every token of an expression, and reports confirm them. It has not been tried.
+**Not chosen.** To charge a shared aggregate to the token with the fewest members would let a token with a few huge queries adopt others' aggregates, and blind them. A whole fix would give each set of tokens that share an expression a share of its own, and have reports confirm the charges. It has not been tried.
 
-**Test.** `SharedAggregateTest.itPassesToTheTokenThatStillNeedsIt`. `itPassesThoughSeveralOrdersInARowAreLost` is expected to fail.
+**Test.** `SharedAggregateTest.itPassesToTheTokenThatStillNeedsIt`. `itPassesThoughSeveralOrdersInARowAreLost` and `itIsNotChargedToTheFirstAloneWhileBothNeedIt` are expected to fail.
 
 **Cost.** A pass over the subjects every sixth beat, and four datagrams to each server for a change. Agents before version 11 keep the first token.

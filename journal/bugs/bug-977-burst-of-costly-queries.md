@@ -20,5 +20,10 @@ An agent cannot know how many others share its cores. An allowance that fitted 7
 **An attempt.** With an allowance of 200,000 steps that test passed, and three others failed. None of the 128 expressions of `aBurstOfCostlyExpressionsTakesLittleOfEachSampleAndIsEvaluatedInTheEnd` had a value after ten minutes,
 where all do now, and a modest one was kept out for over two minutes. So queries that work would have been unknown on every server, for the sake of those that share cores. It was not kept.
 
+**A second attempt.** The agents of one process shared a budget of real time for new expressions: a tenth of the time, and 20 ms at once. With 300 agents in three processes on three cores of a busy machine, 84 new queries spoiled 4 of a bystander's beats with it, and 11 without, in one run each.
+But the three new queries that were read were still warming up over 40 s later. It was not kept.
+
+**Cold code is a cause too.** In that cluster the first four queries of series, all cheap, made a beat late. Two more sets of the same kinds did not. The first took twice the time of the agents' own thread, and the JIT compiler took twice as much again. No limit on steps covers that. Running the code once at start has not been tried.
+
 **Why no design mends it.** An expression of gauges must be evaluated between the instant and the report's deadline. If it takes *s* steps, *n* agents on a core need *n* times *s*, so for any expression that is served there is an *n* that misses the deadline.
 Starting agents at different beats only raises that *n*. An agent could learn *n* only by being late, which is the symptom.

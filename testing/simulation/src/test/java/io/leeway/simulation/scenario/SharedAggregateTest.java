@@ -59,6 +59,16 @@ class SharedAggregateTest {
     assertThat(tokensOf("depth")).isEqualTo(tokensOf("own"));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 2322: what two tokens need shares the fate of the first one's excess",
+      withExceptions = AssertionError.class)
+  void itIsNotChargedToTheFirstAloneWhileBothNeedIt() {
+    put("first", "large", "max(excess) > 100");
+
+    assertThat(tokensOf("depth")).isNotEqualTo(tokensOf("excess"));
+  }
+
   private void loseOrders(int count) {
     AtomicInteger left = new AtomicInteger(count);
     fleet
