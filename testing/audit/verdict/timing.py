@@ -163,6 +163,9 @@ def is_whole(answer):
 def _lacks_only_claimants(record: Record, answer: dict[str, Any]) -> bool:
     """Each group that is not whole must lack a claimant, and nobody else. Where too many are
     missing to name, the unnamed may be only as many as the claimants."""
+    put = record.put_of(answer)
+    if not (record.notes["claimant"] and put and "where" in put["query"]):
+        return False
     groups = results_in(record, [answer], "widened", "unavailable")
     lacking = [r for r in groups if not is_whole({"data": r.said})]
     return bool(lacking) and all(
