@@ -105,9 +105,15 @@ def a_new_lease_waits(record):
 def _pause_is_kept(record, change, old_us, new_us):
     due_us = change["at_us"] + old_us + new_us + 2 * PAST_THE_LEASE_US
     around = list(record.answers_during(change["sent_us"] - old_us - PAST_THE_LEASE_US, due_us))
-    earlier = [a["data"] for a in around if _is_on_lease(a, old_us)]
+
+    def is_old(answer: dict[str, Any]) -> bool:
+        """Two leases can give the same expiry. The instant then tells which was in force."""
+        is_new = _is_on_lease(answer, new_us) and _timestamp_us(answer) > change["at_us"]
+        return _is_on_lease(answer, old_us) and not is_new
+
+    earlier = [a["data"] for a in around if is_old(a)]
     expired_us = max((d["expires_us"] for d in earlier if d["status"] == "bounded"), default=0)
-    later = [a for a in around if _is_on_lease(a, new_us) and not _is_on_lease(a, old_us)]
+    later = [a for a in around if _is_on_lease(a, new_us) and not is_old(a)]
     for answer in later:
         yield answer["at_us"] >= expired_us - CLOCK_ERROR_US, (expired_us, answer)
     for watcher in record.watchers():

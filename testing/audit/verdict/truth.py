@@ -17,6 +17,8 @@ BEAT_US = 1_800_000
 # An application is dated by the earliest that the time can be, with a clock error of 1 ms.
 DATING_ERROR_US = 2_000
 LEASE_US = 2_000_000
+# docs/membership.md: a standby seeks a silent server for this long before it is retired.
+SOUGHT_US = 6_000_000
 TWIN = "+twin"
 CLAIMANT = "+claimant"
 # docs/guarantees.md: a relay's clock can lag unseen by its round trip to a far coordinator.
@@ -259,8 +261,9 @@ def _settled_us(retirement):
 
 def _retired_between(death):
     """It last spoke at the beat before it died. Silence is seen, and is timed, only at beats."""
-    due_us = death["at_us"] - death["at_us"] % BEAT_US + death["retire_after_us"]
-    return [due_us, due_us + 2 * BEAT_US + ROSTER_NOTICE_US]
+    spoke_us, after_us = death["at_us"] - death["at_us"] % BEAT_US, death["retire_after_us"]
+    earliest_us = spoke_us + max(after_us, BEAT_US + SOUGHT_US)
+    return [earliest_us, spoke_us + max(after_us, SOUGHT_US) + 2 * BEAT_US + ROSTER_NOTICE_US]
 
 
 def aggregate(query, values, divisors=()):
