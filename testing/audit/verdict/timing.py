@@ -161,9 +161,12 @@ def fresh_is_fresh(record):
 
 def is_whole(answer):
     """Whether it had every member's word. A value that jumps just at an instant can make a bound
-    impossible to meet: that is too_wide."""
+    impossible to meet: that is too_wide. An answer gives only one of its groups' reasons."""
     data = answer["data"]
-    return data["status"] == "bounded" or data.get("reason") in ("too_wide", "clock_uncertain")
+    return all(
+        said["status"] == "bounded" or said.get("reason") in ("too_wide", "clock_uncertain")
+        for said in (data, *data.get("groups", ()))
+    )
 
 
 def _lacks_only_claimants(record: Record, answer: dict[str, Any]) -> bool:
