@@ -18,6 +18,7 @@ Verdicts = Iterator[tuple[bool, object]]
 Forgery = Callable[[LivingRecord], None]
 
 WINDOW_US = 60_000_000
+MARKS_OF_THE_UNHEARD = ("unchecked_above", "unchecked_below", "unheard_above", "unheard_below")
 RATE = 1000
 # A daemon's latest sample may be two intervals old, and a window's start may be off by half of one.
 SAMPLE_AGE_US = 2_500_000
@@ -187,11 +188,25 @@ def questions_are_answered(record: LivingRecord) -> Verdicts:
 
 
 def a_restore_gives_all_back(record: LivingRecord) -> Verdicts:
-    """A backup of the restored cluster has all that the first one had."""
+    """A backup of the restored cluster has all that the first one had. It adds only that no range
+    is assumed of a server that has been dead since."""
     for restored in record.restores:
         before, after = _lasting(restored["before"]), _lasting(restored["after"])
-        for part in before.keys() - {"revision"}:
+        for part in before.keys() - {"revision", "outliers"}:
             yield before[part] == after.get(part), part
+        dead = [id for id, life in record.lives.items() if not life.teams(restored["at_us"])]
+        metrics = [metric["name"] for metric in before["metrics"]]
+        doubts = set(itertools.product(dead, metrics, MARKS_OF_THE_UNHEARD))
+        yield _marks(before) | doubts == _marks(after), "outliers"
+
+
+def _marks(backup: Json) -> set[tuple[str, str, str]]:
+    return {
+        (id, metric, mark)
+        for entry in backup.get("outliers", ())
+        for metric, marks in entry["marks"].items()
+        for id, mark in itertools.product(entry["sources"], marks)
+    }
 
 
 def _lasting(backup: Json) -> Json:
