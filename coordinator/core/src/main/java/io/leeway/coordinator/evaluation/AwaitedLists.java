@@ -84,6 +84,10 @@ final class AwaitedLists {
     onNews();
   }
 
+  boolean isDark(int zone) {
+    return dark.get(zone);
+  }
+
   void onUnserved(BitSet zones) {
     unserved.or(zones);
     onNews();

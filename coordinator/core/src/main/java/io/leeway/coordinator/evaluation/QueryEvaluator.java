@@ -216,6 +216,11 @@ public final class QueryEvaluator {
     }
   }
 
+  /** Returns whether the evidence is due, and a zone's owner has stopped waiting for it. */
+  public boolean isDark(int zone) {
+    return deadline.isEvidenceDue() && lists.isDark(zone);
+  }
+
   /** These zones have no relay, so their lists are not waited for. */
   public void onUnserved(BitSet zones) {
     lists.onUnserved(zones);

@@ -136,6 +136,11 @@ final class Round {
     return byZone;
   }
 
+  /** Queries that lack only the zone's list can keep a beat open after its owner has given up. */
+  boolean hasStoppedWaitingFor(Zone zone) {
+    return isClosed() || (isBeat() && evaluator.isDark(zone.number()));
+  }
+
   boolean hasHeard(Zone zone) {
     return merger.covers(zone.number());
   }

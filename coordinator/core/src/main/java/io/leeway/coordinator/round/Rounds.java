@@ -242,10 +242,10 @@ public final class Rounds {
         : beforeLeaseChange;
   }
 
-  /** Returns whether any coordinator had a digest of a zone at the last deadline. */
+  /** Returns whether any coordinator had a digest of a zone when the last wait for one ended. */
   public boolean wasHeard(Zone zone) {
     return rounds.descendingMap().values().stream()
-        .filter(Round::isClosed)
+        .filter(round -> round.hasStoppedWaitingFor(zone))
         .limit(1)
         .anyMatch(round -> round.hasHeard(zone));
   }

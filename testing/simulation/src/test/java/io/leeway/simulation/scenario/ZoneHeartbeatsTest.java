@@ -64,6 +64,28 @@ class ZoneHeartbeatsTest {
   void aCutIsNoticedWithinASecondAndTheZoneIsAdoptedAfterOneBeatWithoutIt(long afterBeatMs) {
     scene.runPastBeat(afterBeatMs * 1_000);
     long nextBeatUs = scene.nowUs() - afterBeatMs * 1_000 + BEAT_US;
+    CoordinatorHost owner = cutOffTheOwner();
+
+    scene.run(870_000);
+    assertThat(sent).anyMatch(ZoneHeartbeatsTest::isComplaint);
+
+    scene.run(nextBeatUs + 1_200_000 - scene.nowUs());
+    assertThat(scene.ownerOf("a")).isNotSameAs(owner);
+  }
+
+  @Test
+  void aQueryThatAwaitsTheZonesListDoesNotDelayItsAdoption() {
+    scene.startRun("b3", "b", 1);
+    scene.put("elsewhere", "sum(load{run='r1'}) within 1");
+    scene.run(5 * BEAT_US);
+    scene.runPastBeat(50_000);
+    CoordinatorHost owner = cutOffTheOwner();
+
+    scene.run(2_700_000);
+    assertThat(scene.ownerOf("a")).isNotSameAs(owner);
+  }
+
+  private CoordinatorHost cutOffTheOwner() {
     CoordinatorHost owner = scene.ownerOf("a");
     scene
         .world
@@ -72,12 +94,7 @@ class ZoneHeartbeatsTest {
             (from, to) ->
                 (from == owner && relays.contains(to)) || (to == owner && relays.contains(from)),
             Conditions.CUT);
-
-    scene.run(870_000);
-    assertThat(sent).anyMatch(ZoneHeartbeatsTest::isComplaint);
-
-    scene.run(nextBeatUs + 1_200_000 - scene.nowUs());
-    assertThat(scene.ownerOf("a")).isNotSameAs(owner);
+    return owner;
   }
 
   private static boolean isComplaint(Message message) {
