@@ -1,6 +1,6 @@
 # Bug 2030: a tolerance cannot see which servers had the series unless it saw them go
 
-**Partly open.** A tolerance is of all selected servers, and not of those with the series, in rankings, in a rule file's alerts on each series, and for servers that fell silent before both a query's coordinator and their relay restarted. Of those that fell silent before it was put, only the metrics' names are known, and not labels such as `job`. Select the servers by a label of their own, as in `sum(rate(requests_total{pool="web"}[1m]))`.
+**Partly open.** A tolerance is of all selected servers, and not of those with the series, in rankings, in a rule file's alerts on each series, and for servers that fell silent before both a query's coordinator and their relay restarted. Of those that fell silent before it was put, only the metrics' names are known, and not labels such as `job`, nor how many of a query's groups they had. Select the servers by a label of their own, as in `sum(rate(requests_total{pool="web"}[1m]))`.
 
 Found by the author of the fix of bug 1743.
 

@@ -183,7 +183,7 @@ public final class ApplyCommand implements Callable<Integer> {
     ruleFlags.check();
     RuleSet wanted = RuleSet.read(files, ruleFlags, prune);
     LeewayClient client = options.client();
-    ClusterFacts facts = new ClusterFacts(client, options::remark);
+    ClusterFacts facts = new ClusterFacts(options.clientForQuestions(), options::remark);
     Set<Rule.Remark> warnings = new LinkedHashSet<>();
     AtomicReference<RulePlan> latest = new AtomicReference<>();
     Rounds rounds = new Rounds(dryRun, options::remark);

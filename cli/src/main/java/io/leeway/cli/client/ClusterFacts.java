@@ -1,7 +1,6 @@
 package io.leeway.cli.client;
 
-import static java.util.stream.Collectors.toCollection;
-
+import io.leeway.client.Answer;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Metric;
@@ -33,6 +32,11 @@ final class ClusterFacts {
   /** The recorded names that registered rules read, and that no question has covered yet. */
   private @Nullable SortedSet<String> unasked;
 
+  /** The recorded names that each registered rule watches, by its id. */
+  private final Map<String, List<String>> namesByReader = new HashMap<>();
+
+  private boolean lacksServers;
+  private @Nullable Set<String> stoppedReaders;
   private @Nullable Set<String> exported;
   private @Nullable List<String> declared;
 
@@ -41,8 +45,23 @@ final class ClusterFacts {
     this.remark = remark;
   }
 
-  /** Returns whether servers are known to give series of a name. They are asked only once. */
+  /** Returns whether servers are known to give series of a name, or a missing one to have. */
   boolean isExported(String metric) {
+    return isGiven(metric) || (lacksServers && mayHaveStoppedAReader(metric));
+  }
+
+  /** Only coordinators remember a missing server's series, and they show it by stopping readers. */
+  private boolean mayHaveStoppedAReader(String metric) {
+    if (stoppedReaders == null) {
+      stoppedReaders = StoppedReaders.among(namesByReader.keySet(), client);
+    }
+    return stoppedReaders.stream()
+        .map(reader -> namesByReader.getOrDefault(reader, List.of()))
+        .anyMatch(names -> names.contains(metric) && names.stream().noneMatch(this::isGiven));
+  }
+
+  /** Returns whether a living server gives series of a name. They are asked only once. */
+  private boolean isGiven(String metric) {
     if (exported == null) {
       try {
         exported = new HashSet<>(client.listMetricNames());
@@ -60,11 +79,17 @@ final class ClusterFacts {
   /** Any server's series of a name that these read would stop them, so a sample is not enough. */
   void noteWatched(List<Query> registered) {
     if (unasked == null) {
-      unasked =
-          registered.stream()
-              .flatMap(query -> Stream.ofNullable(RuleSource.of(query)))
-              .flatMap(source -> source.reads().values().stream().flatMap(Set::stream))
-              .collect(toCollection(TreeSet::new));
+      unasked = new TreeSet<>();
+      for (Query query : registered) {
+        RuleSource source = RuleSource.of(query);
+        if (source != null && !source.reads().isEmpty()) {
+          List<String> names = source.reads().values().stream().flatMap(Set::stream).toList();
+          unasked.addAll(names);
+          namesByReader.put(
+              query.id(),
+              names.stream().filter(name -> !source.exported().contains(name)).toList());
+        }
+      }
     }
   }
 
@@ -86,7 +111,9 @@ final class ClusterFacts {
 
   private List<String> askEveryServer(String question) {
     try {
-      return client.ask(question).answer().groups().stream()
+      Answer answer = client.ask(question).answer();
+      lacksServers |= answer.missing() > 0;
+      return answer.groups().stream()
           .map(group -> group.labels().getOrDefault(NameSeries.WORD, ""))
           .toList();
     } catch (LeewayException e) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -334,6 +335,52 @@ class ApplyRulesTest {
     exportersGive("busy");
     apply(file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: '" + reader + " > 3'}"));
     assertThat(textOf("Busy")).startsWith(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ambiguous_series, sum(load or busy)", "source_silent, sum(load) > 3"})
+  void aReaderThatADeadServersSeriesHaveStoppedComesToReadThem(String reason, String expected)
+      throws IOException {
+    String file = file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: sum(busy) > 3}");
+    apply(file);
+    coordinator.reply(
+        "POST /v1/ask",
+        200,
+        """
+        {"answer":{"status":"unavailable","expires_us":900000000,"members":9,"missing":1}}
+        """);
+    coordinator.reply(
+        "POST /v1/watch",
+        200,
+        """
+        event: heartbeat
+        data: {"now_us":1100000,"healthy":true}
+
+        event: answer
+        data: {"query":"Busy","status":"unavailable","timestamp_us":1000000,"expires_us":900000000,"reason":"%s"}
+
+        """
+            .formatted(reason));
+
+    apply(file);
+
+    assertThat(textOf("Busy")).startsWith(expected);
+  }
+
+  @Test
+  void aQuestionOfRecordedNamesMayTakeAsLongAsADeadServerMakesIt() throws IOException {
+    String file = file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: sum(busy) > 3}");
+    apply(file);
+    aServerBeyondTheSampleGives("busy");
+    long readyNs = System.nanoTime() + Duration.ofSeconds(7).toNanos();
+    coordinator.review(
+        (request, prepared) ->
+            request.equals("POST /v1/ask") && System.nanoTime() < readyNs
+                ? new Reply(503, "{}")
+                : keepQueries(request, prepared));
+
+    assertThat(apply(file).err()).doesNotContain("cannot tell");
+    assertThat(textOf("Busy")).startsWith("sum(load or busy)");
   }
 
   @Test

@@ -58,7 +58,8 @@ public final class Feed implements AutoCloseable {
   /** Every metric that the input has had, because a page that lacks one may only be incomplete. */
   private volatile Set<String> metrics = Set.of();
 
-  private Set<String> goneMetrics = Set.of();
+  private volatile Set<String> goneMetrics = Set.of();
+  private volatile int goneHash;
 
   private Set<String> formerMetrics = Set.of();
 
@@ -364,12 +365,17 @@ public final class Feed implements AutoCloseable {
       return false;
     }
     goneMetrics = metrics.stream().filter(name -> !listed.contains(name)).collect(toSet());
+    goneHash = goneMetrics.hashCode();
     return true;
   }
 
   /** Returns the metrics that it has had, but for those that its last whole scrape lacked. */
   Stream<String> presentMetrics() {
     return metrics.stream().filter(name -> !goneMetrics.contains(name));
+  }
+
+  int hashOfGoneMetrics() {
+    return goneHash;
   }
 
   /** Returns whether the input has come to have any metric, as one may that has shown none. */

@@ -114,6 +114,22 @@ public final class SeriesStore {
     return count;
   }
 
+  /** Returns the metrics that the inputs had in their last whole scrapes. It never waits. */
+  public Set<String> presentMetrics() {
+    Set<String> metrics = new HashSet<>();
+    evaluator.feeds().forEach(feed -> feed.presentMetrics().forEach(metrics::add));
+    return metrics;
+  }
+
+  /** Returns a hash of the metrics that the inputs have had, and lacked in those scrapes. */
+  public int hashOfGoneMetrics() {
+    int hash = 0;
+    for (Feed feed : evaluator.feeds()) {
+      hash += feed.hashOfGoneMetrics();
+    }
+    return hash;
+  }
+
   /**
    * Returns the series that a metric had when it was last read, with their inputs' and the server's
    * labels. There are none while it is unknown, or has no room to be recorded. It never waits.

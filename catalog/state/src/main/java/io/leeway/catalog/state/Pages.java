@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -72,6 +73,12 @@ public final class Pages {
   /** Returns a copy of the servers whose maintenance explains alerts' lack of data, by alert. */
   public Map<String, String> plannedAbsences() {
     return Map.copyOf(plannedAbsences);
+  }
+
+  /** Returns the server, if any, that those give for one alert. */
+  public Set<String> plannedAbsenceOf(String query) {
+    String server = plannedAbsences.get(query);
+    return server == null ? Set.of() : Set.of(server);
   }
 
   public PageEnds ends() {

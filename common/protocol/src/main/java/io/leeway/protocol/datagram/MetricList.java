@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.zip.CRC32C;
 
 /**
- * One part of the list of the metrics that a server has had.
+ * One part of the list of the metrics that a server has.
  *
  * @param hashes four bytes for each name
  */

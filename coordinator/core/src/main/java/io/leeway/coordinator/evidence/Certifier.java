@@ -678,7 +678,14 @@ public final class Certifier {
       Query tolerant = isDiluted || lack.isOfAll() ? asked.withoutTolerance() : asked;
       RestingHolders resting = group.groupQuery().resting();
       List<TermResult> doubted =
-          resting == null ? terms : resting.doubted(expression, terms, answeredBy, lack.isOfAll());
+          resting == null
+              ? terms
+              : resting.doubted(
+                  expression,
+                  terms,
+                  answeredBy,
+                  lack.isOfAll(),
+                  () -> view.catalog().pages().plannedAbsenceOf(queryId));
       Evaluation evaluation =
           Evaluation.of(tolerant, doubted, members, agree, meter).notTolerating(lack.groups());
       evaluation = doubted.equals(terms) ? evaluation : evaluation.map(Result::blamingMaintenance);

@@ -189,7 +189,7 @@ final class Holders {
     boolean areSmall = held.hasFewKeys() && !query.expression().terms().get(index).isOfHistogram();
     records.fetch(uncounted, seen.lost().suspects(), areSmall, seen.instantUs(), sources);
     return records
-        .correct(seen.lost(), seen.missingServers(), held)
+        .correct(seen.lost(), seen.missingServers(), held, result.members() - result.missing())
         .plus(LostSeries.atWorst(records.awaitedAt(seen.instantUs()).within(uncounted), held));
   }
 

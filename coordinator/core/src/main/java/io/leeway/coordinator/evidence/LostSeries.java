@@ -40,6 +40,14 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
       return isCounted && cells <= FEW_KEYS * servers;
     }
 
+    /**
+     * Estimates how many keys one holder has. A few keys are taken to be shared by all the holders,
+     * and many to be spread over all the members that report, as those of pods are.
+     */
+    int keysOfEach(int reporting) {
+      return Math.max(1, cells / Math.max(1, hasFewKeys() ? servers : reporting));
+    }
+
     boolean hasGroups() {
       return groups.size() > 0;
     }

@@ -127,7 +127,7 @@ final class RecordedSeries {
   }
 
   /** Returns what the records say is lost, with the counted loss if they do not explain it. */
-  LostSeries correct(LostSeries counted, Servers missing, Held held) {
+  LostSeries correct(LostSeries counted, Servers missing, Held held, int reporting) {
     Map<Integer, BitSet> recorded = new HashMap<>();
     Map<Integer, BitSet> withNone = new HashMap<>();
     for (Absentee absentee : byServer.values()) {
@@ -157,7 +157,7 @@ final class RecordedSeries {
       if (absentee.isNamed) {
         // Its keys are not known, so it is taken to have had as many as the others.
         absentee.addTo(holders);
-        cells += Math.max(1, held.cells() / Math.max(1, held.servers()));
+        cells += held.keysOfEach(reporting);
       } else if (series != null && series.size() > 0) {
         absentee.addTo(holders);
         cells += held.cells() == held.servers() && !held.hasGroups() ? 1 : series.size();

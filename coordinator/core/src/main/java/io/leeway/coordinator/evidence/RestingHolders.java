@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
@@ -11,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +34,14 @@ final class RestingHolders {
    * Returns the results, in which a term whose holders are in maintenance may have any series.
    *
    * @param lacksHolders whether holders are missing, so that a term without series may have some
+   * @param recorded gives the server, if any, whose maintenance the catalog says took the series
    */
   List<TermResult> doubted(
-      Expression expression, List<TermResult> results, Roster roster, boolean lacksHolders) {
+      Expression expression,
+      List<TermResult> results,
+      Roster roster,
+      boolean lacksHolders,
+      Supplier<Set<String>> recorded) {
     if (roster != known) {
       known = roster;
       resting = roster.inMaintenance(expression.terms());
@@ -41,7 +49,7 @@ final class RestingHolders {
     List<TermResult> doubted = new ArrayList<>(results);
     for (int index = 0; index < results.size(); index++) {
       if (expression.testsAbsenceOf(index)
-          && !follow(index, results.get(index), lacksHolders).isEmpty()) {
+          && !follow(index, results.get(index), lacksHolders, recorded).isEmpty()) {
         doubted.set(
             index, results.get(index).withAnySeries(expression.terms().get(index).hasKeys()));
       }
@@ -49,15 +57,16 @@ final class RestingHolders {
     return doubted;
   }
 
-  private Set<String> follow(int term, TermResult result, boolean lacksHolders) {
+  private Set<String> follow(
+      int term, TermResult result, boolean lacksHolders, Supplier<Set<String>> recorded) {
     if (result.overReported().size() > 0 || (lacksHolders && restingBefore.containsKey(term))) {
       restingBefore.put(term, resting);
-      holders.remove(term);
+      holders.put(term, Set.of());
       return Set.of();
     }
     Set<String> suspects = new HashSet<>(resting);
     suspects.removeAll(restingBefore.getOrDefault(term, resting));
-    Set<String> earlier = holders.getOrDefault(term, Set.of());
+    Set<String> earlier = requireNonNullElseGet(holders.get(term), recorded);
     earlier.stream().filter(resting::contains).forEach(suspects::add);
     if (!suspects.containsAll(earlier)) {
       warmingUpIn(result).filter(earlier::contains).forEach(suspects::add);

@@ -4,6 +4,8 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
+import io.leeway.model.reduction.Extreme;
+import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.List;
@@ -11,13 +13,31 @@ import java.util.List;
 /** Finds the living servers that a tolerance must not pass over when it clears an alert. */
 final class Unjudged {
 
-  /** These have had no value at any instant since {@link #sinceUs}. */
-  private Servers failing = Servers.NONE;
+  /** Finds the servers that stay in a changing set for between one span and two. */
+  private static final class Stayers {
+    /** These have been in it at every instant since {@link #sinceUs}. */
+    private Servers recent = Servers.NONE;
 
-  /** These had then already had none for long. */
-  private Servers lasting = Servers.NONE;
+    /** These had then already been in it for a span. */
+    private Servers lasting = Servers.NONE;
 
-  private long sinceUs;
+    private long sinceUs;
+
+    void follow(Servers now, long instantUs, long spanUs) {
+      recent = recent.within(now);
+      lasting = lasting.within(now);
+      if (recent.isEmpty() || instantUs >= sinceUs + spanUs) {
+        lasting = recent;
+        recent = now;
+        sinceUs = instantUs;
+      }
+    }
+  }
+
+  private final Stayers failing = new Stayers();
+
+  /** Those that have had no value since a failure, although a window has passed. */
+  private final Stayers unfilled = new Stayers();
 
   /**
    * Of the servers that are still without a value, those that have failed, then begun to fill their
@@ -38,33 +58,35 @@ final class Unjudged {
         && Liveness.looksForReboots(query.expression().syntax());
   }
 
-  /** Returns whether it is an alert on each series, and some server's have long been unknown. */
-  boolean observe(Query query, TermResult listing) {
-    if (query.alert() == null
-        || query.tolerance().isNone()
-        || !(query.expression().terms().get(0).reduction() instanceof TopK)) {
+  /**
+   * Returns whether one server could fire the alert, and some server's exporter keeps failing
+   * before its window can fill. An alert on each series also counts one that has long been down.
+   */
+  boolean observe(Query query, TermResult first) {
+    if (query.alert() == null || query.tolerance().isNone()) {
       return false;
     }
-    if (listing.isSettled()) {
-      Servers now = Servers.of(listing.missingMembers(), Reason.VALUE_UNKNOWN::equals);
-      followSpells(now, listing);
-      failing = failing.within(now);
-      lasting = lasting.within(now);
-      if (failing.isEmpty() || listing.instantUs() >= sinceUs + AnswerTimes.LASTING_FAILURE_US) {
-        lasting = failing;
-        failing = now;
-        sinceUs = listing.instantUs();
-      }
+    Reduction reduction = query.expression().terms().get(0).reduction();
+    boolean isOfEach = reduction instanceof TopK;
+    if (!isOfEach && !(reduction instanceof Extreme)) {
+      return false;
     }
-    return !lasting.isEmpty() || !bySpell[bySpell.length - 1].isEmpty();
+    if (first.isSettled()) {
+      Servers now = Servers.of(first.missingMembers(), Reason.VALUE_UNKNOWN::equals);
+      followSpells(now, first);
+      failing.follow(now, first.instantUs(), AnswerTimes.LASTING_FAILURE_US);
+      unfilled.follow(bySpell[0], first.instantUs(), query.expression().reachUs());
+    }
+    return (isOfEach && !failing.lasting.isEmpty())
+        || !bySpell[bySpell.length - 1].within(unfilled.lasting).isEmpty();
   }
 
-  private void followSpells(Servers failed, TermResult listing) {
+  private void followSpells(Servers failed, TermResult result) {
     if (failed.isEmpty() && bySpell[0].isEmpty()) {
       return;
     }
-    Servers filling = Servers.of(listing.missingMembers(), Reason.WARMING_UP::equals);
-    Servers missing = Servers.of(listing.missingMembers(), any -> true);
+    Servers filling = Servers.of(result.missingMembers(), Reason.WARMING_UP::equals);
+    Servers missing = Servers.of(result.missingMembers(), any -> true);
     Servers before = missing;
     for (int spell = 0; spell < bySpell.length; spell++) {
       bySpell[spell] =

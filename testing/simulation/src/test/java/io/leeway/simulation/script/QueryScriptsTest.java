@@ -457,7 +457,7 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2344: only a coordinator's memory has the holders that are in maintenance")
+  @ExpectedToFail("Bug 2344: only a coordinator with an Alertmanager records such a holder")
   void anAbsentStaysUnknownThroughARestartInMaintenance() {
     assertAbsentIsUnknownAfter("rest a\nbeat 4\nrestart");
   }
@@ -470,12 +470,23 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2345: only an alert on each series follows a server's failures")
   void aMaxIsNotClearOverAFlappingExporter() {
+    assertUnknownOverAFlappingExporter("max");
+    assertUnknownOverAFlappingExporter("max by (job) ");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2345: only an alert that one series decides follows a server's failures")
+  void aSumIsNotClearOverAFlappingExporter() {
+    assertUnknownOverAFlappingExporter("sum");
+  }
+
+  private static void assertUnknownOverAFlappingExporter(String aggregate) {
     run(
-        "flapping under a max",
+        "flapping under " + aggregate,
         threeServers("errors=0", "errors=0")
-            + "query high max(avg_over_time(errors[30s])) > 5 tolerate 1 missing\nbeat 24\n"
+            + "query high %s(avg_over_time(errors[30s])) > 5 tolerate 1 missing\nbeat 24\n"
+                .formatted(aggregate)
             + "fail a\nbeat 5\npage a errors=9\nbeat 8\n".repeat(6)
             + "expect high: unknown");
   }
@@ -493,6 +504,41 @@ class QueryScriptsTest {
             cut a
             beat 8
             expect least: unusable
+            """);
+  }
+
+  @Test
+  void aServerThatDiedBeforeAnAlertByPodIsNotTakenToHaveHadEveryPod() {
+    StringBuilder script = new StringBuilder();
+    for (int server = 0; server < 24; server++) {
+      script.append("page s%1$d memory{pod=p%1$d}=1\nsource s%1$d site=ams\n".formatted(server));
+    }
+    run(
+        "pods",
+        script
+            + """
+            beat 4
+            cut s0 s1
+            beat 4
+            query full sum by (pod) (memory) > 5 tolerate 10% missing allow no series
+            beat 12
+            expect full: clear
+            """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2461: the loss of one term's last holder takes the whole query's tolerance")
+  void aReaderFiresWithoutTheOnlyServerThatGaveItsName() {
+    run(
+        "dead giver",
+        threeServers("load=1 busy=1", "load=500")
+            + """
+            beat 4
+            cut a
+            beat 4
+            query high (sum(load) or busy) > 100 tolerate 1 missing allow no series
+            beat 12
+            expect high: firing
             """);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.PageChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
@@ -53,6 +54,7 @@ final class Script {
       case "fail" -> arguments.forEach(cluster::failExporter);
       case "rest" ->
           cluster.submit(new FleetChange.StartMaintenance("rest", arguments, null, REST_US, ""));
+      case "explained" -> cluster.submit(new PageChange.ExplainAbsence(words[1], words[2]));
       case "mend" -> arguments.forEach(cluster::mend);
       case "restore" -> arguments.forEach(cluster::restore);
       case "converted" -> arguments.forEach(cluster::convertPage);
